@@ -1,0 +1,33 @@
+# Builds the static library leasefs_<name> from the .cpp and .proto files of the current directory.
+# The remaining arguments are its link dependencies.
+function(leasefs_add_component name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  file(GLOB shared_protos ${PROJECT_SOURCE_DIR}/src/protocol/*.proto)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(proto ${protos})
+    file(RELATIVE_PATH relative_path ${PROJECT_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${output_directory}/${relative_path})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${output_directory} ${proto}
+      DEPENDS ${protos} ${shared_protos})
+    list(APPEND sources ${stem}.cc)
+  endforeach()
+  add_library(leasefs_${name} STATIC ${sources})
+  target_include_directories(leasefs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(leasefs_${name} SYSTEM PUBLIC ${output_directory})
+  target_link_libraries(leasefs_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the GoogleTest program <name>_test from the .cpp files of the current directory.
+# The remaining arguments are its link dependencies.
+function(leasefs_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/*.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck ${ARGN})
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+endfunction()

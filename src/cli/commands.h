@@ -1,0 +1,28 @@
+// The subcommand groups of the `leasefs` program, and what they share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "common/units.h"
+
+namespace leasefs::cli {
+
+// Runs `action` when `command` is selected. An error is printed and gives a non-zero exit status.
+void set_action(CLI::App& command, std::function<Status()> action);
+
+// Adds --config, with LEASEFS_CONFIG as its default.
+void add_config_option(CLI::App& command, std::string& path);
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& target,
+                             const std::string& description);
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& target,
+                                 const std::string& description);
+
+void add_cluster_commands(CLI::App& app);
+void add_server_commands(CLI::App& app);
+void add_file_commands(CLI::App& app);
+void add_operator_commands(CLI::App& app);
+void add_bench_commands(CLI::App& app);
+void add_mount_command(CLI::App& app);
+
+}  // namespace leasefs::cli

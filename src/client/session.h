@@ -1,0 +1,131 @@
+// The asynchronous client: one lease, and its open files. Application threads run these tasks with
+// Context::run_task(). No call may be in progress on an object when it is destroyed.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "common/async.h"
+#include "protocol/layout.pb.h"
+#include "protocol/segments.h"
+#include "rpc/network.h"
+
+namespace leasefs::client {
+
+struct WritePiece {
+  uint64_t offset = 0;
+  std::string_view bytes;
+};
+
+struct ReadPiece {
+  uint64_t offset = 0;
+  std::span<char> destination;
+};
+
+// One open handle, with its own layout and write transaction. Calls may overlap. Once writes are
+// lost, every later write, sync and close fails. Releasing it without close() aborts its writes.
+class File {
+ public:
+  virtual ~File() = default;
+
+  [[nodiscard]] virtual FileId get_file_id() const = 0;
+  // The attributes at open, with the size that this handle knows, its own writes included.
+  [[nodiscard]] virtual pb::Attributes get_attributes() const = 0;
+  // The current signed ticket, for tools that check fencing.
+  [[nodiscard]] virtual std::string get_ticket() const = 0;
+
+  // Copies `pieces`, of which later ones win, and returns once any later write outranks them.
+  virtual Task<Status> write(std::span<const WritePiece> pieces) = 0;
+  // Writes `bytes` at the end of the file, atomically across clients. Returns their offset.
+  virtual Task<Result<uint64_t>> append(std::string_view bytes) = 0;
+  // Fills the part of each piece that lies below the file size. Returns the total of those parts.
+  virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
+  // Commits every write that has returned, and refreshes the size and versions.
+  virtual Task<Status> sync() = 0;
+  // Commits every write that has returned. Sends no request if there is none.
+  virtual Task<Status> flush() = 0;
+  // With `grow_only`, never lowers the size.
+  virtual Task<Status> truncate(uint64_t size, bool grow_only) = 0;
+  // Commits and closes. The handle is closed even if the result is an error.
+  virtual Task<Status> close() = 0;
+
+  // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
+  virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
+  // Commits, then returns `range`.
+  virtual Task<Status> return_layout(ByteRange range) = 0;
+
+  // Unlocking commits first; locking refreshes the size and versions. With `wait`, blocks until the
+  // lock is free, or fails with kInterrupted once `is_interrupted` (may be empty) returns true.
+  // Locks belong to (session, owner), not to the handle: close() does not release them. Unlocking
+  // for an owner that holds no lock on the file sends no request.
+  virtual Task<Status> set_lock(pb::FileLock lock, bool wait,
+                                std::function<bool()> is_interrupted) = 0;
+  virtual Task<Result<std::optional<pb::FileLock>>> test_lock(pb::FileLock lock) = 0;
+};
+
+struct OpenOptions {
+  // Skips the ordering wait of each write and waits once before the commit. Saves about one probe
+  // round trip per call. Off by default because it is wrong for programs that overwrite another
+  // handle's uncommitted bytes; turn it on for those that never do. See journal/write-ordering.md.
+  bool relaxed_ordering = false;
+};
+
+struct SessionOptions {
+  std::vector<std::string> metadata_addresses;
+  std::string name;
+  pb::Credentials credentials;  // For requests whose context has none.
+  uint64_t write_buffer_bytes = 128 * kMiB;
+  // An operation that makes no progress for this long fails with an error that names the cause.
+  Duration operation_timeout = 120s;
+};
+
+// Connections to data servers. Sessions of one Runtime may share a pool, which must outlive them.
+class DataServerPool;
+std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::Network& network);
+
+// After its lease expires, a Session fails the handles that lost writes or locks and continues with
+// a new lease. Destroying it without disconnect() is equivalent to a crash. Release its Files
+// first.
+class Session {
+ public:
+  // Fails if no metadata server accepts the client within `timeout`.
+  static Task<Result<std::unique_ptr<Session>>> connect(Runtime& runtime, rpc::Network& network,
+                                                        std::shared_ptr<DataServerPool> pool,
+                                                        SessionOptions options, Duration timeout);
+  virtual ~Session() = default;
+
+  [[nodiscard]] virtual ClientId get_client_id() const = 0;
+  virtual Task<Status> disconnect() = 0;
+  // Connects to every data server that is up, so that the first I/O does not have to.
+  virtual Task<> connect_to_data_servers() = 0;
+
+  // The Session fills in each request's context, except for credentials that the caller has set.
+  // An unset iomode means the highest that `read` and `write` allow.
+  virtual Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
+                                                   OpenOptions options = {}) = 0;
+  // Sizes in replies include this Session's uncommitted writes.
+  virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
+  virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
+  virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;
+  virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;
+  virtual Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) = 0;
+  virtual Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) = 0;
+  // If the location is a file id, first commits this Session's writes to that file.
+  virtual Task<Result<pb::SetAttributes::Reply>> call(pb::SetAttributes::Request request) = 0;
+  virtual Task<Result<pb::GetExtendedAttributes::Reply>> call(
+      pb::GetExtendedAttributes::Request request) = 0;
+  virtual Task<Result<pb::SetExtendedAttribute::Reply>> call(
+      pb::SetExtendedAttribute::Request request) = 0;
+  virtual Task<Result<pb::StatFileSystem::Reply>> call(pb::StatFileSystem::Request request) = 0;
+};
+
+// Returns the location of `path` from the root, following a final symbolic link.
+inline pb::Location make_location(std::string_view path) {
+  pb::Location location;
+  location.set_path(std::string(path));
+  location.set_follow_symlink(true);
+  return location;
+}
+
+}  // namespace leasefs::client

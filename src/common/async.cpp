@@ -1,0 +1,89 @@
+#include "common/async.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace leasefs {
+namespace {
+
+Task<> forward_status(Task<Status> task, Promise<Status> promise) {
+  promise.set_value(co_await task);
+}
+
+}  // namespace
+
+internal::WaitAwaiter Condition::wait(Duration timeout) {
+  if (waiters_.size() >= prune_threshold_) {
+    waiters_.remove_if([](const auto& waiter) { return waiter.use_count() == 1; });
+    prune_threshold_ = 2 * waiters_.size() + 8;
+  }
+  return {*runtime_, waiters_.emplace_back(std::make_shared<internal::Waiter>()), timeout};
+}
+
+void Condition::notify_all() {
+  while (!waiters_.empty()) notify_one();
+}
+
+void Condition::notify_one() {
+  while (!waiters_.empty()) {
+    auto waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    if (waiter.use_count() == 1) continue;  // Timed out or cancelled.
+    internal::notify_waiter(*runtime_, std::move(waiter));
+    return;
+  }
+}
+
+Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
+  if (can_acquire(count)) {
+    used_count_ += count;
+    co_return Permit(*this, count);
+  }
+  auto waiter = std::make_shared<internal::Waiter>();
+  auto position = queue_.insert(queue_.end(), {count, waiter});
+  absl::Cleanup on_cancel = [&] {
+    if (!waiter->is_notified) queue_.erase(position);
+    release(waiter->is_notified ? count : 0);
+  };
+  co_await internal::WaitAwaiter(runtime_, waiter, kNoTimeout);
+  std::move(on_cancel).Cancel();
+  co_return Permit(*this, count);
+}
+
+void Semaphore::set_capacity(uint64_t capacity) {
+  capacity_ = capacity;
+  release(0);
+}
+
+void Semaphore::release(uint64_t count) {
+  used_count_ -= count;
+  while (!queue_.empty() && has_room(queue_.front().count)) {
+    used_count_ += queue_.front().count;
+    internal::notify_waiter(runtime_, std::move(queue_.front().waiter));
+    queue_.pop_front();
+  }
+}
+
+Task<> run_in_parallel(Runtime& runtime, Callback work) {
+  Promise<bool> done(runtime);
+  runtime.post_parallel(std::move(work), [done] { done.set_value(true); });
+  co_await done.get_future();
+}
+
+Task<Status> wait_for_all(Runtime& runtime, std::vector<Task<Status>> tasks) {
+  if (tasks.size() == 1) co_return co_await tasks.front();
+  std::vector<Future<Status>> futures;
+  TaskScope scope;
+  for (auto& task : tasks) {
+    Promise<Status> promise(runtime);
+    futures.push_back(promise.get_future());
+    scope.spawn(forward_status(std::move(task), promise));
+  }
+  Status first_error;
+  for (auto& future : futures) {
+    Status status = co_await future;
+    if (first_error && !status) first_error = std::move(status);
+  }
+  co_return first_error;
+}
+
+}  // namespace leasefs

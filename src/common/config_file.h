@@ -1,0 +1,34 @@
+// Typed access to a flat TOML file. Errors name the file and the line.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "common/units.h"
+
+namespace leasefs {
+
+// Each read_value() leaves its target unchanged if the key is absent, and records the first error.
+class ConfigFile {
+ public:
+  static Result<ConfigFile> load(const std::filesystem::path& path);
+
+  void read_value(std::string_view key, std::string& target);
+  void read_value(std::string_view key, std::vector<std::string>& target);
+  void read_value(std::string_view key, bool& target);
+  void read_value(std::string_view key, Duration& target);
+  // A relative path is resolved against the directory of the file.
+  void read_value(std::string_view key, std::filesystem::path& target);
+  // Accepts an integer, or a string with a size unit.
+  void read_value(std::string_view key, uint64_t& target);
+
+  // Returns the first recorded error, or an error for a key that no read_value() asked for.
+  [[nodiscard]] Status check_errors() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace leasefs

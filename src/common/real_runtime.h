@@ -1,0 +1,66 @@
+// The Runtime of a real process: one mutex, and I/O threads that make system calls outside it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/async.h"
+
+namespace asio {
+class io_context;
+}
+
+namespace leasefs {
+
+// Callbacks run on whichever thread holds the mutex, so neither a received frame nor a call from an
+// application thread needs a context switch.
+//
+// Destroy the objects that use a RealRuntime inside run_locked(), or after stop().
+class RealRuntime final : public Runtime {
+ public:
+  explicit RealRuntime(size_t io_thread_count);
+  ~RealRuntime() override;
+
+  [[nodiscard]] LocalTime get_time() const override;  // Thread-safe.
+  [[nodiscard]] int64_t get_wall_time_ns() const override;
+  uint64_t generate_random() override;
+  void post(Callback callback) override;
+  void post_parallel(Callback work, Callback on_done) override;
+  TimerId schedule_timer(Duration delay, Callback callback) override;
+  void cancel_timer(TimerId id) override;
+
+  // The following methods are thread-safe and must not be called from a callback or task.
+
+  // Runs `callback`, and everything that it posts, on the calling thread.
+  void run_locked(Callback callback);
+
+  // Runs `task` and blocks until it completes.
+  template <typename T>
+  T run_task(Task<T> task) {
+    internal::ReturnSlot<T> slot;
+    block_on(store_result(std::move(task), slot));
+    return slot.take_value();
+  }
+
+  // Joins the I/O threads. No timer or network callback runs afterwards.
+  void stop();
+
+  // Returns the I/O threads' contexts in rotation. May be called from any thread or callback.
+  asio::io_context& select_io_context();
+
+ private:
+  template <typename T>
+  static Task<> store_result(Task<T> task, internal::ReturnSlot<T>& slot) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+    } else {
+      slot.return_value(co_await task);
+    }
+  }
+  void block_on(Task<> task);
+
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace leasefs

@@ -1,0 +1,64 @@
+// Time, randomness and scheduling. Protocol logic reaches them only through Runtime, so the same
+// code runs in a real process and in the seeded simulator.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <utility>
+
+#include "common/units.h"
+
+namespace leasefs {
+
+using Callback = absl::AnyInvocable<void()>;
+
+// Runs callbacks one at a time, so the objects of one Runtime need no mutex. Every method, and
+// every method of such an object, must be called from a callback or task of this Runtime.
+class Runtime {
+ public:
+  using TimerId = std::pair<LocalTime, uint64_t>;
+
+  virtual ~Runtime() = default;
+
+  [[nodiscard]] virtual LocalTime get_time() const = 0;
+  // Nanoseconds since the Unix epoch. Only for file times and logs, never for correctness.
+  [[nodiscard]] virtual int64_t get_wall_time_ns() const = 0;
+  // Not for keys or nonces.
+  virtual uint64_t generate_random() = 0;
+
+  // Runs `callback` after the current one, in FIFO order.
+  virtual void post(Callback callback) = 0;
+  // Runs `work` in parallel with other callbacks, then posts `on_done`. See run_in_parallel().
+  virtual void post_parallel(Callback work, Callback on_done) = 0;
+  // Prefer Timer. Cancelling a timer that has fired has no effect.
+  virtual TimerId schedule_timer(Duration delay, Callback callback) = 0;
+  virtual void cancel_timer(TimerId id) = 0;
+};
+
+// A one-shot callback that is cancelled when the Timer is destroyed or assigned to.
+class Timer {
+ public:
+  Timer() = default;
+  // A `delay` of kNoTimeout never fires.
+  Timer(Runtime& runtime, Duration delay, Callback callback) {
+    if (delay == kNoTimeout) return;
+    runtime_ = &runtime;
+    id_ = runtime.schedule_timer(delay, std::move(callback));
+  }
+  Timer(Timer&& other) noexcept
+      : runtime_(std::exchange(other.runtime_, nullptr)), id_(std::move(other.id_)) {}
+  Timer& operator=(Timer other) noexcept {
+    std::swap(runtime_, other.runtime_);
+    std::swap(id_, other.id_);
+    return *this;
+  }
+  ~Timer() {
+    if (runtime_ != nullptr) runtime_->cancel_timer(id_);
+  }
+
+ private:
+  Runtime* runtime_ = nullptr;
+  Runtime::TimerId id_;
+};
+
+}  // namespace leasefs

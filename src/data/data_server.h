@@ -1,0 +1,41 @@
+// One data server.
+#pragma once
+
+#include <memory>
+
+#include "common/disk.h"
+#include "protocol/ticket.h"
+#include "rpc/network.h"
+
+namespace prometheus {
+class Registry;
+}
+
+namespace leasefs::data {
+
+struct DataServerOptions {
+  std::string name;
+  std::string listen_address;
+  std::string advertised_address;  // Empty: the bound address.
+  std::string failure_domain;      // Empty: the name.
+  std::vector<std::string> metadata_addresses;
+  TicketKey ticket_key{};
+  uint64_t capacity_bytes = 0;  // 0: whatever the disk has.
+  // A replica is compacted once it has been idle this long and holds this much garbage.
+  Duration compaction_delay = 5s;
+  uint64_t compaction_min_garbage_bytes = kMiB;
+};
+
+// Destroying the server is equivalent to a crash.
+class DataServer {
+ public:
+  static Result<std::unique_ptr<DataServer>> start(Runtime& runtime, rpc::Network& network,
+                                                   Disk& disk, prometheus::Registry& metrics,
+                                                   DataServerOptions options);
+  virtual ~DataServer() = default;
+
+  // Refuses new writes and completes those admitted.
+  virtual Task<> shut_down() = 0;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,66 @@
+// Replicates a deterministic state machine through a Store, and elects its leader.
+//
+// The leader appends at least every `heartbeat_interval`; a successful append gives it a leader
+// lease of `leader_lease` from the moment it was sent. A standby that has seen no entry for
+// `leader_lease` plus drift appends the first entry of the next term at the next index.
+#pragma once
+
+#include <memory>
+
+#include "journal/store.h"
+
+namespace leasefs::journal {
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a record that a leader appended. Not called for this node's own records.
+  virtual Status apply_record(std::string_view record) = 0;
+  virtual std::string serialize_state() = 0;
+  // Replaces the whole state. Empty `bytes` stand for the initial state.
+  virtual Status restore_state(std::string_view bytes) = 0;
+
+  // Every earlier record has been applied, and every earlier leader lease has ended.
+  virtual void start_term(uint64_t term) = 0;
+  // Another node leads. The state may contain records that were never stored, so restore_state()
+  // follows. The callee must cancel every task that uses the Journal or the state.
+  virtual void end_term() = 0;
+};
+
+struct JournalOptions {
+  Duration leader_lease = 1s;
+  Duration heartbeat_interval = 200ms;
+  // A snapshot is saved after this many entries, or after this many bytes and at least the size of
+  // the previous snapshot.
+  uint64_t snapshot_entry_count = 20'000;
+  uint64_t snapshot_bytes = 32 * kMiB;
+};
+
+class Journal {
+ public:
+  // Starts as a standby. Makes no call to `state_machine` before it returns.
+  Journal(Runtime& runtime, Store& store, StateMachine& state_machine, JournalOptions options);
+  ~Journal();
+
+  // The following methods may be called only between start_term() and end_term().
+
+  // Queues a record of any size that the caller has already applied to the state. Records are
+  // stored in order, each one atomically, in groups.
+  void append_record(std::string record);
+
+  // Completes once every record appended so far is stored and this node is known to have led at an
+  // instant during the call. Anything computed from the state before the call may then be revealed.
+  // Does not suspend if no record is pending and the leader lease holds. Waiters resume in FIFO
+  // order, and never after end_term().
+  Task<> wait_until_durable();
+
+  // The size of the records that are not stored yet, for overload control.
+  [[nodiscard]] uint64_t get_pending_bytes() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace leasefs::journal

@@ -1,0 +1,37 @@
+// The replicated storage under the journal: etcd in production, a model in the simulator.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/async.h"
+
+namespace leasefs::journal {
+
+struct Snapshot {
+  uint64_t index = 0;  // The last entry that it includes; 0 if there is no snapshot.
+  std::string bytes;
+};
+
+// A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or
+// kDisconnected; a change may then still take effect at any later time.
+class Store {
+ public:
+  static constexpr size_t kMaxEntrySize = kMiB;
+
+  virtual ~Store() = default;
+
+  // Stores `entry` if the last index is `index - 1`. Returns true if entry `index` now equals
+  // `entry`, so a retry is safe; false if it differs or has been trimmed.
+  virtual Future<Result<bool>> append_entry(uint64_t index, std::string entry) = 0;
+  // Returns consecutive entries from `first_index`, perhaps not all of them. If there are none,
+  // waits up to `wait` for one. Fails with kTrimmed if a snapshot has replaced `first_index`.
+  virtual Future<Result<std::vector<std::string>>> read_entries(uint64_t first_index,
+                                                                Duration wait) = 0;
+  // Stores `snapshot` atomically unless a later one exists, then trims the entries that the
+  // previous snapshot included.
+  virtual Future<Status> save_snapshot(Snapshot snapshot) = 0;
+  virtual Future<Result<Snapshot>> load_snapshot() = 0;
+};
+
+}  // namespace leasefs::journal

@@ -1,0 +1,43 @@
+// One metadata server: a standby until the journal elects it.
+#pragma once
+
+#include <memory>
+
+#include "journal/journal.h"
+#include "protocol/limits.h"
+#include "protocol/ticket.h"
+#include "rpc/network.h"
+
+namespace prometheus {
+class Registry;
+}
+
+namespace leasefs::metadata {
+
+struct MetadataServerOptions {
+  std::string name;
+  std::string listen_address;
+  TicketKey ticket_key{};
+  Duration lease = 10s;
+  uint32_t mirror_count = 2;
+  uint32_t stripe_unit = kDefaultStripeUnit;
+  // A data server is down after this long without a heartbeat, or with a stalled disk.
+  Duration failure_timeout = 1500ms;
+  // Files that nobody writes are repaired once a data server has been down this long.
+  Duration repair_delay = 30s;
+  journal::JournalOptions journal;
+};
+
+// Destroying the server is equivalent to a crash.
+class MetadataServer {
+ public:
+  static Result<std::unique_ptr<MetadataServer>> start(Runtime& runtime, rpc::Network& network,
+                                                       journal::Store& store,
+                                                       prometheus::Registry& metrics,
+                                                       MetadataServerOptions options);
+  virtual ~MetadataServer() = default;
+
+  [[nodiscard]] virtual bool is_active() const = 0;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,42 @@
+// The descriptor of a batch of writes to one stripe.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/cluster_clock.h"
+#include "protocol/data.pb.h"
+#include "protocol/limits.h"
+
+namespace leasefs {
+
+struct BatchId {
+  LayoutId layout_id = 0;
+  uint64_t transaction = 0;
+  uint32_t sequence = 0;
+
+  auto operator<=>(const BatchId&) const = default;
+};
+
+// Where committed extents overlap, the higher (stamp, layout_id) wins. Extents of one layout with
+// equal stamps do not overlap.
+struct Extent {
+  uint64_t offset = 0;  // In the file.
+  uint32_t length = 0;
+  ClusterTime stamp = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
+pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
+                       std::span<const uint32_t> chunk_checksums);
+
+// Checks the descriptor's checksum (kCorrupt), and its limits and that it describes `payload_size`
+// bytes (kInvalidArgument). Does not check the payload.
+Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size);
+
+inline BatchId get_batch_id(const pb::Batch& batch) {
+  return {batch.layout_id(), batch.transaction(), batch.sequence()};
+}
+
+}  // namespace leasefs

@@ -1,0 +1,1 @@
+leasefs_add_component(rpc leasefs_protocol PkgConfig::sodium)

@@ -1,0 +1,177 @@
+// Calls in both directions over one connection.
+//
+// A method is a Protocol Buffers message M with the nested messages M::Request and M::Reply and the
+// enum value M::ID, which is unique across all methods.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <google/protobuf/message_lite.h>
+
+#include <map>
+
+#include "common/async.h"
+#include "rpc/network.h"
+
+namespace leasefs::rpc {
+
+class Channel;
+using ChannelPointer = std::shared_ptr<Channel>;
+
+// A reply together with its file data. A plain M::Reply converts to it.
+template <typename M>
+struct Response {
+  Response() = default;
+  Response(typename M::Reply message, BufferList data = {})  // NOLINT: implicit by design.
+      : reply(std::move(message)), payload(std::move(data)) {}
+
+  typename M::Reply reply;
+  BufferList payload;  // On receipt: empty, or one buffer.
+};
+
+template <typename M>
+struct Call {
+  typename M::Request request;
+  Buffer payload;  // As from Buffer::allocate(). Counts against the receive budget until released.
+  ChannelPointer channel;
+};
+
+// The request handlers of one endpoint. A handler runs to completion even if its channel closes,
+// and is cancelled only when the Dispatcher is destroyed. Channels that outlive it refuse requests.
+class Dispatcher {
+ public:
+  template <typename M>
+  using Handler = std::function<Task<Result<Response<M>>>(Call<M>)>;
+
+  // Registers `handler` for peers with at least `role`.
+  template <typename M>
+  void add_handler(Role role, Handler<M> handler) {
+    add_entry(M::ID, {role, [handler = std::move(handler)](ChannelPointer channel, Frame frame) {
+                        return serve_request<M>(handler, std::move(channel), std::move(frame));
+                      }});
+  }
+
+  // Registers the member function `Task<Result<Response<M>>> Object::function(Call<M>)`.
+  template <typename M, typename Object>
+  void add_handler(Role role, Object* object,
+                   Task<Result<Response<M>>> (Object::*function)(Call<M>)) {
+    add_handler<M>(role, [=](Call<M> call) { return (object->*function)(std::move(call)); });
+  }
+
+  [[nodiscard]] size_t get_running_count() const { return scope_.get_task_count(); }
+
+ private:
+  friend class Channel;
+  struct Entry {
+    Role role;
+    std::function<Task<>(ChannelPointer, Frame)> serve;
+  };
+
+  template <typename M>
+  static Task<> serve_request(const Handler<M>& handler, ChannelPointer channel, Frame frame);
+  void add_entry(uint16_t method, Entry entry) {
+    LEASEFS_CHECK(entries_.emplace(method, std::move(entry)).second);
+  }
+
+  std::map<uint16_t, Entry> entries_;
+  TaskScope scope_;
+  std::shared_ptr<Dispatcher*> self_ = std::make_shared<Dispatcher*>(this);
+};
+
+// The connection closes when close() is called or the last ChannelPointer is released.
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  // Requests beyond this many unanswered ones on one channel get kRetryLater.
+  static constexpr size_t kMaxRunningRequests = 65536;
+
+  // `dispatcher` serves the peer's requests and may be null.
+  static ChannelPointer create(Runtime& runtime, std::unique_ptr<Connection> connection,
+                               Dispatcher* dispatcher);
+  Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Dispatcher* dispatcher);
+  ~Channel() { close(); }
+
+  // Sends `request` at once. Fails with the handler's error, kTimeout, kDisconnected or
+  // kUnauthenticated.
+  template <typename M>
+  Future<Result<Response<M>>> call(const typename M::Request& request, Duration timeout,
+                                   BufferList payload = {}) {
+    Promise<Result<Response<M>>> promise(runtime_);
+    send_request(M::ID, request, std::move(payload), timeout, [promise](Result<Frame> frame) {
+      promise.set_value(parse_response<M>(std::move(frame)));
+    });
+    return promise.get_future();
+  }
+
+  // Fails pending calls with kDisconnected. Does not invoke the close callback.
+  void close();
+  [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
+  // `callback` is invoked if the peer or the network closes the connection.
+  void set_close_callback(Callback callback) { on_close_ = std::move(callback); }
+
+  [[nodiscard]] const Peer& get_peer() const { return peer_; }
+  [[nodiscard]] size_t get_pending_call_count() const { return pending_calls_.size(); }
+  // The time of the last received frame, or of the creation of the channel.
+  [[nodiscard]] LocalTime get_last_receive_time() const { return last_receive_time_; }
+
+  // For the owner's use: the client or server that this channel is bound to; 0 if none.
+  [[nodiscard]] uint64_t get_owner_id() const { return owner_id_; }
+  void set_owner_id(uint64_t owner_id) { owner_id_ = owner_id; }
+
+ private:
+  friend class Dispatcher;
+  using ReplyCallback = absl::AnyInvocable<void(Result<Frame>)>;
+  struct PendingCall {
+    ReplyCallback on_reply;
+    Timer timer;
+  };
+
+  template <typename M>
+  static Result<Response<M>> parse_response(Result<Frame> frame) {
+    if (!frame) return tl::unexpected(std::move(frame.error()));
+    Response<M> response;
+    if (!response.reply.ParseFromString(frame->body)) {
+      return make_error(ErrorCode::kInvalidArgument, "malformed reply to method {}", +M::ID);
+    }
+    response.payload = std::move(frame->payload);
+    return response;
+  }
+
+  void send_request(uint16_t method, const google::protobuf::MessageLite& request,
+                    BufferList payload, Duration timeout, ReplyCallback on_reply);
+  void send_reply(uint64_t call_id, const google::protobuf::MessageLite& reply, BufferList payload);
+  void send_error(uint64_t call_id, const Error& error);
+  void receive_frame(Frame frame);
+  void dispatch_request(Frame frame);
+  void complete_call(uint64_t call_id, Result<Frame> result);
+  void fail_channel(Error error);
+
+  Runtime& runtime_;
+  std::unique_ptr<Connection> connection_;
+  std::weak_ptr<Dispatcher*> dispatcher_;
+  Peer peer_;
+  Error close_reason_;
+  Callback on_close_;
+  absl::btree_map<uint64_t, PendingCall> pending_calls_;
+  uint64_t next_call_id_ = 1;
+  size_t running_request_count_ = 0;
+  LocalTime last_receive_time_;
+  uint64_t owner_id_ = 0;
+};
+
+template <typename M>
+Task<> Dispatcher::serve_request(const Handler<M>& handler, ChannelPointer channel, Frame frame) {
+  Call<M> call{.channel = channel};
+  if (!call.request.ParseFromString(frame.body)) {
+    channel->send_error(frame.call_id, {ErrorCode::kInvalidArgument,
+                                        fmt::format("malformed request for method {}", +M::ID)});
+    co_return;
+  }
+  if (!frame.payload.empty()) call.payload = std::move(frame.payload.front());
+  Result<Response<M>> response = co_await handler(std::move(call));
+  if (response) {
+    channel->send_reply(frame.call_id, response->reply, std::move(response->payload));
+  } else {
+    channel->send_error(frame.call_id, response.error());
+  }
+}
+
+}  // namespace leasefs::rpc

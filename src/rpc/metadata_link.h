@@ -1,0 +1,85 @@
+// A channel to whichever metadata server is active, and the cluster clock that it provides.
+#pragma once
+
+#include "common/cluster_clock.h"
+#include "rpc/channel.h"
+
+namespace leasefs::rpc {
+
+// Finds the active server with LOCATE and replaces the channel when it closes, or when the server
+// falls silent and another one holds a later term.
+class MetadataLink {
+ public:
+  struct Options {
+    std::vector<std::string> addresses;
+    // Serves the metadata server's callbacks; may be null.
+    Dispatcher* dispatcher = nullptr;
+    // Runs on each new channel before any other call, once the clock knows `term`; may be empty.
+    // On an error the link closes the channel and tries again.
+    std::function<Task<Status>(ChannelPointer channel, uint64_t term)> on_connect;
+  };
+
+  MetadataLink(Runtime& runtime, Network& network, Options options);
+
+  // Sends `request` until it gets an outcome: again after kRetryLater, and again on each new
+  // channel. After `timeout`, fails with kTimeout and the last cause in the message.
+  template <typename M>
+  Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout) {
+    Attempts attempts = start_attempts(timeout);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(ChannelPointer channel, co_await wait_for_channel(attempts));
+      auto response = co_await channel->call<M>(request, get_remaining_time(attempts));
+      if (response) co_return std::move(response->reply);
+      CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, channel, std::move(response.error())));
+    }
+  }
+
+  // Null until on_connect has succeeded, and while the link is searching.
+  [[nodiscard]] ChannelPointer get_channel() const;
+  // The latest term heard of; 0 before the first connection.
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] const ClusterClock& get_clock() const { return clock_; }
+  // Starts a clock probe unless one is running or the last one started less than `max_age` ago.
+  void request_probe(Duration max_age);
+  // Closes the channel, so that on_connect runs again on a new one.
+  void reconnect();
+
+ private:
+  struct Attempts {
+    LocalTime deadline;
+    Duration retry_delay;
+    std::string last_cause;
+  };
+  struct Candidate {
+    ChannelPointer channel;
+    uint64_t term = 0;
+  };
+
+  [[nodiscard]] Attempts start_attempts(Duration timeout) const;
+  [[nodiscard]] Duration get_remaining_time(const Attempts& attempts) const;
+  Task<Result<ChannelPointer>> wait_for_channel(Attempts& attempts);
+  Task<Status> prepare_retry(Attempts& attempts, ChannelPointer channel, Error error);
+
+  Task<> maintain_channel();
+  Task<> establish_channel(Candidate candidate);
+  Task<> locate_server(std::string address);
+  Task<> probe_clock(ChannelPointer channel);
+
+  Runtime& runtime_;
+  Network& network_;
+  Options options_;
+  ClusterClock clock_;
+  uint64_t term_ = 0;
+  ChannelPointer channel_;
+  bool is_established_ = false;
+  std::optional<Candidate> candidate_;
+  std::map<std::string, Error> connect_errors_;
+  LocalTime last_probe_time_;
+  bool is_probing_ = false;
+  Condition established_;
+  Condition link_changed_;
+  TaskScope search_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::rpc

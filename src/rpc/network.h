@@ -1,0 +1,75 @@
+// Authenticated, framed connections, behind an interface so that the simulator can replace TCP.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/units.h"
+
+namespace leasefs::rpc {
+
+inline constexpr size_t kMaxBodySize = 32 * kMiB;
+inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
+
+// Each role has the rights of those before it.
+enum class Role : uint8_t { kClient = 1, kOperator = 2, kServer = 3 };
+
+struct Peer {
+  Role role = Role::kClient;
+  std::optional<uint32_t> user_id;  // Set if the peer's key may act only as this user.
+  std::string address;
+};
+
+enum class FrameKind : uint8_t { kRequest = 1, kReply = 2, kError = 3 };
+
+struct Frame {
+  FrameKind kind = FrameKind::kRequest;
+  uint16_t method = 0;
+  uint64_t call_id = 0;
+  std::string body;    // A Protocol Buffers message.
+  BufferList payload;  // File data. On receipt: empty, or one buffer as from Buffer::allocate().
+};
+
+// Destroying a Connection closes it, may drop unsent frames, and ends its callbacks. It may be
+// destroyed from its own callbacks. No callback is invoked from within one of its methods.
+class Connection {
+ public:
+  struct Callbacks {
+    std::function<void(Frame)> on_frame;
+    std::function<void(Error)> on_close;  // Invoked at most once, and last.
+  };
+
+  virtual ~Connection() = default;
+
+  // Must be called once, in the callback that obtained the Connection.
+  virtual void start(Callbacks callbacks) = 0;
+  // Never blocks. The payload must not change until its last reference is released.
+  virtual void send(Frame frame) = 0;
+  [[nodiscard]] virtual const Peer& get_peer() const = 0;
+};
+
+// Destroying a Listener stops accepting; established connections stay open.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // The bound "host:port", with the chosen port if port 0 was requested.
+  [[nodiscard]] virtual std::string get_address() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // Returns at once. Frames are queued until the connection is established; a failure is reported
+  // through on_close. The peer of an outgoing connection always has Role::kServer.
+  virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   AcceptCallback on_accept) = 0;
+};
+
+}  // namespace leasefs::rpc
