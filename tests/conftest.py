@@ -1,0 +1,75 @@
+"""Fixtures for the tests that run real leasefs processes."""
+
+import contextlib
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.network import enter_private_network, has_network_privileges
+
+
+def pytest_addoption(parser):
+    parser.addoption("--soak", action="store_true", help="run the long, full-size variants")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    item.has_failed = getattr(item, "has_failed", False) or report.failed
+
+
+@pytest.fixture
+def is_soak(request):
+    return request.config.getoption("--soak")
+
+
+@pytest.fixture
+def work_directory(request):
+    """A directory under TMPDIR. After a failure its logs stay, and the data servers' disks go."""
+    directory = Path(tempfile.mkdtemp(prefix="leasefs-test-"))
+    directory.chmod(0o755)
+    yield directory
+    if not request.node.has_failed:
+        shutil.rmtree(directory)
+        return
+    for disk in directory.glob("cluster*/*/data*"):
+        shutil.rmtree(disk, ignore_errors=True)
+    print(f"logs of the failed test: {directory}")
+
+
+@pytest.fixture
+def start_cluster(work_directory, request):
+    """Returns a function that takes the arguments of Cluster and starts one.
+
+    As root, the test runs in a network namespace of its own. Afterwards every cluster is stopped,
+    and the test fails if a node has crashed.
+    """
+    clusters = []
+
+    def start(**options):
+        if options.get("is_partitionable") and not has_network_privileges():
+            pytest.skip("partitions need root and network namespaces")
+        cluster = Cluster(work_directory / f"cluster{len(clusters)}", **options)
+        clusters.append(cluster)
+        stack.callback(cluster.shut_down)
+        cluster.start_all_nodes()
+        return cluster
+
+    with contextlib.ExitStack() as stack:
+        if has_network_privileges():
+            stack.enter_context(enter_private_network())
+        yield start
+        crashes = [f"{node} exited" for cluster in clusters for node in cluster.find_exited_nodes()]
+    crashes += [line for cluster in clusters for line in cluster.find_crash_reports()]
+    if crashes:
+        request.node.has_failed = True
+        pytest.fail("\n".join(crashes))
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A running cluster with 4 data servers, 3 metadata servers and default settings."""
+    return start_cluster()

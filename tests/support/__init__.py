@@ -1,0 +1,1 @@
+"""Control of local leasefs clusters and clients, for tests."""

@@ -1,0 +1,255 @@
+"""A local cluster, controlled through the `leasefs` program and signals."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+from support.build import BINARY
+from support.mount import Mount
+from support.network import Firewall, list_listening_ports
+from support.processes import is_process_running, kill_processes, wait_until
+
+CRASH_PATTERN = re.compile(
+    r"Sanitizer|runtime error:|check failed|terminate called|^panic: |\*\*\* SIG", re.IGNORECASE)
+
+
+class Cluster:
+    """Nodes are named as by `leasefs cluster`: ds0.., mds0.. and etcd0...
+
+    Further `options` become flags of `cluster up`: repair_delay="2s" gives --repair-delay 2s. With
+    `is_partitionable`, `firewall` can separate the nodes and named clients from each other.
+    """
+
+    def __init__(self, directory, data_servers=4, is_partitionable=False, **options):
+        self.directory = directory
+        self.config_path = directory / "client.toml"
+        self.environment = {**os.environ, "LEASEFS_CONFIG": str(self.config_path)}
+        self.firewall = Firewall() if is_partitionable else None
+        self._options = {"data_servers": data_servers, **options}
+        self._stopped_nodes = set()
+        self._mount_count = 0
+        self._cleanups = contextlib.ExitStack()
+
+    # Commands.
+
+    def run_command(self, *arguments, check=True, timeout=600, **options):
+        """Runs `leasefs ARGUMENTS` against this cluster and returns the CompletedProcess."""
+        result = subprocess.run([BINARY, *map(str, arguments)], env=self.environment, text=True,
+                                capture_output=True, timeout=timeout, **options)
+        assert not check or result.returncode == 0, (
+            f"leasefs {arguments} exited with {result.returncode}:\n"
+            f"{result.stdout[-2000:]}\n{result.stderr[-4000:]}")
+        return result
+
+    def run_json_command(self, *arguments, **options):
+        return parse_json_output(self.run_command(*arguments, "--json", **options).stdout)
+
+    def start_process(self, command, name, **options):
+        """Starts a client process that logs to NAME.log and is killed with the cluster."""
+        with open(self.get_client_log_path(name), "ab") as log:
+            options = {"stdout": log, "stderr": log, "env": self.environment, **options}
+            process = subprocess.Popen([*map(str, command)], group=self.get_group_id(name),
+                                       start_new_session=True, **options)
+        self._cleanups.callback(_kill_process_group, process)
+        return process
+
+    def mount(self, *arguments, name=None):
+        """Returns a new Mount, which is unmounted with the cluster."""
+        name = name or f"mount{self._mount_count}"
+        self._mount_count += 1
+        mount = Mount(self.config_path, self.directory.parent / f"{self.directory.name}-{name}",
+                      self.get_client_log_path(name), arguments, self.get_group_id(name))
+        self._cleanups.callback(mount.unmount)
+        return mount
+
+    def get_client_log_path(self, name):
+        return self.directory / f"{name}.log"
+
+    def get_group_id(self, name):
+        return self.firewall.get_group_id(name) if self.firewall else None
+
+    # Status.
+
+    def get_status(self):
+        return self.run_json_command("status")
+
+    def wait_for_status(self, predicate, description, timeout=120):
+        """Returns the first status that satisfies `predicate`. Failed commands are repeated."""
+        latest = None
+
+        def get_matching_status():
+            nonlocal latest
+            latest = self.run_command("status", "--json", check=False, timeout=timeout + 60)
+            status = latest.returncode == 0 and parse_json_output(latest.stdout)
+            return status and predicate(status) and status
+
+        try:
+            return wait_until(get_matching_status, description, timeout)
+        except AssertionError as error:
+            raise AssertionError(f"{error}; last status: {latest.stdout}{latest.stderr}") from None
+
+    def wait_for_server_state(self, node, state):
+        return self.wait_for_status(
+            lambda status: get_server_status(status, node).get("state") == state,
+            f"{node} is {state}")
+
+    def wait_until_healthy(self):
+        """Waits until the status reflects every stopped data server, and redundancy is full."""
+        def is_healthy(status):
+            return not status["in_grace"] and status["degraded_stripe_count"] == 0 and all(
+                get_server_status(status, node).get("state", "down") != "down"
+                for node in self.list_nodes("ds") if node not in self._stopped_nodes) and all(
+                get_server_status(status, node).get("state") != "up"
+                for node in self._stopped_nodes)
+
+        return self.wait_for_status(is_healthy, "the cluster is healthy")
+
+    def get_active_metadata_server(self):
+        return self.wait_for_status(bool, "a server is active")["active_metadata_server"]
+
+    # Nodes.
+
+    def list_nodes(self, prefix=""):
+        return sorted(path.name for path in self.directory.glob(f"{prefix}*")
+                      if re.fullmatch(r"(ds|mds|etcd)\d+", path.name))
+
+    def get_pid(self, node):
+        """Returns None if the node is not running."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            pid = int((self.directory / node / "pid").read_text())
+            return pid if node not in self._stopped_nodes and is_process_running(pid) else None
+
+    def read_log(self, node):
+        return (self.directory / node / "log").read_text(errors="replace")
+
+    def start_all_nodes(self):
+        """Starts the nodes that are not running, and waits until the cluster is ready."""
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in self._options.items()]
+        started_nodes = [node for node in self.list_nodes() if not self.get_pid(node)]
+        self._stopped_nodes.clear()
+        if self.firewall and started_nodes:
+            self._start_nodes_concurrently(started_nodes)
+        is_new = not self.config_path.exists()
+        self.run_command("cluster", "up", "--dir", self.directory, *flags)
+        if self.firewall and is_new:
+            # `cluster up` has given every node the same group id.
+            self.kill_nodes(*self.list_nodes())
+            self.start_all_nodes()
+
+    def start_node(self, node):
+        """Restarts a node, or adds a data server."""
+        self._stopped_nodes.discard(node)
+        self.run_command("cluster", "start", "--dir", self.directory, node,
+                         group=self.get_group_id(node))
+        if self.firewall:
+            self.firewall.set_ports(node, wait_until(
+                lambda: list_listening_ports(self.get_pid(node)), f"{node} listens"))
+
+    def kill_nodes(self, *nodes):
+        pids = [pid for pid in map(self.get_pid, nodes) if pid]
+        self._stopped_nodes.update(nodes)
+        kill_processes(pids)
+
+    def stop_node(self, node):
+        """Sends SIGTERM and waits for the exit."""
+        pid = self.get_pid(node)
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(pid), f"{node} exits after SIGTERM")
+        self._stopped_nodes.add(node)
+
+    def pause_node(self, node):
+        os.kill(self.get_pid(node), signal.SIGSTOP)
+
+    def resume_node(self, node):
+        os.kill(self.get_pid(node), signal.SIGCONT)
+
+    def isolate_node(self, node, client_names=()):
+        """Cuts `node` off from the other nodes and from `client_names`, until firewall.heal()."""
+        others = [other for other in self.list_nodes() if other != node]
+        self.firewall.partition([node], [*others, *client_names])
+
+    def _start_nodes_concurrently(self, nodes):
+        with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
+            list(pool.map(self.start_node, nodes))
+
+    # Disks.
+
+    def get_disk_path(self, node):
+        return self.directory / node / "data"
+
+    def get_disk_usage(self, *nodes):
+        """Returns the allocated bytes on the disks of `nodes`, by default of all data servers."""
+        total_bytes = 0
+        for node in nodes or self.list_nodes("ds"):
+            for directory, _, names in os.walk(self.get_disk_path(node)):
+                for name in names:
+                    with contextlib.suppress(FileNotFoundError):
+                        total_bytes += os.stat(os.path.join(directory, name)).st_blocks * 512
+        return total_bytes
+
+    def wipe_disk(self, node):
+        """Kills the node and empties its disk."""
+        self.kill_nodes(node)
+        shutil.rmtree(self.get_disk_path(node))
+        self.get_disk_path(node).mkdir(mode=0o700)
+
+    def copy_disk(self, node):
+        """Kills the node and saves a copy of its disk for restore_disk()."""
+        self.kill_nodes(node)
+        copy_path = self.get_disk_path(node).with_suffix(".old")
+        shutil.rmtree(copy_path, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.get_disk_path(node), copy_path], check=True)
+
+    def restore_disk(self, node):
+        """Kills the node and replaces its disk with the copy."""
+        self.kill_nodes(node)
+        shutil.rmtree(self.get_disk_path(node))
+        self.get_disk_path(node).with_suffix(".old").rename(self.get_disk_path(node))
+
+    # The end of a test.
+
+    def find_exited_nodes(self):
+        """Returns the nodes that are not running although this object did not stop them."""
+        return [node for node in self.list_nodes()
+                if node not in self._stopped_nodes and not self.get_pid(node)]
+
+    def expect_exit(self, node):
+        """Declares that something else has stopped `node`."""
+        if not self.get_pid(node):
+            self._stopped_nodes.add(node)
+
+    def find_crash_reports(self):
+        return [f"{path}: {line}"
+                for path in [*self.directory.glob("*/log"), *self.directory.glob("*.log")]
+                for line in path.read_text(errors="replace").splitlines()
+                if CRASH_PATTERN.search(line)]
+
+    def shut_down(self):
+        try:
+            self._cleanups.close()
+        finally:
+            self.kill_nodes(*self.list_nodes())
+
+
+def parse_json_output(output):
+    """Accepts one JSON document, or progress lines followed by one line of JSON."""
+    try:
+        return json.loads(output)
+    except json.JSONDecodeError:
+        return json.loads(output.splitlines()[-1])
+
+
+def get_server_status(status, node):
+    """Returns the entry of data server `node`; an empty one if it has never registered."""
+    return next((server for server in status["data_servers"] if server["name"] == node), {})
+
+
+def _kill_process_group(process):
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()

@@ -1,0 +1,30 @@
+"""A FUSE mount in a process of its own."""
+
+import os
+import subprocess
+
+from support.build import BINARY
+from support.processes import wait_until
+
+
+class Mount:
+    """`path` is the mount point and `process` the FUSE daemon, which logs to `log_path`."""
+
+    def __init__(self, config_path, path, log_path, arguments=(), group_id=None):
+        self.path = path
+        path.mkdir(parents=True, exist_ok=True)
+        command = [BINARY, "mount", "--foreground", "--config", config_path, *arguments, path]
+        with open(log_path, "ab") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, group=group_id)
+        wait_until(lambda: self.process.poll() is not None or os.path.ismount(path),
+                   f"{path} is mounted")
+        assert self.process.poll() is None, f"mount failed: {log_path.read_text()}"
+
+    def unmount(self):
+        """Also cleans up after a daemon that was killed or paused. May be repeated."""
+        subprocess.run(["fusermount3", "-u", "-z", "-q", self.path], capture_output=True)
+        try:
+            self.process.wait(10)
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+            self.process.wait()

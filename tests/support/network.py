@@ -1,0 +1,100 @@
+"""A private network namespace, and partitions between the processes inside it.
+
+Every process uses the loopback address, so the firewall identifies the initiator of a connection
+by its group id, and the acceptor by its port.
+"""
+
+import contextlib
+import ctypes
+import functools
+import os
+import re
+import subprocess
+
+CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+@functools.cache
+def has_network_privileges():
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "true"]).returncode == 0
+
+
+def _check_result(result, operation):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), f"{operation} failed")
+
+
+def _get_namespace_id():
+    return os.stat("/proc/thread-self/ns/net").st_ino
+
+
+_INITIAL_NAMESPACE_ID = _get_namespace_id()
+
+
+@contextlib.contextmanager
+def enter_private_network():
+    """Moves this thread, and the threads and processes that it starts, to a new namespace."""
+    with open("/proc/thread-self/ns/net") as original:
+        _check_result(_libc.unshare(CLONE_NEWNET), "unshare")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            _check_result(_libc.setns(original.fileno(), CLONE_NEWNET), "setns")
+
+
+def list_listening_ports(pid):
+    sockets = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+    return sorted(
+        int(re.search(r":(\d+)\s", line)[1]) for line in sockets if f"pid={pid}," in line)
+
+
+class Firewall:
+    """Drops packets between named endpoints, silently and in one direction at a time."""
+
+    FIRST_GROUP_ID = 61000
+
+    def __init__(self):
+        assert _get_namespace_id() != _INITIAL_NAMESPACE_ID, "not in a private network namespace"
+        self._group_ids = {}
+        self._ports = {}
+        self._apply_rules("""
+            table inet partitions {
+                chain mark_initiator {
+                    type filter hook output priority 0
+                    ct state new ct mark set meta skgid
+                }
+                chain drop_packets { type filter hook input priority 0; }
+            }""")
+
+    def get_group_id(self, name):
+        """Returns the group id under which the processes of endpoint `name` must run."""
+        return self._group_ids.setdefault(name, self.FIRST_GROUP_ID + len(self._group_ids))
+
+    def set_ports(self, name, ports):
+        self._ports[name] = ports
+
+    def block_traffic(self, senders, receivers):
+        rules = []
+        for sender in senders:
+            for receiver in receivers:
+                rules += self._match_packets(sender, "dport", receiver)
+                rules += self._match_packets(receiver, "sport", sender)
+        self._apply_rules(
+            "\n".join(f"add rule inet partitions drop_packets {rule} drop" for rule in rules))
+
+    def partition(self, first_side, second_side):
+        self.block_traffic(first_side, second_side)
+        self.block_traffic(second_side, first_side)
+
+    def heal(self):
+        self._apply_rules("flush chain inet partitions drop_packets")
+
+    def _match_packets(self, initiator, port_field, acceptor):
+        return [f"ct mark {self.get_group_id(initiator)} tcp {port_field} {port}"
+                for port in self._ports.get(acceptor, [])]
+
+    @staticmethod
+    def _apply_rules(script):
+        subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True)

@@ -1,0 +1,44 @@
+"""Polling and process utilities."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+
+def wait_until(get_value, description, timeout=120):
+    """Returns the first true result of get_value(). Fails after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"timeout of {timeout} s while waiting until {description}")
+        time.sleep(0.05)
+    return value
+
+
+def read_process_status(pid):
+    """Returns the fields of /proc/PID/status; none if the process does not exist."""
+    try:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except (FileNotFoundError, ProcessLookupError):
+        return {}
+    return {name: value.strip() for name, value in (line.split(":", 1) for line in lines)}
+
+
+def is_process_running(pid):
+    """A zombie counts as running until its last thread has released its files."""
+    status = read_process_status(pid)
+    return bool(status) and (status["State"][0] not in "ZX" or int(status["Threads"]) > 1)
+
+
+def get_resident_bytes(pid):
+    return int(read_process_status(pid)["VmRSS"].split()[0]) * 1024
+
+
+def kill_processes(pids):
+    """Sends SIGKILL to all of `pids` at once, and waits for their exit."""
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_process_running, pids)), f"processes {pids} exit")
