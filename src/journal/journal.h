@@ -23,7 +23,7 @@ class StateMachine {
 
   // Every earlier record has been applied, and every earlier leader lease has ended.
   virtual void start_term(uint64_t term) = 0;
-  // Another node leads. The state may contain records that were never stored, so restore_state()
+  // Another node may lead. The state may contain records that were never stored, so restore_state()
   // follows. The callee must cancel every task that uses the Journal or the state.
   virtual void end_term() = 0;
 };
@@ -31,6 +31,9 @@ class StateMachine {
 struct JournalOptions {
   Duration leader_lease = 1s;
   Duration heartbeat_interval = 200ms;
+  // A leader that cannot store an entry for this long ends its term, so that its clients look for
+  // a successor.
+  Duration resign_timeout = 3s;
   // A snapshot is saved after this many entries, or after this many bytes and at least the size of
   // the previous snapshot.
   uint64_t snapshot_entry_count = 20'000;
@@ -51,8 +54,8 @@ class Journal {
 
   // Completes once every record appended so far is stored and this node is known to have led at an
   // instant during the call. Anything computed from the state before the call may then be revealed.
-  // Does not suspend if no record is pending and the leader lease holds. Waiters resume in FIFO
-  // order, and never after end_term().
+  // Does not suspend if no record or waiter is pending and the leader lease holds. Waiters resume
+  // in FIFO order, and never after end_term().
   Task<> wait_until_durable();
 
   // The size of the records that are not stored yet, for overload control.

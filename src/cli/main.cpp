@@ -1,0 +1,41 @@
+// The entry point of the `leasefs` program.
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+
+namespace {
+
+// Servers and benchmarks hold thousands of connections, far above the usual soft limit of 1024.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Standard output is reserved for results. SPDLOG_LEVEL overrides the level.
+void configure_logging() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("leasefs"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$: %v");
+  spdlog::cfg::load_env_levels();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  raise_open_file_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  configure_logging();
+
+  CLI::App app("A parallel file system for shared-file checkpoints", "leasefs");
+  app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
+  app.require_subcommand(1);
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

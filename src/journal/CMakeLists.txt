@@ -1,0 +1,1 @@
+leasefs_add_component(journal leasefs_common protobuf::libprotobuf)

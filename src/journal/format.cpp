@@ -1,0 +1,101 @@
+#include "journal/format.h"
+
+#include <bit>
+#include <cstring>
+
+#include "common/checksum.h"
+
+namespace leasefs::journal {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+struct SnapshotFooter {
+  uint64_t index;
+  uint64_t term;
+  int64_t leader_lease_ns;
+};
+
+template <typename T>
+void append_field(std::string& bytes, const T& value) {
+  bytes.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+template <typename T>
+Result<T> remove_last_field(std::string_view& bytes) {
+  if (bytes.size() < sizeof(T)) return make_error(ErrorCode::kCorrupt, "data is truncated");
+  T value;
+  std::memcpy(&value, bytes.data() + bytes.size() - sizeof(T), sizeof(T));
+  bytes.remove_suffix(sizeof(T));
+  return value;
+}
+
+std::string append_trailer(std::string bytes) {
+  append_field(bytes, kFormatVersion);
+  append_field(bytes, compute_crc32c(bytes));
+  return bytes;
+}
+
+Result<std::string_view> remove_trailer(std::string_view bytes) {
+  ASSIGN_OR_RETURN(uint32_t checksum, remove_last_field<uint32_t>(bytes));
+  if (checksum != compute_crc32c(bytes)) {
+    return make_error(ErrorCode::kCorrupt, "checksum mismatch");
+  }
+  ASSIGN_OR_RETURN(uint32_t version, remove_last_field<uint32_t>(bytes));
+  if (version != kFormatVersion) {
+    return make_error(ErrorCode::kNotSupported, "format version is {}; this program reads {}",
+                      version, kFormatVersion);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
+  index = entry.index();
+  term = entry.term();
+  leader_lease = Duration(entry.leader_lease_ns());
+  if (entry.snapshot_index() > snapshot_index) {
+    snapshot_index = entry.snapshot_index();
+    snapshot_size = entry.snapshot_size();
+    bytes_since_snapshot = 0;
+  }
+  bytes_since_snapshot += stored_size;
+}
+
+std::string encode_entry(const Entry& entry) {
+  return append_trailer(entry.SerializeAsString());
+}
+
+Result<Entry> decode_entry(std::string_view bytes) {
+  ASSIGN_OR_RETURN(std::string_view message, remove_trailer(bytes));
+  Entry entry;
+  if (!entry.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      (entry.is_continued() && entry.fragments().empty())) {
+    return make_error(ErrorCode::kCorrupt, "malformed message");
+  }
+  return entry;
+}
+
+Snapshot encode_snapshot(const LogPosition& position, std::string state) {
+  append_field(state, SnapshotFooter{position.index, position.term, position.leader_lease.count()});
+  return {position.index, append_trailer(std::move(state))};
+}
+
+Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot) {
+  if (snapshot.index == 0) return DecodedSnapshot{};
+  ASSIGN_OR_RETURN(std::string_view state, remove_trailer(snapshot.bytes));
+  ASSIGN_OR_RETURN(SnapshotFooter footer, remove_last_field<SnapshotFooter>(state));
+  if (footer.index != snapshot.index) {
+    return make_error(ErrorCode::kCorrupt, "snapshot {} contains index {}", snapshot.index,
+                      footer.index);
+  }
+  return DecodedSnapshot{{.index = footer.index,
+                          .term = footer.term,
+                          .leader_lease = Duration(footer.leader_lease_ns),
+                          .snapshot_index = footer.index,
+                          .snapshot_size = snapshot.bytes.size()},
+                         state};
+}
+
+}  // namespace leasefs::journal

@@ -1,0 +1,39 @@
+// The stored forms of entries and snapshots. Both end with a trailer of two little-endian 32-bit
+// fields: the format version, and the CRC32C of everything before that checksum.
+#pragma once
+
+#include "journal/entry.pb.h"
+#include "journal/store.h"
+
+namespace leasefs::journal {
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+// What a node knows about the log up to one entry.
+struct LogPosition {
+  uint64_t index = 0;
+  uint64_t term = 0;
+  Duration leader_lease{};
+  uint64_t snapshot_index = 0;
+  uint64_t snapshot_size = 0;
+  uint64_t bytes_since_snapshot = 0;
+
+  void advance_to(const Entry& entry, size_t stored_size);
+};
+
+std::string encode_entry(const Entry& entry);
+// Fails with kCorrupt, or with kNotSupported for another format version.
+Result<Entry> decode_entry(std::string_view bytes);
+
+// Appends the index, term and leader lease of `position` (64 bits each) and the trailer to `state`.
+Snapshot encode_snapshot(const LogPosition& position, std::string state);
+
+struct DecodedSnapshot {
+  LogPosition position;
+  std::string_view state;  // Points into the Snapshot.
+};
+
+// A snapshot with index 0 decodes to the empty state. Fails like decode_entry().
+Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot);
+
+}  // namespace leasefs::journal

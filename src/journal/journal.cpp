@@ -1,0 +1,126 @@
+#include "journal/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/cluster_clock.h"
+#include "journal/leader.h"
+#include "journal/replayer.h"
+
+namespace leasefs::journal {
+namespace {
+
+constexpr Duration kTransientErrorDelay = 50ms;
+constexpr Duration kPermanentErrorDelay = 1s;
+constexpr Duration kLogInterval = 5s;
+
+}  // namespace
+
+// Alternates between the roles of standby and leader.
+class Journal::Implementation {
+ public:
+  Implementation(Runtime& runtime, Store& store, StateMachine& state_machine,
+                 JournalOptions options)
+      : runtime_(runtime),
+        store_(store),
+        state_machine_(state_machine),
+        options_(options),
+        replayer_(store, state_machine) {
+    scope_.spawn(run_roles());
+  }
+
+  Leader& get_leader() {
+    LEASEFS_CHECK(leader_.has_value());
+    return *leader_;
+  }
+
+ private:
+  Task<> run_roles() {
+    co_await sleep_for(runtime_, 0s);
+    while (true) {
+      Status status = co_await replayer_.load_snapshot();
+      if (status) status = co_await follow_until_elected();
+      if (status) {
+        co_await lead_term();
+      } else if (!has_error(status, ErrorCode::kTrimmed)) {
+        co_await back_off(status.error());
+      }
+    }
+  }
+
+  Task<Status> follow_until_elected() {
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await follow_until_lease_ends());
+      leader_.emplace(runtime_, store_, state_machine_, options_, replayer_.get_position());
+      if (co_await leader_->win_election()) co_return {};
+      leader_.reset();
+    }
+  }
+
+  // A failed read restarts the wait: the leader probably cannot reach the Store either, and should
+  // keep its term when the Store returns.
+  Task<Status> follow_until_lease_ends() {
+    LocalTime silence_start = runtime_.get_time();
+    while (true) {
+      Duration lease = replayer_.get_position().leader_lease;
+      LocalTime lease_end = silence_start + (lease > 0s ? lease + get_max_drift(lease) : 0s);
+      Result<size_t> entry_count = co_await replayer_.replay_entries(
+          std::max<Duration>(lease_end - runtime_.get_time(), 0s));
+      if (!entry_count) {
+        if (!is_transient(entry_count.error())) co_return tl::unexpected(entry_count.error());
+        co_await back_off(entry_count.error());
+      }
+      if (entry_count != size_t{0}) {
+        silence_start = runtime_.get_time();
+      } else if (runtime_.get_time() >= lease_end) {
+        co_return {};
+      }
+    }
+  }
+
+  Task<> lead_term() {
+    spdlog::info("won the election for term {}", leader_->get_term());
+    state_machine_.start_term(leader_->get_term());
+    Error cause = co_await leader_->run_term();
+    spdlog::warn("term {} has ended: {}", leader_->get_term(), cause.message);
+    state_machine_.end_term();
+    leader_.reset();
+  }
+
+  Task<> back_off(Error error) {
+    if (!last_log_time_ || runtime_.get_time() - *last_log_time_ >= kLogInterval) {
+      last_log_time_ = runtime_.get_time();
+      spdlog::log(is_transient(error) ? spdlog::level::warn : spdlog::level::err,
+                  "cannot read the journal: {}", error.message);
+    }
+    co_await sleep_for(runtime_, is_transient(error) ? kTransientErrorDelay : kPermanentErrorDelay);
+  }
+
+  Runtime& runtime_;
+  Store& store_;
+  StateMachine& state_machine_;
+  JournalOptions options_;
+  Replayer replayer_;
+  std::optional<Leader> leader_;
+  std::optional<LocalTime> last_log_time_;
+  TaskScope scope_;
+};
+
+Journal::Journal(Runtime& runtime, Store& store, StateMachine& state_machine,
+                 JournalOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, store, state_machine, options)) {}
+
+Journal::~Journal() = default;
+
+void Journal::append_record(std::string record) {
+  implementation_->get_leader().append_record(std::move(record));
+}
+
+Task<> Journal::wait_until_durable() {
+  return implementation_->get_leader().wait_until_durable();
+}
+
+uint64_t Journal::get_pending_bytes() const {
+  return implementation_->get_leader().get_pending_bytes();
+}
+
+}  // namespace leasefs::journal

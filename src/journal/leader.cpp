@@ -1,0 +1,159 @@
+#include "journal/leader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::journal {
+namespace {
+
+// Upper bounds on the encoded size of an entry without fragments, and of a fragment's tag and size.
+constexpr size_t kEntryOverhead = 128;
+constexpr size_t kFragmentOverhead = 4;
+
+constexpr Duration kAppendRetryDelay = 20ms;
+constexpr Duration kSnapshotRetryDelay = 5s;
+
+}  // namespace
+
+Leader::Leader(Runtime& runtime, Store& store, StateMachine& state_machine,
+               const JournalOptions& options, const LogPosition& position)
+    : runtime_(runtime),
+      store_(store),
+      state_machine_(state_machine),
+      options_(options),
+      position_(position),
+      term_(position.term + 1),
+      writer_id_(runtime.generate_random()),
+      saved_snapshot_index_(position.snapshot_index),
+      saved_snapshot_size_(position.snapshot_size),
+      record_queued_(runtime),
+      entry_stored_(runtime) {
+  scope_.spawn(resume_waiters());
+}
+
+Task<Status> Leader::win_election() {
+  return append_entry(build_entry());
+}
+
+Task<Error> Leader::run_term() {
+  while (true) {
+    Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
+    if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
+    if (is_snapshot_due()) {
+      is_saving_snapshot_ = true;
+      captured_state_ = {appended_record_count_, state_machine_.serialize_state()};
+    }
+    if (Status status = co_await append_entry(build_entry()); !status) co_return status.error();
+    if (captured_state_ && captured_state_->record_count == stored_record_count_) {
+      scope_.spawn(save_snapshot(encode_snapshot(position_, std::move(captured_state_->bytes))));
+      captured_state_.reset();
+    }
+  }
+}
+
+void Leader::append_record(std::string record) {
+  pending_bytes_ += record.size();
+  ++appended_record_count_;
+  queue_.push_back(std::move(record));
+  record_queued_.notify_all();
+}
+
+Task<> Leader::wait_until_durable() {
+  Barrier barrier{appended_record_count_, runtime_.get_time()};
+  if (barriers_.empty() && is_satisfied(barrier)) co_return;
+  barrier.waiter = std::make_shared<internal::Waiter>();
+  barriers_.push_back(barrier);
+  co_await internal::WaitAwaiter(runtime_, barrier.waiter, kNoTimeout);
+}
+
+// An entry ends where a captured state does, so that the snapshot matches the entry's index.
+Entry Leader::build_entry() {
+  Entry entry;
+  entry.set_index(position_.index + 1);
+  entry.set_term(term_);
+  entry.set_writer_id(writer_id_);
+  entry.set_leader_lease_ns(options_.leader_lease.count());
+  entry.set_snapshot_index(saved_snapshot_index_);
+  entry.set_snapshot_size(saved_snapshot_size_);
+
+  uint64_t record_count =
+      captured_state_ ? captured_state_->record_count - stored_record_count_ : queue_.size();
+  size_t free_bytes = Store::kMaxEntrySize - kEntryOverhead;
+  for (; record_count > 0 && free_bytes > kFragmentOverhead; --record_count) {
+    const std::string& record = queue_.front();
+    size_t length = std::min(record.size() - front_offset_, free_bytes - kFragmentOverhead);
+    entry.add_fragments(record.data() + front_offset_, length);
+    free_bytes -= length + kFragmentOverhead;
+    front_offset_ += length;
+    if (front_offset_ < record.size()) {
+      entry.set_is_continued(true);
+      break;
+    }
+    queue_.pop_front();
+    front_offset_ = 0;
+  }
+  return entry;
+}
+
+Task<Status> Leader::append_entry(Entry entry) {
+  // Any attempt may be the one that stores the entry, so the lease starts at the first.
+  LocalTime start_time = runtime_.get_time();
+  std::string bytes = encode_entry(entry);
+  Result<bool> is_stored = co_await store_.append_entry(entry.index(), bytes);
+  // A process that was paused retries at least once, so that a pause alone does not end the term.
+  LocalTime deadline = std::max(start_time + options_.resign_timeout, runtime_.get_time());
+  while (!is_stored && runtime_.get_time() <= deadline) {
+    co_await sleep_for(runtime_, kAppendRetryDelay);
+    is_stored = co_await store_.append_entry(entry.index(), bytes);
+  }
+  CO_RETURN_IF_ERROR(is_stored);
+  if (!*is_stored) {
+    co_return make_error(ErrorCode::kNotActive, "another server wrote entry {}", entry.index());
+  }
+
+  last_append_time_ = start_time;
+  position_.advance_to(entry, bytes.size());
+  stored_record_count_ += entry.fragments_size() - (entry.is_continued() ? 1 : 0);
+  for (const std::string& fragment : entry.fragments()) pending_bytes_ -= fragment.size();
+  entry_stored_.notify_all();
+  co_return {};
+}
+
+bool Leader::is_satisfied(const Barrier& barrier) const {
+  return barrier.record_count <= stored_record_count_ &&
+         barrier.call_time < last_append_time_ + options_.leader_lease;
+}
+
+// Resumes inline, because a posted resumption could be overtaken or outlive the term.
+Task<> Leader::resume_waiters() {
+  while (true) {
+    co_await entry_stored_.wait();
+    while (!barriers_.empty() && is_satisfied(barriers_.front())) {
+      std::shared_ptr<internal::Waiter> waiter = std::move(barriers_.front().waiter);
+      barriers_.pop_front();
+      waiter->resume();
+    }
+  }
+}
+
+bool Leader::is_snapshot_due() const {
+  if (is_saving_snapshot_ || position_.snapshot_index < saved_snapshot_index_) return false;
+  return position_.index - position_.snapshot_index >= options_.snapshot_entry_count ||
+         position_.bytes_since_snapshot >=
+             std::max(options_.snapshot_bytes, position_.snapshot_size);
+}
+
+Task<> Leader::save_snapshot(Snapshot snapshot) {
+  uint64_t index = snapshot.index;
+  uint64_t size = snapshot.bytes.size();
+  if (Status status = co_await store_.save_snapshot(std::move(snapshot))) {
+    spdlog::info("saved journal snapshot {} ({})", index, format_size(size));
+    saved_snapshot_index_ = index;
+    saved_snapshot_size_ = size;
+  } else {
+    spdlog::warn("cannot save journal snapshot {}: {}", index, status.error().message);
+    co_await sleep_for(runtime_, kSnapshotRetryDelay);
+  }
+  is_saving_snapshot_ = false;
+}
+
+}  // namespace leasefs::journal

@@ -1,0 +1,76 @@
+// One node's candidacy for a term and, if it wins, the appends of that term.
+#pragma once
+
+#include <deque>
+
+#include "journal/format.h"
+#include "journal/journal.h"
+
+namespace leasefs::journal {
+
+class Leader {
+ public:
+  // `position` is the end of the log, and the leader lease of that entry has ended.
+  Leader(Runtime& runtime, Store& store, StateMachine& state_machine, const JournalOptions& options,
+         const LogPosition& position);
+
+  // Appends the first entry of the term, or fails like run_term().
+  Task<Status> win_election();
+  // Stores records, heartbeats and snapshots until another node has appended or the Store has been
+  // unavailable for `resign_timeout`. Returns the cause.
+  Task<Error> run_term();
+
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+
+  // See Journal.
+  void append_record(std::string record);
+  Task<> wait_until_durable();
+  [[nodiscard]] uint64_t get_pending_bytes() const { return pending_bytes_; }
+
+ private:
+  // Satisfied once `record_count` records are stored and the leader lease extends past `call_time`.
+  struct Barrier {
+    uint64_t record_count;
+    LocalTime call_time;
+    std::shared_ptr<internal::Waiter> waiter;
+  };
+  // The state after `record_count` records, which must be stored before the snapshot is.
+  struct CapturedState {
+    uint64_t record_count;
+    std::string bytes;
+  };
+
+  Entry build_entry();
+  Task<Status> append_entry(Entry entry);
+  [[nodiscard]] bool is_satisfied(const Barrier& barrier) const;
+  Task<> resume_waiters();
+  [[nodiscard]] bool is_snapshot_due() const;
+  Task<> save_snapshot(Snapshot snapshot);
+
+  Runtime& runtime_;
+  Store& store_;
+  StateMachine& state_machine_;
+  JournalOptions options_;
+  LogPosition position_;
+  uint64_t term_;
+  uint64_t writer_id_;
+  LocalTime last_append_time_;  // When the last stored entry was first sent.
+
+  std::deque<std::string> queue_;
+  size_t front_offset_ = 0;  // The bytes of the first queued record that earlier entries hold.
+  uint64_t appended_record_count_ = 0;
+  uint64_t stored_record_count_ = 0;
+  uint64_t pending_bytes_ = 0;
+  std::deque<Barrier> barriers_;
+
+  std::optional<CapturedState> captured_state_;
+  bool is_saving_snapshot_ = false;
+  uint64_t saved_snapshot_index_;
+  uint64_t saved_snapshot_size_;
+
+  Condition record_queued_;
+  Condition entry_stored_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::journal

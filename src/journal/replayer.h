@@ -1,0 +1,34 @@
+// Brings a state machine up to date from a Store.
+#pragma once
+
+#include "journal/format.h"
+#include "journal/journal.h"
+
+namespace leasefs::journal {
+
+// True for the errors after which a Store call may simply be repeated.
+bool is_transient(const Error& error);
+
+class Replayer {
+ public:
+  Replayer(Store& store, StateMachine& state_machine)
+      : store_(store), state_machine_(state_machine) {}
+
+  // Replaces the state with the latest snapshot.
+  Task<Status> load_snapshot();
+  // Applies the next page of entries, waiting up to `wait` for one, and returns their count. After
+  // an error that is not transient, load_snapshot() must come first.
+  Task<Result<size_t>> replay_entries(Duration wait);
+
+  [[nodiscard]] const LogPosition& get_position() const { return position_; }
+
+ private:
+  Status apply_entry(std::string_view bytes);
+
+  Store& store_;
+  StateMachine& state_machine_;
+  LogPosition position_;
+  std::string partial_record_;
+};
+
+}  // namespace leasefs::journal
