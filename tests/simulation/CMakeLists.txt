@@ -1,0 +1,2 @@
+leasefs_add_component(simulation leasefs_rpc absl::cleanup)
+target_include_directories(leasefs_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

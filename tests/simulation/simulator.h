@@ -1,0 +1,135 @@
+// A single-threaded discrete-event simulator. A run is a function of its seed.
+//
+// Declare the Simulator first, then networks, disks and stores, then the objects that use them.
+// LEASEFS_SIMULATION_LOG=debug (or another spdlog level) prints the log of every node.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <stdexcept>
+
+#include "common/async.h"
+#include "simulation/random.h"
+
+namespace spdlog {
+class logger;
+}
+
+namespace leasefs::simulation {
+
+class Node;
+
+// The true time since the start of the run, which no node can read.
+using SimulatedTime = Duration;
+
+class Simulator {
+ public:
+  explicit Simulator(uint64_t seed);
+  Simulator(const Simulator&) = delete;
+  ~Simulator();
+
+  // Adds a machine with a random clock offset and drift.
+  Node& add_node(std::string name);
+
+  [[nodiscard]] SimulatedTime get_time() const { return now_; }
+  Random& get_random() { return random_; }
+  // The node whose callback is running; null outside callbacks and in those of schedule_event().
+  [[nodiscard]] const Node* get_current_node() const { return current_node_; }
+
+  // Runs `callback` after `delay`, regardless of pauses and crashes.
+  void schedule_event(Duration delay, Callback callback);
+
+  void run_for(Duration duration);
+  // Checks `predicate` after each event. Returns false if it is still false after `timeout`.
+  bool run_until(const std::function<bool()>& predicate, Duration timeout = 600s);
+  // Runs events until `awaitable` (a Task or Future) completes. Throws after `timeout`.
+  template <typename Awaitable>
+  auto run_task(Awaitable awaitable, Duration timeout = 600s) {
+    using T = decltype(awaitable.await_resume());
+    internal::ReturnSlot<T> result;
+    TaskScope scope;
+    scope.spawn(store_result<T>(awaitable, result));
+    if (!run_until([&] { return scope.get_task_count() == 0; }, timeout)) {
+      throw std::runtime_error(fmt::format("task did not complete in {} simulated seconds",
+                                           convert_to_seconds(timeout)));
+    }
+    return result.take_value();
+  }
+
+  // A hash of the time and node of every event so far, and of the values of add_to_trace().
+  [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
+  void add_to_trace(uint64_t value);
+  [[nodiscard]] uint64_t get_event_count() const { return event_count_; }
+
+ private:
+  friend class Node;
+  using EventKey = std::pair<SimulatedTime, uint64_t>;
+  struct Event {
+    Node* node;
+    Callback callback;
+  };
+  using EventQueue = absl::btree_map<EventKey, Event>;
+
+  template <typename T, typename Awaitable>
+  static Task<> store_result(Awaitable& awaitable, internal::ReturnSlot<T>& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await awaitable;
+    } else {
+      result.return_value(co_await awaitable);
+    }
+  }
+
+  EventKey add_event(Node* node, Duration delay, Callback callback);
+  // Returns false, with the time advanced to `deadline`, if no event is due by then.
+  bool run_next_event(SimulatedTime deadline);
+
+  Random random_;
+  SimulatedTime now_{};
+  EventQueue events_;
+  uint64_t next_sequence_ = 0;
+  uint64_t event_count_ = 0;
+  uint64_t event_count_at_last_advance_ = 0;
+  uint64_t trace_hash_ = 0;
+  Node* current_node_ = nullptr;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::shared_ptr<spdlog::logger> previous_logger_;
+};
+
+// One machine, and the Runtime of the process that runs on it.
+class Node : public Runtime {
+ public:
+  Node(Simulator& simulator, uint32_t index, std::string name);
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] uint32_t get_index() const { return index_; }
+  Simulator& get_simulator() { return simulator_; }
+
+  // As SIGSTOP and SIGCONT: the clock keeps running, and callbacks are deferred.
+  void set_paused(bool is_paused);
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // Drops every pending callback and ends a pause. Destroy the objects of the process first.
+  void crash();
+
+  [[nodiscard]] LocalTime get_time() const override;
+  [[nodiscard]] int64_t get_wall_time_ns() const override;
+  uint64_t generate_random() override;
+  void post(Callback callback) override;
+  void post_parallel(Callback work, Callback on_done) override;
+  TimerId schedule_timer(Duration delay, Callback callback) override;
+  void cancel_timer(TimerId id) override;
+
+ private:
+  friend class Simulator;
+
+  Simulator& simulator_;
+  uint32_t index_;
+  std::string name_;
+  Duration clock_offset_;
+  int64_t drift_ppm_;
+  Duration wall_clock_error_;
+  bool is_paused_ = false;
+  Simulator::EventQueue deferred_events_;
+};
+
+}  // namespace leasefs::simulation

@@ -1,0 +1,1 @@
+leasefs_add_test(simulator leasefs_simulation)
