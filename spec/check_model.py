@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Checks layouts.pml exhaustively with Spin, and that each mutation violates an assertion."""
+
+import argparse
+import concurrent.futures
+import dataclasses
+import os
+import pathlib
+import re
+import subprocess
+import sys
+import tempfile
+
+MODEL_PATH = pathlib.Path(__file__).resolve().with_name("layouts.pml")
+
+CONFIGURATIONS = {
+    "fencing": "WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=2",
+    "fencing_long_lease": "WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=1 LEASE=2",
+    "clients": "HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=1",
+    "combined": "WRITE_COUNT=1 GRANT_COUNT=1 FAILOVER_COUNT=1",
+}
+LARGE_CONFIGURATIONS = {
+    "fencing_large": "WRITE_COUNT=0 GRANT_COUNT=3 FAILOVER_COUNT=2 LEASE=2",
+    "clients_large": "HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=2",
+    "combined_large": "WRITE_COUNT=1 GRANT_COUNT=2 FAILOVER_COUNT=0",
+}
+# The configuration in which each MUTATE_* macro must cause a violation.
+MUTATIONS = {
+    "FENCE_CHECK": "fencing",
+    "FENCE_WAIT": "fencing",
+    "RELEASED_RANGES": "fencing",
+    "JOURNALED_RETURN": "fencing",
+    "CLOSED_START": "fencing",
+    "GRACE_PERIOD": "fencing",
+    "GRACE_STAMP": "clients",
+    "BARRIER": "clients",
+    "COMMIT_LEASE_CHECK": "clients",
+    "JOURNALED_OUTCOME": "clients",
+}
+
+
+@dataclasses.dataclass
+class Check:
+    name: str
+    definitions: str
+    expects_violation: bool = False
+
+
+def run_verifier(check: Check) -> str:
+    """Generates, compiles and runs the verifier. Returns its output."""
+    definitions = [f"-D{definition}" for definition in check.definitions.split()]
+    optimization = "-O0" if check.expects_violation else "-O1"
+    commands = [
+        ["spin", *definitions, "-a", str(MODEL_PATH)],
+        ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+        ["./pan", "-n", "-w23"],
+    ]
+    with tempfile.TemporaryDirectory() as directory:
+        for command in commands:
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            if result.returncode != 0:
+                raise RuntimeError(f"{command} failed:\n{result.stdout}{result.stderr}")
+    return result.stdout
+
+
+def run_check(check: Check) -> bool:
+    """Prints the outcome of `check`. Returns True if it is the expected one."""
+    output = run_verifier(check)
+    violation = re.search(r"assertion violated\s+(.*) \(at depth", output)
+    state_count = re.search(r"(\S+) states, stored", output)
+    is_exhaustive = "errors: 0" in output and not re.search("too small|not completed", output)
+    has_passed = violation is not None if check.expects_violation else is_exhaustive
+    if not has_passed or state_count is None:
+        print(f"FAILED {check.name}\n{output}", flush=True)
+        return False
+    outcome = f"violates {violation[1][:70]}" if violation else f"{state_count[1]} states, no error"
+    print(f"ok {check.name}: {outcome}", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--large", action="store_true", help="add the larger configurations")
+    parser.add_argument("--mutation", choices=MUTATIONS, help="check only this mutation")
+    arguments = parser.parse_args()
+
+    configurations = CONFIGURATIONS | (LARGE_CONFIGURATIONS if arguments.large else {})
+    checks = [] if arguments.mutation else [Check(*entry) for entry in configurations.items()]
+    checks += [
+        Check(f"MUTATE_{name}", f"{CONFIGURATIONS[configuration]} MUTATE_{name}", True)
+        for name, configuration in MUTATIONS.items()
+        if arguments.mutation in (None, name)
+    ]
+    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        return 0 if all(list(executor.map(run_check, checks))) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
