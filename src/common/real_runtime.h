@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <thread>
 
 #include "common/async.h"
 
@@ -11,6 +12,9 @@ class io_context;
 }
 
 namespace leasefs {
+
+// Starts a thread that blocks all signals, which belong to the application's threads.
+std::thread start_background_thread(const char* name, Callback function);
 
 // Callbacks run on whichever thread holds the mutex, so neither a received frame nor a call from an
 // application thread needs a context switch.

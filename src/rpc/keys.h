@@ -23,6 +23,12 @@ Key derive_key(const Key& server_key, Role role, std::optional<uint32_t> user_id
 // Returns a secret for one `purpose`, such as "ticket" or "etcd", that only servers can compute.
 Secret derive_secret(const Key& server_key, std::string_view purpose);
 
+struct SigningKeys {
+  Secret public_key{};
+  std::array<unsigned char, 64> private_key{};
+};
+SigningKeys derive_signing_keys(const Key& server_key);
+
 // Creates `path` with mode 0600. Fails with kExists rather than replace a key.
 Status save_key(const Key& key, const std::filesystem::path& path);
 Result<Key> load_key(const std::filesystem::path& path);

@@ -1,6 +1,8 @@
 // A channel to whichever metadata server is active, and the cluster clock that it provides.
 #pragma once
 
+#include <set>
+
 #include "common/cluster_clock.h"
 #include "rpc/channel.h"
 
@@ -61,9 +63,13 @@ class MetadataLink {
   Task<Status> prepare_retry(Attempts& attempts, ChannelPointer channel, Error error);
 
   Task<> maintain_channel();
+  void adopt_candidate();
+  void watch_channel();
+  void start_search(bool include_current_server);
   Task<> establish_channel(Candidate candidate);
   Task<> locate_server(std::string address);
-  Task<> probe_clock(ChannelPointer channel);
+  Task<Status> probe_clock(ChannelPointer channel);
+  Task<> run_probe();
 
   Runtime& runtime_;
   Network& network_;
@@ -75,7 +81,8 @@ class MetadataLink {
   std::optional<Candidate> candidate_;
   std::map<std::string, Error> connect_errors_;
   LocalTime last_probe_time_;
-  bool is_probing_ = false;
+  ChannelPointer probed_channel_;  // Set while a probe is running.
+  std::set<std::string> searched_addresses_;
   Condition established_;
   Condition link_changed_;
   TaskScope search_scope_;

@@ -17,6 +17,11 @@ inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
 // Each role has the rights of those before it.
 enum class Role : uint8_t { kClient = 1, kOperator = 2, kServer = 3 };
 
+constexpr std::string_view get_role_name(Role role) {
+  if (role == Role::kServer) return "server";
+  return role == Role::kOperator ? "operator" : "client";
+}
+
 struct Peer {
   Role role = Role::kClient;
   std::optional<uint32_t> user_id;  // Set if the peer's key may act only as this user.

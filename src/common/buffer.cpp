@@ -1,0 +1,35 @@
+#include "common/buffer.h"
+
+#include <algorithm>
+
+#include "common/buffer_pool.h"
+
+namespace leasefs {
+
+Buffer Buffer::allocate(size_t size) {
+  if (size == 0) return {};
+  PooledBlock block = allocate_pooled_block(size);
+  return {std::move(block.memory), size, block.capacity};
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.data());
+  return buffer;
+}
+
+size_t get_total_size(const BufferList& buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  char* destination = result.data();
+  for (const Buffer& buffer : buffers)
+    destination = std::copy_n(buffer.data(), buffer.size(), destination);
+  return result;
+}
+
+}  // namespace leasefs

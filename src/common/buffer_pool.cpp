@@ -1,0 +1,138 @@
+#include "common/buffer_pool.h"
+
+#include <pthread.h>
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <bit>
+#include <list>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/units.h"
+
+namespace leasefs {
+namespace {
+
+constexpr size_t kHugePageSize = 2 * kMiB;
+// Smaller blocks are few, and a huge page for each of their classes would inflate idle processes.
+constexpr size_t kMinHugePageBlockSize = 48 * kKiB;
+constexpr size_t kMaxIdleBytes = 128 * kMiB;
+
+// The classes are 1 and 1.5 times each power of two.
+size_t get_class_size(size_t size) {
+  const size_t power = std::bit_ceil(std::max(size, kBlockSize));
+  const size_t intermediate = power / 4 * 3;
+  return size <= intermediate && intermediate % kBlockSize == 0 ? intermediate : power;
+}
+
+char* map_aligned_memory(size_t size) {
+  void* mapping = mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  LEASEFS_CHECK(mapping != MAP_FAILED);
+  const auto address = reinterpret_cast<uintptr_t>(mapping);
+  const size_t prefix_size = round_up(address, kHugePageSize) - address;
+  char* memory = static_cast<char*>(mapping) + prefix_size;
+  if (prefix_size > 0) munmap(mapping, prefix_size);
+  munmap(memory + size, kHugePageSize - prefix_size);
+  return memory;
+}
+
+// Divides slabs into blocks of one class. An empty slab can be reused for any class.
+class BufferPool {
+ public:
+  static BufferPool& get_instance() {
+    // Never destroyed: threads may release buffers during exit.
+    static BufferPool* const kInstance = [] {
+      const auto unlock = [] { get_instance().mutex_.unlock(); };
+      pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock);
+      return new BufferPool;
+    }();
+    return *kInstance;
+  }
+
+  PooledBlock allocate_block(size_t block_size) {
+    std::unique_lock lock(mutex_);
+    SizeClass& size_class = classes_[block_size];
+    if (size_class.available.empty()) size_class.available.push_back(create_slab(block_size));
+    const auto slab = size_class.available.begin();
+    char* block = slab->free_blocks.back();
+    slab->free_blocks.pop_back();
+    if (slab->free_blocks.empty()) {
+      size_class.full.splice(size_class.full.end(), size_class.available, slab);
+    }
+    lock.unlock();
+    ASAN_UNPOISON_MEMORY_REGION(block, block_size);
+    const auto release = [this, &size_class, slab](char* memory) {
+      release_block(size_class, slab, memory);
+    };
+    return {std::shared_ptr<char>(block, release), block_size};
+  }
+
+ private:
+  struct Slab {
+    char* memory;
+    size_t size;
+    size_t block_size;
+    std::vector<char*> free_blocks;
+  };
+  struct SizeClass {
+    std::list<Slab> available;
+    std::list<Slab> full;
+  };
+
+  Slab create_slab(size_t block_size) {
+    const bool uses_huge_pages = block_size >= kMinHugePageBlockSize;
+    Slab slab{.size = uses_huge_pages ? round_up(block_size, kHugePageSize) : kHugePageSize / 4,
+              .block_size = block_size};
+    if (auto& idle = idle_slabs_[slab.size]; !idle.empty()) {
+      slab.memory = idle.back();
+      idle.pop_back();
+      idle_bytes_ -= slab.size;
+    } else {
+      slab.memory = map_aligned_memory(slab.size);
+      if (uses_huge_pages) madvise(slab.memory, slab.size, MADV_HUGEPAGE);
+    }
+    for (size_t index = slab.size / block_size; index-- > 0;) {
+      slab.free_blocks.push_back(slab.memory + index * block_size);
+    }
+    return slab;
+  }
+
+  void release_block(SizeClass& size_class, std::list<Slab>::iterator slab, char* block) {
+    std::unique_lock lock(mutex_);
+    ASAN_POISON_MEMORY_REGION(block, slab->block_size);
+    if (slab->free_blocks.empty()) {
+      size_class.available.splice(size_class.available.end(), size_class.full, slab);
+    }
+    slab->free_blocks.push_back(block);
+    if (slab->free_blocks.size() < slab->size / slab->block_size) return;
+
+    char* const memory = slab->memory;
+    const size_t size = slab->size;
+    size_class.available.erase(slab);
+    if (idle_bytes_ + size <= kMaxIdleBytes) {
+      idle_slabs_[size].push_back(memory);
+      idle_bytes_ += size;
+      return;
+    }
+    lock.unlock();
+    ASAN_UNPOISON_MEMORY_REGION(memory, size);
+    munmap(memory, size);
+  }
+
+  std::mutex mutex_;
+  std::map<size_t, SizeClass> classes_;
+  std::map<size_t, std::vector<char*>> idle_slabs_;  // By slab size.
+  size_t idle_bytes_ = 0;
+};
+
+}  // namespace
+
+PooledBlock allocate_pooled_block(size_t size) {
+  return BufferPool::get_instance().allocate_block(get_class_size(size));
+}
+
+}  // namespace leasefs

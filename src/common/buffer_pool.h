@@ -1,0 +1,19 @@
+// The process-wide allocator behind Buffer.
+#pragma once
+
+#include <memory>
+
+namespace leasefs {
+
+struct PooledBlock {
+  std::shared_ptr<char> memory;
+  size_t capacity = 0;
+};
+
+// Returns at least `size` bytes, aligned to kBlockSize. Thread-safe.
+//
+// Touching new pages costs ten times a copy, so released blocks are reused, and large ones lie in
+// huge pages, which also makes them cheap to pin for O_DIRECT.
+PooledBlock allocate_pooled_block(size_t size);
+
+}  // namespace leasefs

@@ -1,0 +1,287 @@
+#include "common/real_runtime.h"
+
+#include <absl/container/inlined_vector.h>
+#include <semaphore.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <csignal>
+#include <map>
+#include <mutex>
+#include <random>
+#include <thread>
+
+namespace leasefs {
+namespace {
+
+struct ParallelJob {
+  Callback work;
+  Callback on_done;
+};
+
+// An application thread inside run_task(). While it waits, it serves as a worker for parallel jobs.
+struct BlockedThread {
+  BlockedThread() { sem_init(&wakeup, 0, 0); }
+  BlockedThread(const BlockedThread&) = delete;
+  ~BlockedThread() { sem_destroy(&wakeup); }
+
+  sem_t wakeup{};  // Posted once per sleep: with `job` set, or else because the task is done.
+  std::optional<ParallelJob> job;
+  std::optional<std::list<BlockedThread*>::iterator> sleep_position;
+  bool is_done = false;
+};
+
+// NTP does not adjust the rate of this clock, so the drift bound depends only on the oscillator.
+LocalTime read_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return LocalTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+// Spins briefly before it sleeps: the lock is usually held for less than a context switch takes.
+class AdaptiveMutex {
+ public:
+  void lock() { pthread_mutex_lock(&mutex_); }
+  void unlock() { pthread_mutex_unlock(&mutex_); }
+
+ private:
+  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+};
+
+}  // namespace
+
+std::thread start_background_thread(const char* name, Callback function) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread(std::move(function));
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  pthread_setname_np(thread.native_handle(), name);
+  return thread;
+}
+
+class RealRuntime::Implementation {
+ public:
+  explicit Implementation(size_t io_thread_count)
+      : timer_descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+    LEASEFS_CHECK(timer_descriptor_ >= 0 && io_thread_count > 0);
+    for (size_t index = 0; index < io_thread_count; ++index) {
+      asio::io_context& context = io_contexts_.emplace_back(1);
+      threads_.push_back(start_background_thread("leasefs-io", [&context] {
+        const auto work_guard = asio::make_work_guard(context);
+        context.run();
+      }));
+    }
+    threads_.push_back(start_background_thread("leasefs-timer", [this] { run_timer_thread(); }));
+  }
+
+  ~Implementation() {
+    stop();
+    // Destroying a callback may cancel a timer or post another callback.
+    while (!timers_.empty() || !ready_.empty()) {
+      const auto timers = std::exchange(timers_, {});
+      const auto ready = std::exchange(ready_, {});
+    }
+    close(timer_descriptor_);
+  }
+
+  void stop() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+      set_timer_descriptor(0ns);
+    }
+    for (asio::io_context& context : io_contexts_) context.stop();
+    for (std::thread& thread : threads_) thread.join();
+    threads_.clear();
+  }
+
+  uint64_t generate_random() { return random_(); }
+  void post(Callback callback) { ready_.push_back(std::move(callback)); }
+  void post_parallel(ParallelJob job) { jobs_.push_back(std::move(job)); }
+
+  TimerId schedule_timer(Duration delay, Callback callback) {
+    const TimerId id{read_clock() + std::min<Duration>(delay, 24h * 365), next_timer_number_++};
+    timers_.emplace(id, std::move(callback));
+    return id;
+  }
+  void cancel_timer(TimerId id) { const auto destroyed_after_removal = timers_.extract(id); }
+
+  void run_locked(Callback callback, BlockedThread* self = nullptr) {
+    while (std::optional<ParallelJob> job = run_callbacks(std::move(callback), self)) {
+      std::exchange(job->work, nullptr)();
+      callback = std::move(job->on_done);
+    }
+  }
+
+  void block_on(Task<> task) {
+    BlockedThread self;
+    run_locked([&] { blocked_tasks_.spawn(run_blocked_task(std::move(task), self)); }, &self);
+  }
+
+  asio::io_context& select_io_context() {
+    return io_contexts_[next_context_index_.fetch_add(1, std::memory_order_relaxed) %
+                        io_contexts_.size()];
+  }
+
+ private:
+  // Runs `callback` and what it posts. Then, if `self` is set, sleeps until its task is done or it
+  // is given a job. Returns the job that the calling thread should run next, if any.
+  std::optional<ParallelJob> run_callbacks(Callback callback, BlockedThread* self) {
+    std::unique_lock lock(mutex_);
+    std::exchange(callback, nullptr)();
+    while (!ready_.empty()) {
+      Callback next = std::move(ready_.front());
+      ready_.pop_front();
+      next();
+    }
+    arm_timer();
+    std::optional<ParallelJob> job = distribute_jobs(self);
+    const bool must_sleep = self != nullptr && !self->is_done && !job;
+    if (must_sleep) self->sleep_position = sleepers_.insert(sleepers_.end(), self);
+    const auto threads_to_wake = std::exchange(threads_to_wake_, {});
+    lock.unlock();
+
+    for (BlockedThread* thread : threads_to_wake) sem_post(&thread->wakeup);
+    if (!must_sleep) return job;
+    while (sem_wait(&self->wakeup) != 0) LEASEFS_CHECK(errno == EINTR);
+    return std::exchange(self->job, std::nullopt);
+  }
+
+  // Prefers application threads, which would otherwise be idle, to I/O threads.
+  std::optional<ParallelJob> distribute_jobs(const BlockedThread* self) {
+    std::optional<ParallelJob> own_job;
+    const bool is_waiting = self != nullptr && !self->is_done;
+    for (ParallelJob& job : jobs_) {
+      if (!own_job && (is_waiting || (self == nullptr && sleepers_.empty()))) {
+        own_job = std::move(job);
+      } else if (!sleepers_.empty()) {
+        sleepers_.back()->job = std::move(job);
+        wake_thread(*sleepers_.back());
+      } else {
+        asio::post(select_io_context(), [this, job = std::move(job)]() mutable {
+          std::exchange(job.work, nullptr)();
+          run_locked(std::move(job.on_done));
+        });
+      }
+    }
+    jobs_.clear();
+    return own_job;
+  }
+
+  void wake_thread(BlockedThread& thread) {
+    if (!thread.sleep_position) return;
+    sleepers_.erase(*std::exchange(thread.sleep_position, std::nullopt));
+    threads_to_wake_.push_back(&thread);
+  }
+
+  Task<> run_blocked_task(Task<> task, BlockedThread& thread) {
+    {
+      // The task's arguments are destroyed before its thread continues.
+      Task<> owned_task = std::move(task);
+      co_await owned_task;
+    }
+    thread.is_done = true;
+    wake_thread(thread);
+  }
+
+  void set_timer_descriptor(Duration delay) const {
+    delay = std::max(delay, 1ns);  // Zero would disarm the timer.
+    const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
+    timerfd_settime(timer_descriptor_, 0, &setting, nullptr);
+  }
+
+  void arm_timer() {
+    if (is_stopping_ || timers_.empty() || timers_.begin()->first.first >= armed_time_) return;
+    armed_time_ = timers_.begin()->first.first;
+    set_timer_descriptor(armed_time_ - read_clock());
+  }
+
+  void run_timer_thread() {
+    for (bool is_running = true; is_running;) {
+      uint64_t expiration_count = 0;
+      LEASEFS_CHECK(read(timer_descriptor_, &expiration_count, sizeof(expiration_count)) > 0 ||
+                    errno == EINTR);
+      run_locked([&] {
+        is_running = !is_stopping_;
+        armed_time_ = LocalTime::max();
+        const LocalTime now = read_clock();
+        while (is_running && !timers_.empty() && timers_.begin()->first.first <= now) {
+          timers_.extract(timers_.begin()).mapped()();
+        }
+      });
+    }
+  }
+
+  AdaptiveMutex mutex_;  // Guards every member below, up to `blocked_tasks_`.
+  std::deque<Callback> ready_;
+  std::vector<ParallelJob> jobs_;
+  std::map<TimerId, Callback> timers_;
+  uint64_t next_timer_number_ = 0;
+  LocalTime armed_time_ = LocalTime::max();
+  bool is_stopping_ = false;
+  std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  std::list<BlockedThread*> sleepers_;
+  absl::InlinedVector<BlockedThread*, 8> threads_to_wake_;
+  TaskScope blocked_tasks_;
+
+  const int timer_descriptor_;
+  std::deque<asio::io_context> io_contexts_;
+  std::atomic<size_t> next_context_index_ = 0;
+  std::vector<std::thread> threads_;
+};
+
+RealRuntime::RealRuntime(size_t io_thread_count)
+    : implementation_(std::make_unique<Implementation>(io_thread_count)) {}
+
+RealRuntime::~RealRuntime() = default;
+
+LocalTime RealRuntime::get_time() const {
+  return read_clock();
+}
+
+int64_t RealRuntime::get_wall_time_ns() const {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+uint64_t RealRuntime::generate_random() {
+  return implementation_->generate_random();
+}
+
+void RealRuntime::post(Callback callback) {
+  implementation_->post(std::move(callback));
+}
+
+void RealRuntime::post_parallel(Callback work, Callback on_done) {
+  implementation_->post_parallel({std::move(work), std::move(on_done)});
+}
+
+Runtime::TimerId RealRuntime::schedule_timer(Duration delay, Callback callback) {
+  return implementation_->schedule_timer(delay, std::move(callback));
+}
+
+void RealRuntime::cancel_timer(TimerId id) {
+  implementation_->cancel_timer(id);
+}
+
+void RealRuntime::run_locked(Callback callback) {
+  implementation_->run_locked(std::move(callback));
+}
+
+void RealRuntime::block_on(Task<> task) {
+  implementation_->block_on(std::move(task));
+}
+
+void RealRuntime::stop() {
+  implementation_->stop();
+}
+
+asio::io_context& RealRuntime::select_io_context() {
+  return implementation_->select_io_context();
+}
+
+}  // namespace leasefs

@@ -1,0 +1,55 @@
+// An io_uring with its own thread, which submits operations and delivers completions in batches.
+#pragma once
+
+#include <liburing.h>
+
+#include <mutex>
+#include <thread>
+
+#include "common/real_runtime.h"
+
+namespace leasefs::data {
+
+class IoRing {
+ public:
+  class Operation {
+   public:
+    virtual ~Operation() = default;
+
+    // Called on the ring's thread.
+    virtual void prepare_entry(io_uring_sqe& entry) = 0;
+    // Called under the runtime's mutex with a byte count or -errno. Returns false to be prepared
+    // and submitted again, as after a short transfer.
+    virtual bool handle_completion(int result) = 0;
+  };
+
+  static Result<std::unique_ptr<IoRing>> create(RealRuntime& runtime);
+  // Waits for the submitted operations.
+  ~IoRing();
+
+  // Thread-safe.
+  void submit_operation(std::unique_ptr<Operation> operation);
+
+ private:
+  IoRing(RealRuntime& runtime, const io_uring& ring);
+
+  void run_ring();
+  void reap_completions();
+  void wake_thread() const;
+
+  RealRuntime& runtime_;
+  io_uring ring_;
+  const int wakeup_descriptor_;
+
+  std::mutex mutex_;
+  std::deque<std::unique_ptr<Operation>> queue_;
+  bool is_stopping_ = false;
+
+  // Used only by the ring's thread.
+  size_t running_count_ = 0;
+  bool is_wakeup_armed_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,88 @@
+#include "protocol/batch.h"
+
+#include <bit>
+
+#include "common/checksum.h"
+
+namespace leasefs {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "checksums cover little-endian values");
+
+template <typename Values>
+uint32_t extend_checksum(const Values& values, uint32_t checksum) {
+  return compute_crc32c(
+      {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(*values.data())},
+      checksum);
+}
+
+uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
+  uint32_t checksum = extend_checksum(
+      std::array<uint64_t, 3>{batch.layout_id(), batch.transaction(), batch.sequence()}, 0);
+  checksum = extend_checksum(batch.offset_deltas(), checksum);
+  checksum = extend_checksum(batch.lengths(), checksum);
+  checksum = extend_checksum(batch.stamp_deltas(), checksum);
+  return extend_checksum(batch.chunk_checksums(), checksum);
+}
+
+}  // namespace
+
+// Deltas use unsigned arithmetic, which wraps instead of overflowing.
+pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
+                       std::span<const uint32_t> chunk_checksums) {
+  pb::Batch batch;
+  batch.set_layout_id(id.layout_id);
+  batch.set_transaction(id.transaction);
+  batch.set_sequence(id.sequence);
+  Extent previous;
+  for (const Extent& extent : extents) {
+    batch.add_offset_deltas(extent.offset - (previous.offset + previous.length));
+    batch.add_lengths(extent.length);
+    batch.add_stamp_deltas(static_cast<uint64_t>(extent.stamp) - previous.stamp);
+    previous = extent;
+  }
+  batch.mutable_chunk_checksums()->Add(chunk_checksums.begin(), chunk_checksums.end());
+  batch.set_descriptor_checksum(compute_descriptor_checksum(batch));
+  return batch;
+}
+
+Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size) {
+  if (batch.descriptor_checksum() != compute_descriptor_checksum(batch)) {
+    return make_error(ErrorCode::kCorrupt, "batch descriptor checksum mismatch");
+  }
+  const int extent_count = batch.lengths_size();
+  if (extent_count == 0 || extent_count > static_cast<int>(kMaxExtentCount) ||
+      batch.offset_deltas_size() != extent_count || batch.stamp_deltas_size() != extent_count ||
+      payload_size > kMaxTransferSize ||
+      batch.chunk_checksums_size() * kChecksumChunkSize !=
+          round_up(payload_size, kChecksumChunkSize)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "malformed batch: extent_count={} (limit {}), payload_size={} (limit {}), "
+                      "checksum_count={}",
+                      extent_count, kMaxExtentCount, payload_size, kMaxTransferSize,
+                      batch.chunk_checksums_size());
+  }
+  std::vector<Extent> extents;
+  extents.reserve(extent_count);
+  Extent extent;
+  uint64_t total_length = 0;
+  for (int index = 0; index < extent_count; ++index) {
+    extent.offset += extent.length + static_cast<uint64_t>(batch.offset_deltas(index));
+    extent.length = batch.lengths(index);
+    extent.stamp = static_cast<uint64_t>(extent.stamp) + batch.stamp_deltas(index);
+    if (extent.length == 0 || extent.offset > kMaxFileSize - extent.length) {
+      return make_error(ErrorCode::kInvalidArgument, "malformed batch: extent offset={}, length={}",
+                        extent.offset, extent.length);
+    }
+    total_length += extent.length;
+    extents.push_back(extent);
+  }
+  if (total_length != payload_size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "malformed batch: extents total {} bytes, payload_size={}", total_length,
+                      payload_size);
+  }
+  return extents;
+}
+
+}  // namespace leasefs

@@ -1,0 +1,48 @@
+#include "protocol/placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace leasefs {
+
+pb::Placement encode_placement(const Placement& placement) {
+  pb::Placement message;
+  message.set_epoch(placement.epoch);
+  message.set_stripe_unit(placement.stripe_unit);
+  for (const StripePlacement& stripe : placement.stripes) {
+    message.add_replica_counts(stripe.replicas.size());
+    message.add_changed_epochs(stripe.changed_epoch);
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      message.add_server_ids(replica.server_id);
+      message.add_states(replica.state);
+    }
+  }
+  return message;
+}
+
+Result<Placement> decode_placement(const pb::Placement& message) {
+  const auto& counts = message.replica_counts();
+  const int64_t replica_count = std::accumulate(counts.begin(), counts.end(), int64_t{0});
+  if (message.stripe_unit() < kMinStripeUnit || message.stripe_unit() > kMaxStripeUnit ||
+      counts.empty() || counts.size() > static_cast<int>(kMaxStripeCount) ||
+      message.changed_epochs_size() != counts.size() ||
+      message.server_ids_size() != replica_count || message.states_size() != replica_count ||
+      !std::ranges::all_of(message.states(), pb::ReplicaState_IsValid)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "malformed placement: stripe_unit={}, stripe_count={}, replica_count={}",
+                      message.stripe_unit(), counts.size(), replica_count);
+  }
+  Placement placement{.epoch = message.epoch(), .stripe_unit = message.stripe_unit()};
+  placement.stripes.resize(counts.size());
+  int entry_index = 0;
+  for (int stripe = 0; stripe < counts.size(); ++stripe) {
+    placement.stripes[stripe].changed_epoch = message.changed_epochs(stripe);
+    for (uint32_t mirror = 0; mirror < counts[stripe]; ++mirror, ++entry_index) {
+      placement.stripes[stripe].replicas.push_back(
+          {message.server_ids(entry_index), message.states(entry_index)});
+    }
+  }
+  return placement;
+}
+
+}  // namespace leasefs

@@ -1,0 +1,31 @@
+#include "protocol/stripe_record.h"
+
+#include <algorithm>
+
+namespace leasefs {
+
+void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message) {
+  message.add_kinds(record.kind);
+  message.add_subjects(record.subject);
+  message.add_arguments(record.argument);
+  message.add_batch_counts(record.batch_count);
+}
+
+Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {
+  const int record_count = message.kinds_size();
+  if (message.subjects_size() != record_count || message.arguments_size() != record_count ||
+      message.batch_counts_size() != record_count ||
+      !std::ranges::all_of(message.kinds(), pb::RecordKind_IsValid)) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed stripe records: record_count={}",
+                      record_count);
+  }
+  std::vector<StripeRecord> records;
+  records.reserve(record_count);
+  for (int index = 0; index < record_count; ++index) {
+    records.push_back({message.kinds(index), message.batch_counts(index), message.subjects(index),
+                       message.arguments(index)});
+  }
+  return records;
+}
+
+}  // namespace leasefs

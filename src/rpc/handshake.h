@@ -1,0 +1,49 @@
+// Mutual authentication in one round trip: Hello, Challenge, then Proof followed by frames.
+//
+// The client proves that it has the key of the role it claims. The server proves with a signature
+// that it has the server key, which the holder of another key cannot do.
+#pragma once
+
+#include "rpc/keys.h"
+
+namespace leasefs::rpc {
+
+struct Hello {
+  std::array<char, 8> magic{};  // Includes the protocol version.
+  uint16_t role = 0;
+  uint16_t has_user_id = 0;
+  uint32_t user_id = 0;
+  Secret nonce{};
+  Secret mac{};  // Lets the server name a wrong key before it spends time on a signature.
+};
+
+struct Challenge {
+  uint8_t is_accepted = 0;
+  Secret nonce{};
+  std::array<unsigned char, 64> signature{};
+};
+
+using Proof = Secret;
+
+Hello create_hello(const Key& key);
+// Fails with kUnauthenticated if the server refused `hello` or lacks the server key.
+Result<Proof> answer_challenge(const Key& key, const Hello& hello, const Challenge& challenge);
+
+// The server's side. Thread-safe.
+class Authenticator {
+ public:
+  explicit Authenticator(const Key& server_key);
+
+  [[nodiscard]] Challenge create_challenge(const Hello& hello) const;
+  // Returns the peer's role and user id, or kUnauthenticated.
+  [[nodiscard]] Result<Peer> verify_proof(const Hello& hello, const Challenge& challenge,
+                                          const Proof& proof) const;
+
+ private:
+  [[nodiscard]] Key derive_claimed_key(const Hello& hello) const;
+
+  Key server_key_;
+  SigningKeys signing_keys_;
+};
+
+}  // namespace leasefs::rpc

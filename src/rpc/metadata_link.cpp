@@ -1,0 +1,205 @@
+#include "rpc/metadata_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/link.pb.h"
+
+namespace leasefs::rpc {
+namespace {
+
+constexpr Duration kWatchInterval = 250ms;
+// A silent server is probed after the first time if calls are pending, else after the second.
+constexpr Duration kBusyProbeDelay = 250ms;
+constexpr Duration kIdleProbeDelay = 1s;
+// After the first silence with a probe unanswered, the other servers are asked for a later term.
+// After the second, a new connection to the same server is tried too.
+constexpr Duration kSearchDelay = 500ms;
+constexpr Duration kReplaceDelay = 3s;
+constexpr Duration kLocateTimeout = 4s;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kMinReconnectDelay = 50ms;
+constexpr Duration kMaxReconnectDelay = 1s;
+
+// Returns a random duration of up to `delay` and at least half of it, and doubles `delay`.
+Duration advance_backoff(Runtime& runtime, Duration& delay, Duration max_delay) {
+  const Duration half = std::exchange(delay, std::min(2 * delay, max_delay)) / 2;
+  return half + Duration(runtime.generate_random() % half.count());
+}
+
+}  // namespace
+
+MetadataLink::MetadataLink(Runtime& runtime, Network& network, Options options)
+    : runtime_(runtime),
+      network_(network),
+      options_(std::move(options)),
+      established_(runtime),
+      link_changed_(runtime) {
+  scope_.spawn(maintain_channel());
+}
+
+ChannelPointer MetadataLink::get_channel() const {
+  return is_established_ && channel_->is_open() ? channel_ : nullptr;
+}
+
+void MetadataLink::request_probe(Duration max_age) {
+  if (!channel_ || !channel_->is_open() || probed_channel_ == channel_) return;
+  if (runtime_.get_time() - last_probe_time_ >= max_age) scope_.spawn(run_probe());
+}
+
+void MetadataLink::reconnect() {
+  if (channel_) channel_->close();
+  link_changed_.notify_all();
+}
+
+MetadataLink::Attempts MetadataLink::start_attempts(Duration timeout) const {
+  return {.deadline = timeout == kNoTimeout ? LocalTime::max() : runtime_.get_time() + timeout,
+          .retry_delay = kMinRetryDelay};
+}
+
+Duration MetadataLink::get_remaining_time(const Attempts& attempts) const {
+  if (attempts.deadline == LocalTime::max()) return kNoTimeout;
+  return std::max(attempts.deadline - runtime_.get_time(), 0ns);
+}
+
+Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) {
+  while (!get_channel()) {
+    std::string causes;
+    size_t refusal_count = 0;
+    for (const auto& [address, error] : connect_errors_) {
+      causes += fmt::format("; {}", error.message);
+      if (error.code == ErrorCode::kUnauthenticated) ++refusal_count;
+    }
+    if (refusal_count >= options_.addresses.size()) {
+      co_return make_error(ErrorCode::kUnauthenticated, "no metadata server accepts this key{}",
+                           causes);
+    }
+    if (get_remaining_time(attempts) == 0ns) {
+      co_return make_error(ErrorCode::kTimeout, "timeout: no active metadata server{}", causes);
+    }
+    co_await established_.wait(get_remaining_time(attempts));
+  }
+  co_return channel_;
+}
+
+Task<Status> MetadataLink::prepare_retry(Attempts& attempts, ChannelPointer channel, Error error) {
+  if (error.code == ErrorCode::kRetryLater) {
+    attempts.last_cause = error.message;
+    const Duration delay = advance_backoff(runtime_, attempts.retry_delay, kMaxRetryDelay);
+    co_await sleep_for(runtime_, std::min(delay, get_remaining_time(attempts)));
+  } else if (error.code == ErrorCode::kNotActive || error.code == ErrorCode::kDisconnected) {
+    if (channel == channel_) reconnect();
+  } else if (error.code != ErrorCode::kTimeout) {
+    co_return tl::unexpected(std::move(error));
+  }
+  if (error.code != ErrorCode::kTimeout && get_remaining_time(attempts) > 0ns) co_return {};
+  co_return make_error(ErrorCode::kTimeout, "timeout: {}",
+                       attempts.last_cause.empty() ? error.message : attempts.last_cause);
+}
+
+Task<> MetadataLink::maintain_channel() {
+  while (true) {
+    if (channel_ && !channel_->is_open()) {
+      channel_ = nullptr;
+      is_established_ = false;
+    }
+    if (candidate_) adopt_candidate();
+    if (channel_) {
+      watch_channel();
+    } else {
+      start_search(true);
+    }
+    co_await link_changed_.wait(kWatchInterval);
+  }
+}
+
+void MetadataLink::adopt_candidate() {
+  Candidate candidate = *std::exchange(candidate_, std::nullopt);
+  search_scope_.cancel_all();
+  searched_addresses_.clear();
+  if (channel_) channel_->close();
+  channel_ = candidate.channel;
+  is_established_ = false;
+  channel_->set_close_callback([this] { link_changed_.notify_all(); });
+  scope_.spawn(establish_channel(std::move(candidate)));
+}
+
+void MetadataLink::watch_channel() {
+  const LocalTime now = runtime_.get_time();
+  const Duration silence = now - channel_->get_last_receive_time();
+  const Duration unanswered =
+      probed_channel_ == channel_ ? std::min(silence, now - last_probe_time_) : 0ns;
+  if (unanswered >= kSearchDelay) return start_search(unanswered >= kReplaceDelay);
+
+  search_scope_.cancel_all();
+  searched_addresses_.clear();
+  if (silence >= (channel_->get_pending_call_count() > 0 ? kBusyProbeDelay : kIdleProbeDelay))
+    request_probe(0ns);
+}
+
+void MetadataLink::start_search(bool include_current_server) {
+  for (const std::string& address : options_.addresses) {
+    if (!include_current_server && address == channel_->get_peer().address) continue;
+    if (searched_addresses_.insert(address).second) search_scope_.spawn(locate_server(address));
+  }
+}
+
+Task<> MetadataLink::locate_server(std::string address) {
+  ChannelPointer channel;
+  Duration backoff = kMinReconnectDelay;
+  while (true) {
+    if (!channel)
+      channel = Channel::create(runtime_, network_.connect(address), options_.dispatcher);
+    auto response = co_await channel->call<pb::Locate>({}, kLocateTimeout);
+    if (response && response->reply.term() >= (candidate_ ? candidate_->term : term_)) {
+      candidate_ = Candidate{channel, response->reply.term()};
+      link_changed_.notify_all();
+      co_return;
+    }
+    if (!response) connect_errors_[address] = response.error();
+    if (has_error(response, ErrorCode::kUnauthenticated)) established_.notify_all();
+    if (has_error(response, ErrorCode::kNotActive)) {
+      backoff = kMinReconnectDelay;
+    } else {
+      channel = nullptr;
+    }
+    co_await sleep_for(runtime_, advance_backoff(runtime_, backoff, kMaxReconnectDelay));
+  }
+}
+
+Task<> MetadataLink::establish_channel(Candidate candidate) {
+  Status status = co_await probe_clock(candidate.channel);
+  if (candidate.channel != channel_) co_return;
+  if (status) {
+    term_ = candidate.term;
+    if (options_.on_connect) status = co_await options_.on_connect(candidate.channel, term_);
+  }
+  if (status && candidate.channel == channel_) {
+    is_established_ = true;
+    connect_errors_.clear();
+    established_.notify_all();
+  } else if (!status) {
+    const std::string& address = candidate.channel->get_peer().address;
+    spdlog::debug("cannot use metadata server {}: {}", address, status.error().message);
+    connect_errors_[address] = status.error();
+    co_await sleep_for(runtime_, kMaxRetryDelay);
+    if (candidate.channel == channel_) reconnect();
+  }
+}
+
+Task<> MetadataLink::run_probe() {
+  const ChannelPointer channel = probed_channel_ = channel_;
+  last_probe_time_ = runtime_.get_time();
+  const Status status = co_await probe_clock(channel);
+  if (probed_channel_ == channel) probed_channel_ = nullptr;
+  if (!status && channel == channel_) reconnect();
+}
+
+Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
+  const LocalTime sent = runtime_.get_time();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Probe>({}, kNoTimeout));
+  clock_.add_sample(response.reply.term(), response.reply.time(), sent, runtime_.get_time());
+  co_return {};
+}
+
+}  // namespace leasefs::rpc

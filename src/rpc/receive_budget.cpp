@@ -1,0 +1,54 @@
+#include "rpc/receive_budget.h"
+
+#include <utility>
+#include <vector>
+
+#include "common/units.h"
+
+namespace leasefs::rpc {
+
+std::optional<Buffer> ReceiveBudget::allocate_buffer(size_t size,
+                                                     std::function<void(Buffer)> on_granted) {
+  std::unique_lock lock(mutex_);
+  if (!requests_.empty() || !try_reserve(size)) {
+    requests_.push_back({size, std::move(on_granted)});
+    return std::nullopt;
+  }
+  lock.unlock();
+  return create_buffer(size);
+}
+
+void ReceiveBudget::cancel_requests() {
+  std::unique_lock lock(mutex_);
+  const auto cancelled = std::exchange(requests_, {});
+  lock.unlock();
+}
+
+bool ReceiveBudget::try_reserve(size_t size) {
+  const uint64_t charge = round_up(size, kBlockSize);
+  if (used_bytes_ > 0 && used_bytes_ + charge > capacity_bytes_) return false;
+  used_bytes_ += charge;
+  return true;
+}
+
+Buffer ReceiveBudget::create_buffer(size_t size) {
+  Buffer buffer = Buffer::allocate(size);
+  auto release = [self = shared_from_this(), buffer](char* /*memory*/) mutable {
+    self->release_bytes(std::exchange(buffer, {}).size());
+  };
+  return {std::shared_ptr<char>(buffer.data(), std::move(release)), size, buffer.get_capacity()};
+}
+
+void ReceiveBudget::release_bytes(size_t size) {
+  std::vector<Request> granted;
+  std::unique_lock lock(mutex_);
+  used_bytes_ -= round_up(size, kBlockSize);
+  while (!requests_.empty() && try_reserve(requests_.front().size)) {
+    granted.push_back(std::move(requests_.front()));
+    requests_.pop_front();
+  }
+  lock.unlock();
+  for (const Request& request : granted) request.on_granted(create_buffer(request.size));
+}
+
+}  // namespace leasefs::rpc

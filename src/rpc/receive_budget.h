@@ -1,0 +1,41 @@
+// Bounds the memory that received request payloads occupy.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "common/buffer.h"
+
+namespace leasefs::rpc {
+
+// Thread-safe.
+class ReceiveBudget : public std::enable_shared_from_this<ReceiveBudget> {
+ public:
+  explicit ReceiveBudget(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Returns a buffer that counts against the budget until its last reference is released. If the
+  // budget is used up, returns nullopt and later passes the buffer to `on_granted`, in FIFO order,
+  // on the thread that released another buffer.
+  std::optional<Buffer> allocate_buffer(size_t size, std::function<void(Buffer)> on_granted);
+  // Drops the waiting requests.
+  void cancel_requests();
+
+ private:
+  struct Request {
+    size_t size;
+    std::function<void(Buffer)> on_granted;
+  };
+
+  bool try_reserve(size_t size);
+  Buffer create_buffer(size_t size);
+  void release_bytes(size_t size);
+
+  const uint64_t capacity_bytes_;
+  std::mutex mutex_;
+  uint64_t used_bytes_ = 0;
+  std::deque<Request> requests_;
+};
+
+}  // namespace leasefs::rpc

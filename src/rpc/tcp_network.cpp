@@ -1,0 +1,160 @@
+#include "rpc/tcp_network.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "rpc/tcp_stream.h"
+
+namespace leasefs::rpc {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr Duration kAcceptRetryDelay = 200ms;
+constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+
+class TcpConnection final : public Connection {
+ public:
+  explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
+  ~TcpConnection() override { stream_->detach(); }
+
+  void start(Callbacks callbacks) override { stream_->set_callbacks(std::move(callbacks)); }
+  void send(Frame frame) override { stream_->send_frame(std::move(frame)); }
+  [[nodiscard]] const Peer& get_peer() const override { return stream_->get_peer(); }
+
+ private:
+  std::shared_ptr<TcpStream> stream_;
+};
+
+// Accepts on one I/O thread and spreads the sockets over all of them.
+class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
+ public:
+  AcceptLoop(std::shared_ptr<const TcpEnvironment> environment, tcp::acceptor acceptor,
+             Network::AcceptCallback on_accept)
+      : environment_(std::move(environment)),
+        acceptor_(std::move(acceptor)),
+        retry_timer_(acceptor_.get_executor()),
+        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
+        weak_on_accept_(on_accept_) {}
+
+  void start() {
+    asio::post(acceptor_.get_executor(), [self = shared_from_this()] { self->accept_socket(); });
+  }
+
+  // Called under the runtime's mutex.
+  void stop() {
+    on_accept_.reset();
+    asio::post(acceptor_.get_executor(), [self = shared_from_this()] { self->acceptor_.close(); });
+  }
+
+ private:
+  void accept_socket() {
+    acceptor_.async_accept(environment_->runtime.select_io_context(),
+                           [self = shared_from_this()](std::error_code error, tcp::socket socket) {
+                             if (!self->acceptor_.is_open()) return;
+                             if (error) return self->retry_later(error);
+                             self->authenticate_socket(std::move(socket));
+                             self->accept_socket();
+                           });
+  }
+
+  void retry_later(std::error_code error) {
+    spdlog::warn("cannot accept a connection: {}", error.message());
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait(
+        [self = shared_from_this()](std::error_code) { self->accept_socket(); });
+  }
+
+  void authenticate_socket(tcp::socket socket) {
+    std::make_shared<TcpStream>(environment_, std::move(socket))
+        ->start_as_server([weak_on_accept = weak_on_accept_](std::shared_ptr<TcpStream> stream) {
+          auto connection = std::make_unique<TcpConnection>(std::move(stream));
+          if (const auto on_accept = weak_on_accept.lock()) (*on_accept)(std::move(connection));
+        });
+  }
+
+  std::shared_ptr<const TcpEnvironment> environment_;
+  tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  std::shared_ptr<Network::AcceptCallback> on_accept_;
+  const std::weak_ptr<Network::AcceptCallback> weak_on_accept_;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(std::shared_ptr<AcceptLoop> loop, std::string address)
+      : loop_(std::move(loop)), address_(std::move(address)) {
+    loop_->start();
+  }
+  ~TcpListener() override { loop_->stop(); }
+
+  [[nodiscard]] std::string get_address() const override { return address_; }
+
+ private:
+  std::shared_ptr<AcceptLoop> loop_;
+  std::string address_;
+};
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(TcpEnvironment environment)
+      : environment_(std::make_shared<TcpEnvironment>(std::move(environment))) {}
+  ~TcpNetwork() override { environment_->receive_budget->cancel_requests(); }
+
+  std::unique_ptr<Connection> connect(const std::string& address) override {
+    auto stream = std::make_shared<TcpStream>(
+        environment_, tcp::socket(environment_->runtime.select_io_context()));
+    stream->start_as_client(address);
+    return std::make_unique<TcpConnection>(std::move(stream));
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptCallback on_accept) override {
+    if (!environment_->authenticator) {
+      return make_error(ErrorCode::kNotPermitted,
+                        "a server requires the server key, not the {} key",
+                        get_role_name(environment_->key.role));
+    }
+    ASSIGN_OR_RETURN(const auto parts, split_address(address));
+    asio::io_context& context = environment_->runtime.select_io_context();
+    try {
+      const tcp::endpoint endpoint =
+          *tcp::resolver(context)
+               .resolve(parts.first, parts.second, tcp::resolver::passive)
+               .begin();
+      tcp::acceptor acceptor(context, endpoint.protocol());
+      fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+      acceptor.set_option(tcp::acceptor::reuse_address(true));
+      acceptor.bind(endpoint);
+      acceptor.listen(kListenBacklog);
+      std::string bound_address = format_endpoint(acceptor.local_endpoint());
+      return std::make_unique<TcpListener>(
+          std::make_shared<AcceptLoop>(environment_, std::move(acceptor), std::move(on_accept)),
+          std::move(bound_address));
+    } catch (const std::system_error& error) {
+      return make_error(ErrorCode::kIo, "cannot listen on {}: {}", address, error.what());
+    }
+  }
+
+ private:
+  std::shared_ptr<const TcpEnvironment> environment_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> create_tcp_network(RealRuntime& runtime, const Key& key,
+                                            uint64_t receive_budget_bytes) {
+  LEASEFS_CHECK(sodium_init() >= 0);
+  TcpEnvironment environment{
+      .runtime = runtime,
+      .key = key,
+      .receive_budget = std::make_shared<ReceiveBudget>(receive_budget_bytes)};
+  if (key.role == Role::kServer) environment.authenticator.emplace(key);
+  return std::make_unique<TcpNetwork>(std::move(environment));
+}
+
+}  // namespace leasefs::rpc

@@ -1,0 +1,294 @@
+#include "rpc/tcp_stream.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+namespace leasefs::rpc {
+namespace {
+
+using asio::ip::tcp;
+
+// A handshake, or a payload that holds receive budget, must progress within this time.
+constexpr Duration kStallTimeout = 10s;
+// A peer that sends requests and does not read the replies is disconnected at this backlog.
+constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
+
+template <typename Message>
+asio::mutable_buffer get_message_bytes(Message& message) {
+  return {&message, sizeof(message)};
+}
+
+}  // namespace
+
+Result<std::pair<std::string, std::string>> split_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == std::string::npos || colon == 0 ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected host:port",
+                      address);
+  }
+  const bool has_brackets = address.front() == '[' && address[colon - 1] == ']';
+  return std::pair(has_brackets ? address.substr(1, colon - 2) : address.substr(0, colon),
+                   std::to_string(port));
+}
+
+std::string format_endpoint(const tcp::endpoint& endpoint) {
+  const std::string host = endpoint.address().to_string();
+  return fmt::format("{}:{}", endpoint.address().is_v6() ? "[" + host + "]" : host,
+                     endpoint.port());
+}
+
+TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::socket socket)
+    : environment_(std::move(environment)),
+      socket_(std::move(socket)),
+      stall_timer_(socket_.get_executor()),
+      decoder_(std::bind_front(&TcpStream::allocate_payload, this)) {}
+
+template <typename Next>
+auto TcpStream::continue_with(Next next) {
+  return [self = shared_from_this(), next = std::move(next)](std::error_code error,
+                                                             auto result) mutable {
+    if (self->is_closed_) return;
+    if (error) return self->close_with_error(ErrorCode::kDisconnected, error.message());
+    if constexpr (std::is_member_function_pointer_v<Next>) {
+      std::invoke(next, *self);
+    } else {
+      next(std::move(result));
+    }
+  };
+}
+
+template <typename Function>
+void TcpStream::post_to_io_thread(Function function) {
+  asio::post(socket_.get_executor(),
+             [self = shared_from_this(), function = std::move(function)]() mutable {
+               if (!self->is_closed_) function();
+             });
+}
+
+void TcpStream::start_as_client(const std::string& address) {
+  peer_ = {.role = Role::kServer, .address = address};
+  post_to_io_thread([this] { connect_socket(); });
+}
+
+void TcpStream::connect_socket() {
+  watch_for_stall("connecting");
+  const auto parts = split_address(peer_.address);
+  if (!parts) return close_with_error(ErrorCode::kDisconnected, parts.error().message);
+  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+  resolver->async_resolve(
+      parts->first, parts->second, tcp::resolver::numeric_service,
+      continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
+        asio::async_connect(socket_, endpoints, continue_with(&TcpStream::send_hello));
+      }));
+}
+
+void TcpStream::send_hello() {
+  configure_socket();
+  hello_ = create_hello(environment_->key);
+  asio::async_write(socket_, get_message_bytes(hello_), continue_with([this](size_t /*size*/) {
+                      asio::async_read(socket_, get_message_bytes(challenge_),
+                                       continue_with(&TcpStream::send_proof));
+                    }));
+}
+
+void TcpStream::send_proof() {
+  const Result<Proof> proof = answer_challenge(environment_->key, hello_, challenge_);
+  if (!proof) return close_with_error(proof.error().code, proof.error().message);
+  proof_ = *proof;
+  asio::async_write(socket_, get_message_bytes(proof_), continue_with(&TcpStream::start_transfer));
+}
+
+void TcpStream::start_as_server(std::function<void(std::shared_ptr<TcpStream>)> on_authenticated) {
+  on_authenticated_ = std::move(on_authenticated);
+  post_to_io_thread([this] {
+    std::error_code ignored_error;
+    peer_.address = format_endpoint(socket_.remote_endpoint(ignored_error));
+    configure_socket();
+    watch_for_stall("authenticating");
+    asio::async_read(socket_, get_message_bytes(hello_), continue_with(&TcpStream::send_challenge));
+  });
+}
+
+void TcpStream::send_challenge() {
+  challenge_ = environment_->authenticator->create_challenge(hello_);
+  asio::async_write(socket_, get_message_bytes(challenge_), continue_with([this](size_t /*size*/) {
+                      if (challenge_.is_accepted == 0) return accept_proof();
+                      asio::async_read(socket_, get_message_bytes(proof_),
+                                       continue_with(&TcpStream::accept_proof));
+                    }));
+}
+
+void TcpStream::accept_proof() {
+  const Result<Peer> peer = environment_->authenticator->verify_proof(hello_, challenge_, proof_);
+  if (!peer) {
+    spdlog::warn("refused the connection from {}: {}", peer_.address, peer.error().message);
+    return close_socket();
+  }
+  peer_.role = peer->role;
+  peer_.user_id = peer->user_id;
+  environment_->runtime.run_locked(
+      [this] { std::exchange(on_authenticated_, nullptr)(shared_from_this()); });
+  start_transfer();
+}
+
+void TcpStream::configure_socket() {
+  const int descriptor = socket_.native_handle();
+  const auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Frees the connections of machines that have disappeared. Failure detection does not rely on it.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+}
+
+void TcpStream::start_transfer() {
+  is_authenticated_ = true;
+  stall_timer_.cancel();
+  receive_bytes();
+  flush_frames();
+}
+
+void TcpStream::watch_for_stall(const char* activity) {
+  if (std::exchange(is_watching_, true)) return;
+  has_progressed_ = false;
+  stall_timer_.expires_after(kStallTimeout);
+  stall_timer_.async_wait([self = shared_from_this(), activity](std::error_code error) {
+    self->is_watching_ = false;
+    if (self->is_closed_ || (self->is_authenticated_ && !self->decoder_.is_receiving_payload()))
+      return;
+    // Unread bytes mean that this process was paused or busy, not that the peer has stalled.
+    std::error_code ignored_error;
+    if (error || self->has_progressed_ || self->socket_.available(ignored_error) > 0)
+      return self->watch_for_stall(activity);
+    self->close_with_error(ErrorCode::kDisconnected, fmt::format("timeout while {}", activity));
+  });
+}
+
+void TcpStream::receive_bytes() {
+  const auto [in_place, staging] = decoder_.get_receive_buffers();
+  const std::array buffers{asio::buffer(in_place.data(), in_place.size()),
+                           asio::buffer(staging.data(), staging.size())};
+  socket_.async_read_some(buffers, continue_with([this](size_t size) { decode_frames(size); }));
+}
+
+void TcpStream::decode_frames(size_t received_size) {
+  has_progressed_ = true;
+  const Status status = decoder_.decode_frames(received_size, received_frames_);
+  if (!received_frames_.empty()) {
+    environment_->runtime.run_locked([this] {
+      for (Frame& frame : received_frames_) {
+        if (!is_detached_) callbacks_.on_frame(std::move(frame));
+      }
+    });
+    received_frames_.clear();
+  }
+  if (!status) {
+    spdlog::warn("closing the connection with {}: {}", peer_.address, status.error().message);
+    return close_with_error(ErrorCode::kDisconnected, status.error().message);
+  }
+  if (decoder_.is_receiving_payload()) watch_for_stall("receiving a payload");
+  if (!decoder_.is_paused()) receive_bytes();
+}
+
+std::optional<Buffer> TcpStream::allocate_payload(const FrameHeader& header) {
+  if (granted_payload_) return std::exchange(granted_payload_, std::nullopt);
+  if (static_cast<FrameKind>(header.kind) != FrameKind::kRequest)
+    return Buffer::allocate(header.payload_size);
+  return environment_->receive_budget->allocate_buffer(
+      header.payload_size, [self = shared_from_this()](Buffer buffer) {
+        self->post_to_io_thread([stream = self.get(), buffer = std::move(buffer)]() mutable {
+          stream->granted_payload_ = std::move(buffer);
+          stream->decode_frames(0);
+        });
+      });
+}
+
+void TcpStream::send_frame(Frame frame) {
+  const std::lock_guard lock(queue_mutex_);
+  if (frame.kind != FrameKind::kRequest) {
+    queued_reply_bytes_ +=
+        sizeof(OutgoingFrame) + frame.body.size() + get_total_size(frame.payload);
+  }
+  if (queued_reply_bytes_ > kMaxQueuedReplyBytes) {
+    return post_to_io_thread([this] {
+      close_with_error(ErrorCode::kDisconnected, "the peer does not read its replies");
+    });
+  }
+  queued_frames_.push_back({std::move(frame)});
+  if (!std::exchange(is_flushing_, true)) post_to_io_thread([this] { flush_frames(); });
+}
+
+void TcpStream::flush_frames() {
+  sending_frames_.clear();
+  {
+    const std::lock_guard lock(queue_mutex_);
+    std::swap(sending_frames_, queued_frames_);
+    queued_reply_bytes_ = 0;
+    is_flushing_ = !sending_frames_.empty();
+  }
+  if (sending_frames_.empty()) return;
+  send_buffers_.clear();
+  sent_buffer_count_ = 0;
+  for (auto& [frame, header] : sending_frames_) {
+    header = encode_frame_header(frame);
+    send_buffers_.emplace_back(get_message_bytes(header));
+    if (!frame.body.empty()) send_buffers_.emplace_back(frame.body.data(), frame.body.size());
+    for (const Buffer& buffer : frame.payload)
+      send_buffers_.emplace_back(buffer.data(), buffer.size());
+  }
+  send_bytes();
+}
+
+// Not asio::async_write(), which limits each system call to 64 KiB and 16 buffers.
+void TcpStream::send_bytes() {
+  socket_.async_write_some(
+      std::span(send_buffers_).subspan(sent_buffer_count_), continue_with([this](size_t size) {
+        for (; sent_buffer_count_ < send_buffers_.size(); ++sent_buffer_count_) {
+          asio::const_buffer& buffer = send_buffers_[sent_buffer_count_];
+          if (size < buffer.size()) {
+            buffer += size;
+            return send_bytes();
+          }
+          size -= buffer.size();
+        }
+        flush_frames();
+      }));
+}
+
+void TcpStream::detach() {
+  is_detached_ = true;
+  post_to_io_thread([this] { close_socket(); });
+}
+
+void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {
+  close_socket();
+  environment_->runtime.run_locked([&] {
+    if (!std::exchange(is_detached_, true) && callbacks_.on_close) {
+      callbacks_.on_close({code, fmt::format("connection with {}: {}", peer_.address, cause)});
+    }
+  });
+}
+
+void TcpStream::close_socket() {
+  is_closed_ = true;
+  std::error_code ignored_error;
+  // A forked child may share the descriptor, so close() alone would not end the connection.
+  std::ignore = socket_.shutdown(tcp::socket::shutdown_both, ignored_error);
+  std::ignore = socket_.close(ignored_error);
+  stall_timer_.cancel();
+}
+
+}  // namespace leasefs::rpc

@@ -1,0 +1,102 @@
+// One TCP socket: its handshake, then frames in both directions.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "common/real_runtime.h"
+#include "rpc/frame_codec.h"
+#include "rpc/handshake.h"
+#include "rpc/receive_budget.h"
+
+namespace leasefs::rpc {
+
+// What the streams of one Network share.
+struct TcpEnvironment {
+  RealRuntime& runtime;
+  Key key;
+  std::optional<Authenticator> authenticator;  // Only with the server key.
+  std::shared_ptr<ReceiveBudget> receive_budget;
+};
+
+// Splits "host:port" or "[host]:port".
+Result<std::pair<std::string, std::string>> split_address(const std::string& address);
+std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
+
+// Public methods are called under the runtime's mutex. Socket operations run outside it, always on
+// the I/O thread that owns the socket.
+class TcpStream : public std::enable_shared_from_this<TcpStream> {
+ public:
+  TcpStream(std::shared_ptr<const TcpEnvironment> environment, asio::ip::tcp::socket socket);
+
+  // Each may also be called outside the mutex. `on_authenticated` runs under it.
+  void start_as_client(const std::string& address);
+  void start_as_server(std::function<void(std::shared_ptr<TcpStream>)> on_authenticated);
+
+  void set_callbacks(Connection::Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+  void send_frame(Frame frame);
+  // Ends the callbacks and closes the socket.
+  void detach();
+  [[nodiscard]] const Peer& get_peer() const { return peer_; }
+
+ private:
+  struct OutgoingFrame {
+    Frame frame;
+    FrameHeader header;
+  };
+
+  // Returns a completion handler that closes the stream on an error and otherwise calls `next`.
+  template <typename Next>
+  auto continue_with(Next next);
+  template <typename Function>
+  void post_to_io_thread(Function function);
+
+  void connect_socket();
+  void send_hello();
+  void send_proof();
+  void send_challenge();
+  void accept_proof();
+  void configure_socket();
+  void start_transfer();
+
+  void receive_bytes();
+  void decode_frames(size_t received_size);
+  std::optional<Buffer> allocate_payload(const FrameHeader& header);
+  void watch_for_stall(const char* activity);
+  void flush_frames();
+  void send_bytes();
+  void close_with_error(ErrorCode code, const std::string& cause);
+  void close_socket();
+
+  const std::shared_ptr<const TcpEnvironment> environment_;
+  Peer peer_;
+
+  // Guarded by the runtime's mutex.
+  Connection::Callbacks callbacks_;
+  bool is_detached_ = false;
+
+  std::mutex queue_mutex_;
+  std::vector<OutgoingFrame> queued_frames_;
+  size_t queued_reply_bytes_ = 0;
+  bool is_flushing_ = true;  // Also during the handshake.
+
+  // Used only by the I/O thread.
+  asio::ip::tcp::socket socket_;
+  asio::steady_timer stall_timer_;
+  bool is_closed_ = false;
+  bool is_authenticated_ = false;
+  bool is_watching_ = false;
+  bool has_progressed_ = false;
+  Hello hello_;
+  Challenge challenge_;
+  Proof proof_{};
+  std::function<void(std::shared_ptr<TcpStream>)> on_authenticated_;
+  FrameDecoder decoder_;
+  std::optional<Buffer> granted_payload_;
+  std::vector<Frame> received_frames_;
+  std::vector<OutgoingFrame> sending_frames_;
+  std::vector<asio::const_buffer> send_buffers_;
+  size_t sent_buffer_count_ = 0;
+};
+
+}  // namespace leasefs::rpc

@@ -1,0 +1,111 @@
+#include "rpc/tcp_network.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/data.pb.h"
+#include "rpc/server.h"
+
+namespace leasefs::rpc {
+namespace {
+
+// A server whose WRITE echoes its payload, and whose PING requires the operator key.
+class TcpNetworkTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kReceiveBudget = 2 * kMiB;
+
+  void SetUp() override {
+    runtime.run_locked([&] {
+      dispatcher.add_handler<pb::Write>(Role::kClient, this, &TcpNetworkTest::echo_payload);
+      dispatcher.add_handler<pb::Ping>(
+          Role::kOperator,
+          [](Call<pb::Ping>) -> Task<Result<Response<pb::Ping>>> { co_return pb::Ping::Reply(); });
+      server.emplace(runtime, dispatcher);
+      address = server->listen(*server_network, "127.0.0.1:0").value();
+    });
+  }
+  void TearDown() override { runtime.stop(); }
+
+  Task<Result<Response<pb::Write>>> echo_payload(Call<pb::Write> call) {
+    held_bytes += call.payload.size();
+    max_held_bytes = std::max(max_held_bytes, held_bytes);
+    co_await sleep_for(runtime, 1ms);
+    held_bytes -= call.payload.size();
+    co_return Response<pb::Write>({}, {call.payload});
+  }
+
+  Task<Status> send_ping(Key key) {
+    const auto network = create_tcp_network(runtime, key);
+    const auto channel = Channel::create(runtime, network->connect(address), nullptr);
+    CO_RETURN_IF_ERROR(co_await channel->call<pb::Ping>({}, 30s));
+    co_return {};
+  }
+
+  static Task<Status> check_echo(ChannelPointer channel, std::string bytes) {
+    const Buffer buffer = Buffer::copy_from(bytes);
+    const size_t half = bytes.size() / 2;
+    CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await channel->call<pb::Write>(
+            {}, 60s, {buffer.get_slice(0, half), buffer.get_slice(half, bytes.size() - half)}));
+    EXPECT_TRUE(concatenate_buffers(response.payload).get_view() == bytes);
+    co_return {};
+  }
+
+  Task<Status> echo_concurrently() {
+    const auto network = create_tcp_network(runtime, derive_key(server_key, Role::kClient));
+    std::vector<Task<Status>> tasks;
+    for (int channel_index = 0; channel_index < 8; ++channel_index) {
+      const auto channel = Channel::create(runtime, network->connect(address), nullptr);
+      for (const size_t size : {0, 1, 4096, 47008, 1 << 20, 16383, 700001}) {
+        std::string bytes(size, 0);
+        for (char& byte : bytes) byte = static_cast<char>(runtime.generate_random());
+        tasks.push_back(check_echo(channel, std::move(bytes)));
+      }
+    }
+    co_return co_await wait_for_all(runtime, std::move(tasks));
+  }
+
+  RealRuntime runtime{3};
+  Key server_key = generate_server_key();
+  std::unique_ptr<Network> server_network = create_tcp_network(runtime, server_key, kReceiveBudget);
+  Dispatcher dispatcher;
+  std::optional<Server> server;
+  std::string address;
+  uint64_t held_bytes = 0;
+  uint64_t max_held_bytes = 0;
+};
+
+TEST_F(TcpNetworkTest, TransfersPayloadsWithinTheReceiveBudget) {
+  EXPECT_TRUE(runtime.run_task(echo_concurrently()));
+  EXPECT_GE(max_held_bytes, kMiB);
+  EXPECT_LE(max_held_bytes, kReceiveBudget);
+}
+
+TEST_F(TcpNetworkTest, EnforcesTheRoleOfEachMethod) {
+  EXPECT_TRUE(runtime.run_task(send_ping(derive_key(server_key, Role::kOperator))));
+  EXPECT_TRUE(has_error(runtime.run_task(send_ping(derive_key(server_key, Role::kClient))),
+                        ErrorCode::kNotPermitted));
+}
+
+TEST_F(TcpNetworkTest, RefusesWrongKeys) {
+  Key changed_role = derive_key(server_key, Role::kClient);
+  changed_role.role = Role::kOperator;
+  Key changed_user = derive_key(server_key, Role::kOperator, 1000);
+  changed_user.user_id = 0;
+  Key other_server = derive_key(server_key, Role::kOperator);
+  other_server.server_public_key = generate_server_key().server_public_key;
+  for (const Key& key : {changed_role, changed_user, other_server, generate_server_key()}) {
+    EXPECT_TRUE(has_error(runtime.run_task(send_ping(key)), ErrorCode::kUnauthenticated));
+  }
+}
+
+TEST_F(TcpNetworkTest, ReportsAnInvalidAddress) {
+  address = "127.0.0.1";
+  const Status status = runtime.run_task(send_ping(server_key));
+  ASSERT_TRUE(has_error(status, ErrorCode::kDisconnected));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("expected host:port"));
+}
+
+}  // namespace
+}  // namespace leasefs::rpc
