@@ -10,6 +10,7 @@ import signal
 import subprocess
 
 from support.build import BINARY
+from support.client import Client
 from support.mount import Mount
 from support.network import Firewall, list_listening_ports
 from support.processes import is_process_running, kill_processes, wait_until
@@ -57,6 +58,11 @@ class Cluster:
                                        start_new_session=True, **options)
         self._cleanups.callback(_kill_process_group, process)
         return process
+
+    def start_client(self, name="client", config_path=None):
+        """Returns a new library Client. The firewall knows it as `name`."""
+        environment = {**self.environment, "LEASEFS_CONFIG": str(config_path or self.config_path)}
+        return Client(self.start_process, name=name, env=environment)
 
     def mount(self, *arguments, name=None):
         """Returns a new Mount, which is unmounted with the cluster."""
@@ -133,7 +139,7 @@ class Cluster:
         started_nodes = [node for node in self.list_nodes() if not self.get_pid(node)]
         self._stopped_nodes.clear()
         if self.firewall and started_nodes:
-            self._start_nodes_concurrently(started_nodes)
+            self.start_nodes(started_nodes)
         is_new = not self.config_path.exists()
         self.run_command("cluster", "up", "--dir", self.directory, *flags)
         if self.firewall and is_new:
@@ -168,12 +174,14 @@ class Cluster:
     def resume_node(self, node):
         os.kill(self.get_pid(node), signal.SIGCONT)
 
-    def isolate_node(self, node, client_names=()):
-        """Cuts `node` off from the other nodes and from `client_names`, until firewall.heal()."""
-        others = [other for other in self.list_nodes() if other != node]
-        self.firewall.partition([node], [*others, *client_names])
+    def isolate_node(self, name):
+        """Returns a context in which a node or client reaches no other one.
 
-    def _start_nodes_concurrently(self, nodes):
+        Commands from run_command() are exempt.
+        """
+        return self.firewall.partition([name], self.firewall.list_other_endpoints(name))
+
+    def start_nodes(self, nodes):
         with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
             list(pool.map(self.start_node, nodes))
 
@@ -210,6 +218,15 @@ class Cluster:
         self.kill_nodes(node)
         shutil.rmtree(self.get_disk_path(node))
         self.get_disk_path(node).with_suffix(".old").rename(self.get_disk_path(node))
+
+    def flip_bits(self, node, find_offsets):
+        """Flips a bit at each of find_offsets(content) in each file. Returns the number of bits."""
+        flipped_count = 0
+        for directory, _, names in os.walk(self.get_disk_path(node)):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    flipped_count += _flip_file_bits(os.path.join(directory, name), find_offsets)
+        return flipped_count
 
     # The end of a test.
 
@@ -253,3 +270,14 @@ def _kill_process_group(process):
     if process.poll() is None:
         os.killpg(process.pid, signal.SIGKILL)
         process.wait()
+
+
+def _flip_file_bits(path, find_offsets):
+    with open(path, "r+b", buffering=0) as file:
+        data = file.read()
+        offsets = find_offsets(data)
+        for offset in offsets:
+            os.pwrite(file.fileno(), bytes([data[offset] ^ 0x10]), offset)
+        if offsets:
+            os.fsync(file.fileno())
+    return len(offsets)

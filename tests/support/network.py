@@ -7,6 +7,7 @@ by its group id, and the acceptor by its port.
 import contextlib
 import ctypes
 import functools
+import itertools
 import os
 import re
 import subprocess
@@ -59,37 +60,43 @@ class Firewall:
         assert _get_namespace_id() != _INITIAL_NAMESPACE_ID, "not in a private network namespace"
         self._group_ids = {}
         self._ports = {}
+        self._chain_numbers = itertools.count()
         self._apply_rules("""
             table inet partitions {
                 chain mark_initiator {
                     type filter hook output priority 0
                     ct state new ct mark set meta skgid
                 }
-                chain drop_packets { type filter hook input priority 0; }
             }""")
 
     def get_group_id(self, name):
         """Returns the group id under which the processes of endpoint `name` must run."""
         return self._group_ids.setdefault(name, self.FIRST_GROUP_ID + len(self._group_ids))
 
+    def list_other_endpoints(self, name):
+        return [other for other in list(self._group_ids) if other != name]
+
     def set_ports(self, name, ports):
         self._ports[name] = ports
 
+    @contextlib.contextmanager
     def block_traffic(self, senders, receivers):
-        rules = []
-        for sender in senders:
-            for receiver in receivers:
-                rules += self._match_packets(sender, "dport", receiver)
-                rules += self._match_packets(receiver, "sport", sender)
-        self._apply_rules(
-            "\n".join(f"add rule inet partitions drop_packets {rule} drop" for rule in rules))
+        chain = f"inet partitions drop_{next(self._chain_numbers)}"
+        matches = [match for sender in senders for receiver in receivers
+                   for match in self._match_packets(sender, "dport", receiver)
+                   + self._match_packets(receiver, "sport", sender)]
+        self._apply_rules("\n".join([f"add chain {chain} {{ type filter hook input priority 0; }}",
+                                     *(f"add rule {chain} {match} drop" for match in matches)]))
+        try:
+            yield
+        finally:
+            self._apply_rules(f"flush chain {chain}\ndelete chain {chain}")
 
+    @contextlib.contextmanager
     def partition(self, first_side, second_side):
-        self.block_traffic(first_side, second_side)
-        self.block_traffic(second_side, first_side)
-
-    def heal(self):
-        self._apply_rules("flush chain inet partitions drop_packets")
+        with self.block_traffic(first_side, second_side):
+            with self.block_traffic(second_side, first_side):
+                yield
 
     def _match_packets(self, initiator, port_field, acceptor):
         return [f"ct mark {self.get_group_id(initiator)} tcp {port_field} {port}"

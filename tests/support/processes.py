@@ -3,8 +3,11 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
+
+CORE_COUNT = len(os.sched_getaffinity(0))
 
 
 def wait_until(get_value, description, timeout=120):
@@ -34,6 +37,20 @@ def is_process_running(pid):
 
 def get_resident_bytes(pid):
     return int(read_process_status(pid)["VmRSS"].split()[0]) * 1024
+
+
+def list_child_processes(pid):
+    return [int(child) for child in subprocess.run(
+        ["pgrep", "--parent", str(pid)], capture_output=True).stdout.split()]
+
+
+@contextlib.contextmanager
+def pause_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def kill_processes(pids):

@@ -1,0 +1,90 @@
+"""Checks a history against the promises. docs/guarantees.md maps the rules to the promises."""
+
+import collections
+import concurrent.futures
+import dataclasses
+import itertools
+import multiprocessing
+import re
+
+from history import data_rules, metadata_rules
+from history.file_history import FileHistory
+
+FILE_RULES = (
+    data_rules.check_provenance,
+    data_rules.check_visibility,
+    data_rules.check_appends,
+    metadata_rules.check_size_lower_bound,
+    metadata_rules.check_size_provenance,
+    metadata_rules.check_existence,
+    metadata_rules.check_locks,
+    metadata_rules.check_evictions,
+)
+MAX_VIOLATIONS_PER_RULE = 3  # For each file.
+
+
+@dataclasses.dataclass
+class Report:
+    violations: list  # Of (rule, message).
+    coverage: collections.Counter  # Successful operations by kind, faults and ticket replays.
+    errors: collections.Counter  # Failed operations by kind and message.
+
+    def format_text(self, max_violation_count=10):
+        lines = [f"{rule}: {message}" for rule, message in self.violations[:max_violation_count]]
+        lines += [f"{count} failed: {error}" for error, count in self.errors.most_common(20)]
+        lines.append(f"coverage: {dict(sorted(self.coverage.items()))}")
+        rule_counts = collections.Counter(rule for rule, _ in self.violations)
+        lines.append(f"violations: {dict(rule_counts) or 'none'}")
+        return "\n".join(lines)
+
+
+def check_history(operations, process_count=1):
+    evictions = {}
+    operations_by_path = collections.defaultdict(list)
+    for operation in operations:
+        if operation.kind == "evict":
+            evictions[operation.client_id] = min(
+                operation.end, evictions.get(operation.client_id, operation.end))
+        elif operation.path:
+            operations_by_path[operation.path].append(operation)
+    arguments = operations_by_path.values(), itertools.repeat(evictions)
+    if process_count == 1:
+        results = list(map(_check_file, *arguments))
+    else:
+        context = multiprocessing.get_context("fork")
+        with concurrent.futures.ProcessPoolExecutor(process_count, context) as pool:
+            results = list(pool.map(_check_file, *arguments))
+    violations = [*itertools.chain(*results), *metadata_rules.check_fences(operations)]
+    return Report(violations, _count_coverage(operations), _count_errors(operations))
+
+
+def list_existing_paths(operations):
+    return {operation.path for operation in operations
+            if operation.kind == "open" and operation.is_successful}
+
+
+def _check_file(operations, evictions):
+    history = FileHistory(operations, evictions)
+    return [violation for check_rule in FILE_RULES
+            for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
+
+
+def _count_coverage(operations):
+    coverage = collections.Counter()
+    for operation in operations:
+        if operation.is_successful:
+            detail = operation.fault or operation.interface or (operation.is_final and "final")
+            coverage[f"{operation.kind}:{detail}" if detail else operation.kind] += 1
+    for replay, cause in metadata_rules.classify_replays(operations):
+        if cause or 0 in replay.error_codes:
+            coverage[f"replay:after {cause}" if cause else "replay:accepted while valid"] += 1
+    return coverage
+
+
+def _count_errors(operations):
+    """Lookups of files that no client has created yet are not errors."""
+    return collections.Counter(
+        f"{operation.kind}: {re.sub(r'(?<!Errno )(?<![0-9])[0-9]+', 'N', operation.error)}"
+        for operation in operations
+        if operation.error and not (
+            operation.kind in ("open", "stat") and "[Errno 2]" in operation.error))

@@ -1,0 +1,105 @@
+"""Rules for the bytes that reads return. Each yields (rule, message) for its violations."""
+
+import bisect
+import collections
+import graphlib
+import itertools
+
+from history.content import HOLE
+
+
+def check_provenance(history):
+    """Every byte is a hole, or comes from a write to that offset that no truncate has removed."""
+    for read in history.reads:
+        for offset, end, write_id in read.runs:
+            if write_id == HOLE:
+                continue
+            write = history.writes.get(write_id)
+            if not write or write.start > read.end or not (
+                    write.offset <= offset and end <= write.offset + write.length):
+                yield "provenance", f"[{offset}, {end}) of {read} holds {write or write_id}"
+                break
+            if history.is_discarded(write, end - 1, read.view_time):
+                yield "truncated-data", f"[{offset}, {end}) of {read} holds truncated {write}"
+
+
+def check_visibility(history):
+    """A read shows each write that it must see, or one that outranks it.
+
+    All reads must agree on one ranking, in which a write outranks those that returned before it.
+    """
+    outranked_ids = collections.defaultdict(set)
+    for operations in history.handles.values():
+        seen_runs = set()
+        for read in operations:
+            if read.kind == "read" and read.is_successful:
+                yield from _check_read(history, read, seen_runs, outranked_ids)
+                seen_runs.update(tuple(run) for run in read.runs if run[2] in history.writes)
+    yield from _check_ranking(history, outranked_ids)
+
+
+def _list_required_ranges(history, read, seen_runs):
+    """Yields (rule, write, offset, end) for each range in which `read` must reflect `write`."""
+    for write in history.committed_writes:
+        end = write.offset + write.length
+        if write.offset >= read.offset + read.length or end <= read.offset:
+            continue
+        if write.committed_by < read.view_time:
+            yield ("saved-write" if write.is_saved else "atomic-commit"), write, write.offset, end
+        elif read.is_writable and write.end < read.start:
+            yield "writable-read", write, write.offset, end
+    for offset, end, write_id in seen_runs:
+        yield "monotonic-read", history.writes[write_id], offset, end
+
+
+def _check_read(history, read, seen_runs, outranked_ids):
+    # Bytes beyond the end of the file hide a write just as a hole does.
+    data_end = read.runs[-1][1] if read.runs else read.offset
+    runs = [*read.runs, [data_end, read.offset + read.length, HOLE]]
+    run_ends = [run[1] for run in runs]
+    for rule, write, offset, end in _list_required_ranges(history, read, seen_runs):
+        end = min(end, history.get_truncation_limit(write.start, read.end))
+        for index in range(bisect.bisect_right(run_ends, offset), len(runs)):
+            run_offset, run_end, visible_id = runs[index]
+            if max(offset, run_offset) >= min(end, run_end):
+                break
+            visible = history.writes.get(visible_id)
+            if visible_id == HOLE or (visible and visible.end < write.start):
+                yield rule, (f"[{run_offset}, {run_end}) of {read} holds {visible or 'no data'} "
+                             f"in place of {write}")
+                return
+            if visible and visible is not write:
+                outranked_ids[visible_id].add(write.id)
+
+
+def _check_ranking(history, outranked_ids):
+    """Looks for a cycle. One node per return time keeps the real-time edges linear in number."""
+    sorter = graphlib.TopologicalSorter(outranked_ids)
+    writes = sorted(history.writes.values(), key=lambda write: write.end)
+    end_times = [write.end for write in writes]
+    for index, write in enumerate(writes):
+        sorter.add(("returned", index), write.id, ("returned", index - 1))
+        sorter.add(write.id, ("returned", bisect.bisect_left(end_times, write.start) - 1))
+    try:
+        sorter.prepare()
+    except graphlib.CycleError as error:
+        cycle = [history.writes[node] for node in error.args[1] if node in history.writes]
+        yield "write-order", f"each of these writes is outranked by the next: {cycle}"
+
+
+def check_appends(history):
+    """Committed appends are disjoint, in real-time order and without gaps, and none is missing."""
+    appends = history.select("append")
+    if not appends:
+        return
+    located = sorted(history.committed_writes, key=lambda append: append.offset)
+    for earlier, later in itertools.pairwise(located):
+        if earlier.offset + earlier.length > later.offset or later.end < earlier.start:
+            yield "append", f"{later} must not follow {earlier}"
+    unlocated = [append for append in appends if append.offset is None]
+    for read in history.reads:
+        if any(write_id == HOLE for _, _, write_id in read.runs):
+            yield "append", f"{read} has a hole"
+        if read.offset == 0 and (not read.runs or read.runs[-1][1] < read.length):
+            yield from (("append", f"{read} lacks {append}") for append in unlocated
+                        if append.committed_by < read.view_time)

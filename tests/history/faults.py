@@ -1,0 +1,210 @@
+"""Injects faults into a local cluster, and logs them in the history.
+
+The faults form groups that run concurrently. Within a group they run one at a time, and a
+data server fault ends only when redundancy is full again, which is the limit of promise P1.
+"""
+
+import concurrent.futures
+import contextlib
+import random
+import threading
+import time
+
+from support.processes import kill_processes, list_child_processes, pause_process
+from support.protocol import Protocol
+
+
+class FaultGroup:
+    """Each method named inject_* applies one fault and undoes it."""
+
+    def __init__(self, cluster, log, max_duration):
+        self.cluster = cluster
+        self.random = random.Random()
+        self.lock = threading.Lock()  # Held during each fault.
+        self.log = log
+        self._max_duration = max_duration
+
+    def run_faults(self, end_time, has_failed):
+        """Injects every fault in random order, at least once and until `end_time`."""
+        names = [name for name in dir(self) if name.startswith("inject_")]
+        while True:
+            for name in self.random.sample(names, len(names)):
+                if has_failed.is_set():
+                    return
+                fault = f"{self.LABEL} {name.removeprefix('inject_')}"
+                with self.lock, self.log.record_operation("fault", fault=fault) as results:
+                    results["target"] = self.choose_target()
+                    getattr(self, name)(results["target"])
+                time.sleep(self.random.uniform(0.1, 1))
+            if time.monotonic() > end_time:
+                return
+
+    def wait_briefly(self):
+        time.sleep(self.random.uniform(0.1, self._max_duration))
+
+
+class ServerFaults(FaultGroup):
+    def restart_node(self, node):
+        self.wait_briefly()
+        self.cluster.start_node(node)
+        self.wait_for_recovery(node)
+
+    def hold_fault(self, context, node):
+        with context:
+            self.wait_briefly()
+        self.wait_for_recovery(node)
+
+    def inject_kill(self, node):
+        self.cluster.kill_nodes(node)
+        self.restart_node(node)
+
+    def inject_pause(self, node):
+        self.hold_fault(pause_process(self.cluster.get_pid(node)), node)
+
+    def inject_partition(self, node):
+        self.hold_fault(self.cluster.isolate_node(node), node)
+
+    def inject_one_way_partition(self, node):
+        sides = [[node], self.cluster.firewall.list_other_endpoints(node)]
+        self.hold_fault(self.cluster.firewall.block_traffic(*self.random.sample(sides, 2)), node)
+
+    def partition_from(self, node, prefix):
+        others = [name for name in self.cluster.firewall.list_other_endpoints(node)
+                  if name.startswith(prefix)]
+        self.hold_fault(self.cluster.firewall.partition([node], others), node)
+
+
+class DiskFaults(ServerFaults):
+    def inject_empty_disk(self, node):
+        self.cluster.wipe_disk(node)
+        self.restart_node(node)
+
+    def inject_old_disk(self, node):
+        self.cluster.copy_disk(node)
+        self.restart_node(node)
+        self.wait_briefly()
+        self.cluster.restore_disk(node)
+        self.restart_node(node)
+
+
+class DataServerFaults(DiskFaults):
+    LABEL = "ds"
+
+    def choose_target(self):
+        return self.random.choice(self.cluster.list_nodes("ds"))
+
+    def wait_for_recovery(self, _):
+        self.cluster.wait_until_healthy()
+
+    def inject_partition_from_clients(self, node):
+        self.partition_from(node, "client")
+
+    def inject_partition_from_metadata_servers(self, node):
+        self.partition_from(node, "mds")
+
+    def inject_flipped_bits(self, node):
+        def choose_offsets(data):
+            size = len(data.rstrip(b"\0"))
+            return [self.random.randrange(size)] if size > 4096 else []
+
+        self.cluster.flip_bits(node, choose_offsets)
+        self.wait_briefly()
+        self.cluster.run_command("scrub", "--wait")
+        self.wait_for_recovery(node)
+
+    def inject_drain_and_rebalance(self, node):
+        self.cluster.run_command("drain", node, "--wait")
+        self.cluster.run_command("undrain", node)
+        self.cluster.run_command("rebalance", "--wait")
+
+
+class MetadataServerFaults(ServerFaults):
+    LABEL = "mds"
+
+    def choose_target(self):
+        return self.cluster.get_active_metadata_server()
+
+    def wait_for_recovery(self, _):
+        self.cluster.get_active_metadata_server()
+
+    def inject_partition_from_etcd(self, node):
+        self.partition_from(node, "etcd")
+
+    def inject_two_failovers(self, node):
+        self.cluster.kill_nodes(node)
+        self.inject_kill(self.choose_target())
+        self.cluster.start_node(node)
+
+    def inject_cold_start(self, _):
+        nodes = self.cluster.list_nodes("etcd") + self.cluster.list_nodes("mds")
+        self.cluster.kill_nodes(*nodes)
+        self.wait_briefly()
+        self.cluster.start_nodes(nodes)
+        self.cluster.get_active_metadata_server()
+
+
+class EtcdFaults(DiskFaults):
+    LABEL = "etcd"
+
+    def choose_target(self):
+        return self.random.choice(self.cluster.list_nodes("etcd"))
+
+    def wait_for_recovery(self, _):
+        self.cluster.get_active_metadata_server()
+
+
+class ClientFaults(FaultGroup):
+    """`clients` maps each firewall name to its recorder process and its Mount, if it has one."""
+
+    LABEL = "client"
+
+    def __init__(self, cluster, log, max_duration, clients):
+        super().__init__(cluster, log, max_duration)
+        self._clients = clients
+        self._protocol = Protocol(cluster.start_client("operator"))
+
+    def choose_target(self):
+        return self.random.choice(list(self._clients))
+
+    def inject_kill(self, _):
+        recorder = self.random.choice(
+            [recorder for recorder, mount in self._clients.values() if not mount])
+        kill_processes(list_child_processes(recorder.pid))
+
+    def inject_pause(self, name):
+        with contextlib.ExitStack() as stack:
+            for pid in self._list_client_processes(name):
+                stack.enter_context(pause_process(pid))
+            self.wait_briefly()
+
+    def inject_partition(self, name):
+        with self.cluster.isolate_node(name):
+            self.wait_briefly()
+
+    def inject_partition_from_metadata_servers(self, name):
+        with self.cluster.firewall.partition([name], self.cluster.list_nodes("mds")):
+            self.wait_briefly()
+
+    def inject_eviction(self, name):
+        with contextlib.suppress(OSError):
+            for pid in self._list_client_processes(name):
+                for client_id in self._protocol.find_client_ids(pid):
+                    with self.log.record_operation("evict", client_id=client_id):
+                        self._protocol.call_metadata_server("Evict", {"client_id": client_id})
+
+    def _list_client_processes(self, name):
+        recorder, mount = self._clients[name]
+        return [mount.process.pid, recorder.pid] if mount else list_child_processes(recorder.pid)
+
+
+def run_fault_groups(groups, duration):
+    """Runs the groups concurrently for at least `duration` seconds. Raises the first failure."""
+    has_failed = threading.Event()
+    end_time = time.monotonic() + duration
+    with concurrent.futures.ThreadPoolExecutor(len(groups)) as pool:
+        futures = [pool.submit(group.run_faults, end_time, has_failed) for group in groups]
+        try:
+            for future in concurrent.futures.as_completed(futures):
+                future.result()
+        finally:
+            has_failed.set()

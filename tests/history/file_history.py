@@ -1,0 +1,102 @@
+"""Derives, from the operations on one file, what each write and read is known to have done.
+
+Adds these attributes to the operations:
+  write.committed_by  A time by which the write was certainly committed; infinite if unknown.
+  write.is_saved      True if a sync, unlock or close of its handle succeeded after it.
+  read.view_time      The start of the handle's last open, sync or lock.
+  read.is_writable    True if the handle is open for writing.
+"""
+
+import collections
+import math
+
+COMMIT_KINDS = ("sync", "unlock", "close")
+REFRESH_KINDS = ("sync", "lock")
+
+
+class FileHistory:
+    """`evictions` maps a client id to the time by which its lease had certainly ended."""
+
+    def __init__(self, operations, evictions):
+        self.operations = operations
+        self.writes = {write.id: write for write in self.select("write", "append")}
+        self.reads = [read for read in self.select("read") if read.is_successful]
+        self.truncates = self.select("truncate")
+        self.handles = collections.defaultdict(list)  # Each in program order, from its open.
+        for operation in operations:
+            if operation.handle or operation.kind == "open":
+                self.handles[operation.handle or operation.id].append(operation)
+        for write in self.writes.values():
+            write.committed_by = math.inf
+        self._apply_observations()
+        for handle_operations in self.handles.values():
+            _propagate_commits(handle_operations, evictions)
+            _assign_views(handle_operations)
+        self.committed_writes = [write for write in self.writes.values()
+                                 if write.committed_by < math.inf and write.offset is not None]
+
+    def select(self, *kinds):
+        return [operation for operation in self.operations if operation.kind in kinds]
+
+    def list_size_reports(self):
+        return [report for report in self.select("open", "stat")
+                if report.is_successful and report.size is not None]
+
+    def get_truncation_limit(self, start, end):
+        """Returns the lowest size of the truncates that may have taken effect in [start, end]."""
+        return min((truncate.size for truncate in self.truncates
+                    if truncate.end >= start and truncate.start <= end), default=math.inf)
+
+    def is_discarded(self, write, offset, view_time):
+        """Returns true if a truncate before `view_time` has certainly removed byte `offset`.
+
+        A truncate need not affect writes that are uncommitted when it starts.
+        """
+        return any(write.committed_by < truncate.start and truncate.end < view_time
+                   and truncate.size <= offset for truncate in self.truncates)
+
+    def _apply_observations(self):
+        """Reads return only committed bytes, and reported sizes only committed ends."""
+        for read in self.reads:
+            for offset, _, write_id in read.runs:
+                if write := self.writes.get(write_id):
+                    write.committed_by = min(write.committed_by, read.end)
+                    if write.offset is None:
+                        write.offset = offset
+        sources_by_size = collections.defaultdict(list)
+        for write in self.select("write"):
+            sources_by_size[write.offset + write.length].append(write)
+        for truncate in self.truncates:
+            sources_by_size[truncate.size].append(truncate)
+        for report in self.list_size_reports():
+            sources = [source for source in sources_by_size[report.size]
+                       if source.start <= report.end]
+            if len(sources) == 1 and sources[0].kind == "write":
+                sources[0].committed_by = min(sources[0].committed_by, report.end)
+
+
+def _propagate_commits(handle_operations, evictions):
+    """A commit includes every earlier write of the handle, and precedes the end of the lease."""
+    committed_by = math.inf
+    is_saved = False
+    for operation in reversed(handle_operations):
+        if operation.kind in COMMIT_KINDS and operation.is_successful:
+            committed_by = min(committed_by, operation.end)
+            is_saved = True
+        elif operation.kind in ("write", "append") and operation.is_successful:
+            committed_by = min(committed_by, operation.committed_by)
+            if committed_by < math.inf:
+                committed_by = min(committed_by, evictions.get(operation.client_id, math.inf))
+            operation.committed_by = committed_by
+            operation.is_saved = is_saved
+
+
+def _assign_views(handle_operations):
+    opening = handle_operations[0]
+    view_time = opening.start
+    for operation in handle_operations:
+        if operation.kind in REFRESH_KINDS and operation.is_successful:
+            view_time = operation.start
+        elif operation.kind == "read":
+            operation.is_writable = "w" in opening.access
+            operation.view_time = operation.start if operation.is_writable else view_time

@@ -1,0 +1,112 @@
+"""Rules for sizes, names, locks and fences. Each yields (rule, message) for its violations."""
+
+import itertools
+
+from history.clock import MAX_DRIFT
+
+
+def check_size_lower_bound(history):
+    """A size is at least each earlier committed end and reported size, unless truncated since."""
+    reports = history.list_size_reports()
+    bounds = [(write.offset + write.length, write.committed_by, write)
+              for write in history.committed_writes]
+    bounds += [(source.size, source.end, source) for source in [*history.truncates, *reports]]
+    bounds.sort(key=lambda bound: -bound[0])
+    observations = [(report.size, report.start, report) for report in reports]
+    for read in history.reads:
+        data_end = read.runs[-1][1] if read.runs else read.offset
+        if data_end < read.offset + read.length:
+            observations.append((data_end, read.view_time, read))
+    for size, view_time, observer in observations:
+        for _, known_time, source in itertools.takewhile(lambda bound: bound[0] > size, bounds):
+            if known_time < view_time and (
+                    history.get_truncation_limit(source.start, observer.end) > size):
+                yield "size-regression", f"{observer} implies a size of {size} after {source}"
+                break
+
+
+def check_size_provenance(history):
+    """A reported size is 0, the end of a write, or the argument of a truncate."""
+    if any(write.offset is None for write in history.writes.values()):
+        return
+    sources = {}
+    for write in history.writes.values():
+        sources.setdefault(write.offset + write.length, []).append(write)
+    for truncate in history.truncates:
+        sources.setdefault(truncate.size, []).append(truncate)
+
+    def is_possible(source, report):
+        if source.start > report.end:
+            return False
+        if source.kind != "truncate":
+            return not history.is_discarded(source, report.size - 1, report.start)
+        return not any(source.end < later.start and later.end < report.start
+                       and later.size != report.size for later in history.truncates)
+
+    for report in history.list_size_reports():
+        if report.size and not any(
+                is_possible(source, report) for source in sources.get(report.size, [])):
+            yield "size-provenance", f"no operation explains {report}"
+
+
+def check_existence(history):
+    """No file is ever removed, and the final reads succeed."""
+    lookups = history.select("open", "stat")
+    created_by = min((lookup.end for lookup in lookups), default=0)
+    for lookup in lookups:
+        if lookup.start > created_by and "[Errno 2]" in (lookup.error or ""):
+            yield "existence", f"{lookup} did not find an existing file"
+    for operations in history.handles.values():
+        if operations[0].is_final and operations[0].start > created_by:
+            yield from (("availability", f"final {operation} failed") for operation in operations
+                        if not operation.is_successful)
+
+
+def check_locks(history):
+    """Exclusive locks do not overlap in time.
+
+    A lock ends with its lease, so it is known to be held only up to the start of a write that was
+    committed.
+    """
+    holds = []
+    for operations in history.handles.values():
+        lock = None
+        for operation in operations:
+            if operation.kind in ("lock", "unlock"):
+                lock = operation if operation.kind == "lock" else None
+            elif lock and operation.kind == "write" and operation.is_saved:
+                holds.append((lock.end, operation.start, lock))
+    holds = sorted((hold for hold in holds if hold[0] < hold[1]), key=lambda hold: hold[0])
+    for (_, held_until, first), (held_from, _, second) in itertools.pairwise(holds):
+        if held_from < held_until:
+            yield "lock", f"{second} was granted while {first} was held"
+
+
+def check_evictions(history):
+    """A write under a lease that has ended is never committed."""
+    for write in history.writes.values():
+        if write.committed_by < write.start:
+            yield "ended-lease", f"{write} was committed although its lease had ended"
+
+
+def classify_replays(operations):
+    """Yields (replay, cause), where `cause` is why its ticket must be refused, or None."""
+    sources = {operation.id: operation for operation in operations if operation.kind == "ticket"}
+    fences = {operation.ticket_id: operation for operation in operations
+              if operation.kind in ("recall", "evict")}
+    for replay in operations:
+        if replay.kind == "replay" and replay.is_successful:
+            fence = fences.get(replay.ticket_id)
+            expiry = sources[replay.ticket_id].end + replay.lease_ns * (1 + 2 * MAX_DRIFT)
+            # One client issues the fence and the replay, so their ids give the order.
+            if fence and fence.is_successful and fence.id < replay.id:
+                yield replay, fence.kind
+            else:
+                yield replay, "expiry" if expiry < replay.start else None
+
+
+def check_fences(operations):
+    """No data server accepts a ticket after its recall, eviction or expiry."""
+    for replay, cause in classify_replays(operations):
+        if cause and 0 in replay.error_codes:
+            yield "fence", f"a data server accepted {replay} after its {cause}"

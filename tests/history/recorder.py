@@ -1,0 +1,66 @@
+"""Runs the workload of one client process, and the final reads of a history."""
+
+import contextlib
+import signal
+import time
+
+from history import content
+from history.posix_client import PosixClient
+from history.recorded_file import RecordedFile
+from history.workload import LibraryWorkload, Workload
+from support.client import Client, ClientExited
+
+STRIPE_UNIT = 16 << 10
+MAX_STRIPE_COUNT = 8
+
+
+class Deadline:
+    """Passes after `duration` seconds, or on SIGTERM."""
+
+    def __init__(self, duration):
+        self._end_time = time.monotonic() + duration
+        signal.signal(signal.SIGTERM, self._expire)
+
+    def has_passed(self):
+        return time.monotonic() >= self._end_time
+
+    def _expire(self, *_):
+        self._end_time = 0
+
+
+def create_directory(client, directory, server_count):
+    """A small stripe unit makes most writes span several servers."""
+    client.make_directory(directory, stripe_unit=STRIPE_UNIT,
+                          stripe_count=min(server_count, MAX_STRIPE_COUNT))
+
+
+def record_library_client(log, directory, deadline, **workload_options):
+    """Starts a new client process whenever the last one was killed."""
+    while not deadline.has_passed():
+        client = Client()
+        try:
+            _run_workload(LibraryWorkload(log, client, directory, **workload_options), deadline)
+            with contextlib.suppress(OSError):
+                client.disconnect()
+        except ClientExited:
+            if client.process.returncode != -signal.SIGKILL:
+                raise
+
+
+def record_posix_client(log, directory, deadline, mount_point, interface):
+    _run_workload(Workload(log, PosixClient(mount_point), directory, interface), deadline)
+
+
+def _run_workload(workload, deadline):
+    while not deadline.has_passed():
+        workload.run_episode()
+
+
+def record_final_reads(log, paths, client):
+    """Reads each file through a new `client`. The checker requires success."""
+    for path in sorted(paths):
+        with contextlib.suppress(OSError):
+            file = RecordedFile(log, client, path, "r", is_final=True)
+            file.read(0, content.MAX_FILE_SIZE)
+            file.call("close")
+    client.disconnect()

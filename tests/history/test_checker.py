@@ -1,0 +1,288 @@
+"""Each rule of the checker accepts a legal history and rejects a minimally different one."""
+
+import itertools
+import os
+import socket
+import threading
+import time
+
+import pytest
+
+from history import clock, content
+from history.checker import check_history
+from history.events import HistoryLog, Operation, load_operations
+
+PATH = "/file"
+
+
+class HistoryBuilder:
+    """Operations are sequential unless `start` is given."""
+
+    def __init__(self):
+        self.operations = []
+        self._ids = itertools.count(1)
+
+    def add(self, kind, handle=None, **fields):
+        operation_id = next(self._ids)
+        fields = {"start": 10 * operation_id, "end": 10 * operation_id + 5, "path": PATH, **fields}
+        self.operations.append(Operation(id=operation_id, kind=kind, handle=handle, **fields))
+        return operation_id
+
+    def open(self, access, **fields):
+        return self.add("open", access=access, **fields)
+
+    def write(self, handle, offset=0, length=8, **fields):
+        return self.add("write", handle, offset=offset, length=length, **fields)
+
+    def save(self, offset=0, length=8, kind="write", **fields):
+        handle = self.open("w")
+        write_id = self.add(kind, handle, offset=offset, length=length, **fields)
+        self.add("close", handle)
+        return write_id
+
+    def read(self, *cell_ids, handle=None, length=64):
+        runs = [[8 * index, 8 * index + 8, cell_id] for index, cell_id in enumerate(cell_ids)]
+        self.add("read", handle or self.open("r"), offset=0, length=length, runs=runs)
+
+    def find_broken_rules(self):
+        return {rule for rule, _ in check_history(self.operations).violations}
+
+
+SCENARIOS = []
+
+
+def violates(rule):
+    """The scenario is legal, and violates `rule` if its argument `is_wrong` is true."""
+    def register(scenario):
+        SCENARIOS.append(pytest.param(scenario, rule, id=scenario.__name__))
+    return register
+
+
+@violates("saved-write")
+def saved_write_reads_as_zeros(history, is_wrong):
+    write_id = history.save()
+    history.read(content.HOLE if is_wrong else write_id)
+
+
+@violates("saved-write")
+def older_write_replaces_newer_one_by_committing_later(history, is_wrong):
+    slow_handle = history.open("w")
+    old_id = history.write(slow_handle)
+    new_id = history.save()
+    history.add("close", slow_handle)
+    history.read(old_id if is_wrong else new_id)
+
+
+@violates("saved-write")
+def sync_reports_success_for_a_lost_write(history, is_wrong):
+    handle = history.open("w")
+    history.write(handle)
+    history.add("sync", handle, **({} if is_wrong else {"error": "lease expired"}))
+    history.read()
+
+
+@violates("saved-write")
+def lock_does_not_refresh(history, is_wrong):
+    handle = history.open("r")
+    history.save()
+    if is_wrong:
+        history.add("lock", handle)
+    history.read(handle=handle)
+
+
+@violates("atomic-commit")
+def part_of_a_transaction_is_visible(history, is_wrong):
+    handle = history.open("w")
+    first_id, second_id = history.write(handle), history.write(handle, offset=8)
+    for _ in range(2):
+        history.read(content.HOLE if is_wrong else first_id, second_id)
+
+
+@violates("atomic-commit")
+def size_includes_a_lost_write(history, is_wrong):
+    history.write(history.open("w"))
+    history.add("stat", size=8 if is_wrong else 0)
+    history.read(*[content.HOLE] * is_wrong)
+
+
+@violates("atomic-commit")
+def write_appears_after_the_eviction(history, is_wrong):
+    write_id = history.write(history.open("w"), client_id=7)
+    history.add("evict", client_id=7 if is_wrong else 8)
+    history.read()
+    history.read(write_id)
+
+
+@violates("ended-lease")
+def evicted_client_commits(history, is_wrong):
+    history.add("evict", client_id=7)
+    history.save(client_id=7 if is_wrong else 8)
+
+
+@violates("writable-read")
+def writable_handle_misses_a_returned_write(history, is_wrong):
+    handle = history.open("w")
+    history.write(handle)
+    history.read(handle=history.open("rw" if is_wrong else "r"))
+    history.add("close", handle)
+
+
+@violates("monotonic-read")
+def handle_returns_to_older_bytes(history, is_wrong):
+    old_id = history.save()
+    handle = history.open("r")
+    new_id = history.save()
+    for write_id in (new_id, old_id) if is_wrong else (old_id, new_id):
+        history.read(write_id, handle=handle)
+
+
+@violates("write-order")
+def mirrors_disagree_on_concurrent_writes(history, is_wrong):
+    first_id, second_id = history.save(start=0), history.save(start=0)
+    history.read(first_id)
+    history.read(second_id if is_wrong else first_id)
+
+
+@violates("write-order")
+def ranking_contradicts_real_time_through_a_third_write(history, is_wrong):
+    first_id, last_id = history.save(), history.save(offset=8)
+    long_id = history.save(length=16, start=0)
+    history.read(first_id, long_id if is_wrong else last_id)
+
+
+@violates("provenance")
+def bytes_are_corrupt(history, is_wrong):
+    write_id = history.write(history.open("w"))
+    history.read(write_id + 1000 * is_wrong)
+
+
+@violates("provenance")
+def bytes_are_at_another_offset(history, is_wrong):
+    history.read(history.write(history.open("w"), offset=8 * is_wrong))
+
+
+@violates("truncated-data")
+def truncated_bytes_return(history, is_wrong):
+    write_id = history.save()
+    history.add("truncate", history.open("w"), size=0)
+    later_id = history.save(offset=8)
+    history.read(write_id if is_wrong else content.HOLE, later_id)
+
+
+@violates("size-regression")
+def size_is_below_a_commit(history, is_wrong):
+    history.save(offset=8)
+    history.save()
+    history.add("stat", size=8 if is_wrong else 16)
+
+
+@violates("size-regression")
+def size_decreases_without_a_truncate(history, is_wrong):
+    history.add("truncate", history.open("w"), size=16, error="timeout")
+    history.add("stat", size=16)
+    if not is_wrong:
+        history.add("truncate", history.open("w"), size=0)
+    history.add("stat", size=0)
+
+
+@violates("size-provenance")
+def size_is_rounded_up(history, is_wrong):
+    history.save()
+    history.add("stat", size=4096 if is_wrong else 8)
+
+
+@violates("size-provenance")
+def truncate_is_undone(history, is_wrong):
+    history.save()
+    history.add("truncate", history.open("w"), size=0)
+    history.add("stat", size=8 if is_wrong else 0)
+
+
+@violates("append")
+def appends_share_an_offset(history, is_wrong):
+    history.save(kind="append")
+    history.save(kind="append", offset=0 if is_wrong else 8)
+
+
+@violates("append")
+def append_is_missing(history, is_wrong):
+    write_id = history.save(kind="append", offset=None)
+    history.read(*([] if is_wrong else [write_id]))
+
+
+@violates("append")
+def append_leaves_a_gap(history, is_wrong):
+    write_id = history.save(kind="append", offset=None)
+    history.read(*[content.HOLE] * is_wrong, write_id)
+
+
+@violates("lock")
+def two_clients_hold_the_lock(history, is_wrong):
+    handles = history.open("rw"), history.open("rw")
+    for handle in handles:
+        history.add("lock", handle)
+    for handle in handles:
+        history.write(handle)
+        has_expired = handle == handles[0] and not is_wrong
+        history.add("unlock", handle, **({"error": "lease expired"} if has_expired else {}))
+
+
+@violates("existence")
+def file_disappears(history, is_wrong):
+    history.open("w")
+    history.add("stat", error="[Errno 2] not found" if is_wrong else "[Errno 5] timeout")
+
+
+@violates("availability")
+def final_read_fails(history, is_wrong):
+    history.save()
+    history.add("read", history.open("r", is_final=is_wrong), error="data lost")
+
+
+@violates("fence")
+def ticket_is_accepted_after_the_recall(history, is_wrong):
+    ticket_id = history.add("ticket", history.open("w"))
+    history.add("recall", ticket_id=ticket_id)
+    history.add("replay", ticket_id=ticket_id, lease_ns=1000, error_codes=[66, 66 * (not is_wrong)])
+
+
+@violates("fence")
+def ticket_is_accepted_after_its_expiry(history, is_wrong):
+    ticket_id = history.add("ticket", history.open("w"))
+    history.add("replay", ticket_id=ticket_id, lease_ns=1 if is_wrong else 1000, error_codes=[0])
+
+
+@pytest.mark.parametrize(("scenario", "rule"), SCENARIOS)
+def test_rule_separates_legal_from_wrong_history(scenario, rule):
+    legal_history, wrong_history = HistoryBuilder(), HistoryBuilder()
+    scenario(legal_history, is_wrong=False)
+    scenario(wrong_history, is_wrong=True)
+    assert legal_history.find_broken_rules() == set()
+    assert rule in wrong_history.find_broken_rules()
+
+
+def test_content_identifies_its_write_only_at_its_own_offset_and_file():
+    data = bytes(8) + content.encode_write(5, PATH, 24, 16)
+    assert content.decode_runs(PATH, 16, data) == [[16, 24, content.HOLE], [24, 40, 5]]
+    for path, offset in ((PATH, 24), ("/other", 16)):
+        assert 5 not in [run[2] for run in content.decode_runs(path, offset, data)]
+
+
+def test_operation_without_an_intact_result_has_no_end(tmp_path):
+    log = HistoryLog(tmp_path, clock.LocalClock())
+    for _ in range(2):
+        with log.record_operation("sync"):
+            pass
+    [path] = tmp_path.iterdir()
+    os.truncate(path, path.stat().st_size - 3)
+    assert [operation.is_successful for operation in load_operations([tmp_path])] == [True, False]
+
+
+def test_remote_clock_bounds_the_reference_clock():
+    server_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    server_socket.bind(("127.0.0.1", 0))
+    threading.Thread(target=clock.serve_clock, args=[server_socket], daemon=True).start()
+    remote_clock = clock.RemoteClock(server_socket.getsockname())
+    for _ in range(1000):
+        assert (remote_clock.get_earliest_time() <= time.monotonic_ns()
+                <= remote_clock.get_latest_time())

@@ -1,0 +1,161 @@
+"""The random operations of one client.
+
+All clients use the same few files, which are replaced every GENERATION_NS of the reference clock.
+So files are created, grow and become idle throughout a run, and each file's history stays short.
+"""
+
+import collections
+import contextlib
+import random
+import time
+
+from history import content
+from history.recorded_file import RecordedFile, is_log_file
+from support.client import make_location
+from support.protocol import Protocol
+
+GENERATION_NS = 2 * 10**9
+FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "truncated": 2, "log": 2}
+WRITTEN_FILE_SIZE = 256 << 10
+MAX_WRITE_SIZE = 48 << 10
+MAX_APPEND_SIZE = 512
+REPLAY_TIMEOUT = 0.25
+
+
+class Workload:
+    """Keeps at most one handle open, so that the sizes it is told include no uncommitted write."""
+
+    def __init__(self, log, client, directory, interface):
+        self._log = log
+        self._client = client
+        self._directory = directory
+        self._interface = interface
+        self._random = random.Random()
+        self._first_generation = self._get_generation()
+
+    def run_episode(self):
+        """Opens a file, uses it and closes it. Errors are logged, and end the episode."""
+        with contextlib.suppress(OSError):
+            path = self._choose_path(is_old=self._random.random() < 0.15)
+            self._record_size(path)
+        with contextlib.suppress(OSError):
+            if self._random.random() < 0.15:
+                self._use_file(self._choose_path(is_old=True), "r")
+            else:
+                self._use_file(self._choose_path(), self._random.choice(["r", "w", "w", "rw"]))
+
+    def _get_generation(self):
+        return self._log.clock.get_earliest_time() // GENERATION_NS
+
+    def _choose_path(self, is_old=False):
+        generation = self._get_generation()
+        if is_old:
+            generation = self._random.randint(min(self._first_generation, generation), generation)
+        [file_type] = self._random.choices(list(FILE_TYPE_WEIGHTS), FILE_TYPE_WEIGHTS.values())
+        return f"{self._directory}/{generation}.{file_type}"
+
+    def _record_size(self, path):
+        with self._log.record_operation("stat", path=path) as results:
+            results["size"] = self._client.get_size(path)
+
+    def _use_file(self, path, access):
+        is_locked = path.endswith(".locked") and access != "r"
+        file = RecordedFile(self._log, self._client, path, "rw" if is_locked else access,
+                            interface=self._interface)
+        try:
+            if is_locked:
+                self._write_under_lock(file)
+            else:
+                for _ in range(self._random.randint(1, 12)):
+                    self._run_step(file)
+        except OSError:
+            time.sleep(0.05)
+        self._finish_episode(file)
+
+    def _finish_episode(self, file):
+        file.call("close")
+
+    def _write_under_lock(self, file):
+        file.call("lock")
+        self._read_range(file)
+        file.write(*self._choose_range(MAX_WRITE_SIZE))
+        if self._random.random() < 0.7:
+            file.call("sync")
+        file.call("unlock")
+
+    def _run_step(self, file):
+        choice = self._random.random()
+        if choice < 0.12:
+            file.call("sync")
+        elif choice < 0.16:
+            time.sleep(self._random.expovariate(1 / 0.02))
+        elif file.access == "r" or (file.access == "rw" and choice < 0.5):
+            self._read_range(file)
+        elif is_log_file(file.path):
+            file.append(self._choose_length(MAX_APPEND_SIZE))
+        elif file.path.endswith(".truncated") and choice > 0.95:
+            file.truncate(self._choose_range(content.CELL_SIZE)[0])
+        else:
+            file.write(*self._choose_range(MAX_WRITE_SIZE))
+
+    def _read_range(self, file):
+        if is_log_file(file.path) or self._random.random() < 0.2:
+            file.read(0, content.MAX_FILE_SIZE)
+        else:
+            file.read(*self._choose_range(2 * MAX_WRITE_SIZE))
+
+    def _choose_length(self, maximum):
+        """Log-uniform."""
+        return content.CELL_SIZE * int((maximum // content.CELL_SIZE) ** self._random.random())
+
+    def _choose_range(self, max_length):
+        """Half of the offsets lie in the first 6% of a range that grows during a generation."""
+        age = self._log.clock.get_earliest_time() % GENERATION_NS / GENERATION_NS
+        cell = int(self._random.random() ** 4 * age * WRITTEN_FILE_SIZE / content.CELL_SIZE)
+        return cell * content.CELL_SIZE, self._choose_length(max_length)
+
+
+class LibraryWorkload(Workload):
+    """Also aborts handles, and replays tickets after a recall, an eviction or their expiry."""
+
+    def __init__(self, log, client, directory, lease_ns, may_evict):
+        super().__init__(log, client, directory, "library")
+        self._protocol = Protocol(client)
+        self._lease_ns = lease_ns
+        self._may_evict = may_evict
+        self._saved_replays = collections.deque()
+
+    def _finish_episode(self, file):
+        choice = self._random.random()
+        with contextlib.suppress(OSError, AssertionError):
+            if choice < 0.02:
+                self._fence_and_replay(file, is_eviction=self._may_evict and choice < 0.005)
+            self._replay_expired_ticket()
+        file.call("abort" if choice > 0.95 else "close")
+
+    def _fence_and_replay(self, file, is_eviction):
+        placement = self._protocol.describe_placement(file.path)
+        placement = placement[:self._random.randint(1, 4)]
+        replay = (file.path, *file.get_ticket(), placement)
+        self._replay_ticket(*replay)  # Shows that the servers accept the requests before the fence.
+        if self._random.random() < 0.3:
+            self._saved_replays.append((time.monotonic_ns() + self._lease_ns * 1.02, replay))
+            return
+        if is_eviction:
+            client_id = int(self._protocol.decode_ticket(replay[2])["client_id"])
+            with self._log.record_operation("evict", client_id=client_id, ticket_id=replay[1]):
+                self._protocol.call_metadata_server("Evict", {"client_id": client_id})
+        else:
+            with self._log.record_operation("recall", path=file.path, ticket_id=replay[1]):
+                self._protocol.call_metadata_server(
+                    "Recall", {"location": make_location(file.path)})
+        self._replay_ticket(*replay)
+
+    def _replay_expired_ticket(self):
+        if self._saved_replays and self._saved_replays[0][0] < time.monotonic_ns():
+            self._replay_ticket(*self._saved_replays.popleft()[1])
+
+    def _replay_ticket(self, path, ticket_id, ticket, placement):
+        with self._log.record_operation(
+                "replay", path=path, ticket_id=ticket_id, lease_ns=self._lease_ns) as results:
+            results["error_codes"] = self._protocol.replay_ticket(ticket, placement, REPLAY_TIMEOUT)
