@@ -1,0 +1,1 @@
+leasefs_add_test(common leasefs_common)

@@ -1,0 +1,73 @@
+#include "common/async.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/real_runtime.h"
+
+namespace leasefs {
+namespace {
+
+Task<> record_acquisition(Semaphore& semaphore, int number, std::vector<int>& order) {
+  const Semaphore::Permit permit = co_await semaphore.acquire();
+  order.push_back(number);
+}
+
+TEST(AsyncTest, SemaphoreIsFifoAndSkipsCancelledWaiters) {
+  RealRuntime runtime(1);
+  Semaphore semaphore(runtime, 1);
+  std::vector<int> order;
+  TaskScope scope;
+  Semaphore::Permit permit = runtime.run_task(semaphore.acquire());
+  runtime.run_locked([&] {
+    TaskScope cancelled_scope;
+    cancelled_scope.spawn(record_acquisition(semaphore, 0, order));
+    scope.spawn(record_acquisition(semaphore, 1, order));
+    cancelled_scope.spawn(record_acquisition(semaphore, 2, order));
+    scope.spawn(record_acquisition(semaphore, 3, order));
+    permit = {};  // Grants waiter 0, which is cancelled before it resumes.
+  });
+  EXPECT_THAT(order, testing::ElementsAre(1, 3));
+  EXPECT_EQ(semaphore.get_used_count(), 0);
+}
+
+Task<bool> wait_for_notification(Condition& condition, Duration timeout) {
+  co_return co_await condition.wait(timeout);
+}
+
+TEST(AsyncTest, ConditionReportsTimeoutAndNotification) {
+  RealRuntime runtime(1);
+  Condition condition(runtime);
+  EXPECT_FALSE(runtime.run_task(wait_for_notification(condition, 1ms)));
+  std::atomic<bool> is_done = false;
+  std::jthread notifier([&] {
+    while (!is_done) runtime.run_locked([&] { condition.notify_one(); });
+  });
+  EXPECT_TRUE(runtime.run_task(wait_for_notification(condition, 60s)));
+  is_done = true;
+}
+
+Task<> increment_counter(Runtime& runtime, int& counter) {
+  int increment = 0;
+  co_await run_in_parallel(runtime, [&] { increment = 1; });
+  co_await sleep_for(runtime, Duration(runtime.generate_random() % 50'000));
+  co_await run_in_parallel(runtime, [] {});
+  counter += increment;
+}
+
+TEST(AsyncTest, RealRuntimeSerializesTasksOfManyThreads) {
+  RealRuntime runtime(2);
+  int counter = 0;
+  std::vector<std::jthread> threads(16);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int iteration = 0; iteration < 200; ++iteration)
+        runtime.run_task(increment_counter(runtime, counter));
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(counter, 16 * 200);
+}
+
+}  // namespace
+}  // namespace leasefs
