@@ -98,15 +98,9 @@ Task<Status> Leader::append_entry(Entry entry) {
   // Any attempt may be the one that stores the entry, so the lease starts at the first.
   LocalTime start_time = runtime_.get_time();
   std::string bytes = encode_entry(entry);
-  Result<bool> is_stored = co_await store_.append_entry(entry.index(), bytes);
-  // A process that was paused retries at least once, so that a pause alone does not end the term.
-  LocalTime deadline = std::max(start_time + options_.resign_timeout, runtime_.get_time());
-  while (!is_stored && runtime_.get_time() <= deadline) {
-    co_await sleep_for(runtime_, kAppendRetryDelay);
-    is_stored = co_await store_.append_entry(entry.index(), bytes);
-  }
-  CO_RETURN_IF_ERROR(is_stored);
-  if (!*is_stored) {
+  LocalTime deadline = start_time + options_.resign_timeout;
+  CO_ASSIGN_OR_RETURN(bool is_stored, co_await retry_append(entry.index(), bytes, deadline));
+  if (!is_stored) {
     co_return make_error(ErrorCode::kNotActive, "another server wrote entry {}", entry.index());
   }
 
@@ -116,6 +110,19 @@ Task<Status> Leader::append_entry(Entry entry) {
   for (const std::string& fragment : entry.fragments()) pending_bytes_ -= fragment.size();
   entry_stored_.notify_all();
   co_return {};
+}
+
+Task<Result<bool>> Leader::retry_append(uint64_t index, const std::string& bytes,
+                                        LocalTime deadline) {
+  Result<bool> outcome = make_error(ErrorCode::kTimeout, "entry {} was not stored in time", index);
+  while (runtime_.get_time() < deadline) {
+    Future<Result<bool>> attempt = store_.append_entry(index, bytes);
+    if (!co_await attempt.wait_until_ready(runtime_, deadline - runtime_.get_time())) break;
+    outcome = co_await attempt;
+    if (outcome) break;
+    co_await sleep_for(runtime_, kAppendRetryDelay);
+  }
+  co_return outcome;
 }
 
 bool Leader::is_satisfied(const Barrier& barrier) const {

@@ -42,6 +42,7 @@ class Leader {
 
   Entry build_entry();
   Task<Status> append_entry(Entry entry);
+  Task<Result<bool>> retry_append(uint64_t index, const std::string& bytes, LocalTime deadline);
   [[nodiscard]] bool is_satisfied(const Barrier& barrier) const;
   Task<> resume_waiters();
   [[nodiscard]] bool is_snapshot_due() const;

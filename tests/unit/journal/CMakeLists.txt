@@ -1,0 +1,1 @@
+leasefs_add_test(journal leasefs_journal leasefs_simulation)

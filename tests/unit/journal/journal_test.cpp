@@ -1,0 +1,298 @@
+#include "journal/journal.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/store.h"
+
+namespace leasefs::journal {
+namespace {
+
+using simulation::Node;
+
+// A server whose state is the concatenation of its records, each followed by a semicolon.
+class Server final : public StateMachine {
+ public:
+  Server(Node& node, Store& store, std::string& revealed_state)
+      : node_(node), store_(store), revealed_state_(revealed_state) {}
+
+  void start(JournalOptions options) {
+    scope_.cancel_all();
+    journal_.reset();
+    node_.crash();
+    term_ = 0;
+    journal_.emplace(node_, store_, *this, options);
+  }
+  void crash() {
+    end_term();
+    journal_.reset();
+    node_.crash();
+  }
+
+  // Applies and appends `record` unless it is empty, then reveals the state once that is allowed.
+  void submit_request(const std::string& record) {
+    if (!record.empty()) {
+      state_ += record + ";";
+      journal_->append_record(record);
+    }
+    scope_.spawn(reveal_state(state_, revealed_state_.size(), ++request_count_));
+  }
+
+  Node& get_node() { return node_; }
+  Journal& get_journal() { return *journal_; }
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] const std::string& get_state() const { return state_; }
+  [[nodiscard]] size_t get_waiter_count() const { return scope_.get_task_count(); }
+
+  Status apply_record(std::string_view record) override {
+    if (record == "invalid") return make_error(ErrorCode::kCorrupt, "invalid record");
+    state_.append(record).append(";");
+    return {};
+  }
+  std::string serialize_state() override { return state_; }
+  Status restore_state(std::string_view bytes) override {
+    state_ = bytes;
+    return {};
+  }
+  void start_term(uint64_t term) override { term_ = term; }
+  void end_term() override {
+    term_ = 0;
+    scope_.cancel_all();
+  }
+
+ private:
+  // Linearizability: all revealed states are prefixes of one history, and none is older than one
+  // that was revealed before its request arrived.
+  Task<> reveal_state(std::string state, size_t minimum_size, uint64_t request_number) {
+    co_await journal_->wait_until_durable();
+    EXPECT_GT(request_number, std::exchange(last_completed_request_, request_number));
+    EXPECT_GE(state.size(), minimum_size);
+    EXPECT_TRUE(state.starts_with(revealed_state_) || revealed_state_.starts_with(state));
+    if (state.size() > revealed_state_.size()) revealed_state_ = std::move(state);
+  }
+
+  Node& node_;
+  Store& store_;
+  std::string& revealed_state_;
+  std::string state_;
+  uint64_t term_ = 0;
+  uint64_t request_count_ = 0;
+  uint64_t last_completed_request_ = 0;
+  std::optional<Journal> journal_;
+  TaskScope scope_;
+};
+
+struct Cluster {
+  explicit Cluster(JournalOptions journal_options = {}, uint64_t seed = 1)
+      : simulator(seed), store(simulator), options(journal_options) {
+    for (int index = 0; index < 3; ++index) {
+      Node& node = simulator.add_node(fmt::format("mds{}", index));
+      servers.emplace_back(node, store.attach_node(node), revealed_state).start(options);
+    }
+  }
+
+  Server& wait_for_leader(uint64_t minimum_term = 1) {
+    auto find_leader = [&] { return std::ranges::max_element(servers, {}, &Server::get_term); };
+    EXPECT_TRUE(simulator.run_until([&] { return find_leader()->get_term() >= minimum_term; }));
+    return *find_leader();
+  }
+  Server& get_standby_of(const Server& server) {
+    return &server == &servers[0] ? servers[1] : servers[0];
+  }
+  void commit_record(Server& leader, const std::string& record) {
+    leader.submit_request(record);
+    ASSERT_TRUE(simulator.run_until([&] { return leader.get_waiter_count() == 0; }));
+  }
+  void expect_convergence() {
+    auto has_converged = [&](const Server& server) { return server.get_state() == revealed_state; };
+    EXPECT_TRUE(simulator.run_until([&] { return std::ranges::all_of(servers, has_converged); }));
+  }
+
+  simulation::Simulator simulator;
+  simulation::SimulatedStore store;
+  JournalOptions options;
+  std::string revealed_state;
+  std::deque<Server> servers;
+};
+
+TEST(JournalTest, NewLogElectsOneLeaderAtOnce) {
+  Cluster cluster;
+  cluster.simulator.run_for(20ms);
+  EXPECT_EQ(std::ranges::count(cluster.servers, 1, &Server::get_term), 1);
+  cluster.simulator.run_for(60s);
+  EXPECT_EQ(cluster.wait_for_leader().get_term(), 1);
+}
+
+TEST(JournalTest, ConcurrentRecordsShareOneEntry) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  uint64_t first_index = cluster.store.get_last_index();
+  for (int index = 0; index < 999; ++index) leader.submit_request("x");
+  EXPECT_EQ(leader.get_journal().get_pending_bytes(), 999);
+  cluster.commit_record(leader, "x");
+  EXPECT_EQ(cluster.store.get_last_index(), first_index + 1);
+  EXPECT_EQ(leader.get_journal().get_pending_bytes(), 0);
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, ReadUnderTheLeaderLeaseDoesNotSuspend) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  leader.submit_request("");
+  EXPECT_EQ(leader.get_waiter_count(), 0);
+}
+
+TEST(JournalTest, RecordsOfAnySizeAreReplicated) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  for (size_t size = kMiB - 140; size < kMiB - 125; ++size) {
+    leader.submit_request(std::string(size, 'a'));
+    cluster.commit_record(leader, "b");
+  }
+  cluster.commit_record(leader, std::string(5 * kMiB, 'c'));
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, PartlyStoredRecordIsDiscarded) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  uint64_t first_index = cluster.store.get_last_index();
+  leader.submit_request("first");
+  leader.submit_request(std::string(5 * kMiB, 'x'));
+  cluster.simulator.run_until([&] { return cluster.store.get_last_index() == first_index + 2; });
+  leader.start(cluster.options);
+  cluster.commit_record(cluster.wait_for_leader(2), "last");
+  EXPECT_EQ(cluster.revealed_state, "first;last;");
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, StandbyTakesOverOneLeaderLeaseAfterACrash) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  cluster.commit_record(leader, "a");
+  leader.crash();
+  Duration crash_time = cluster.simulator.get_time();
+  EXPECT_EQ(cluster.wait_for_leader(2).get_state(), "a;");
+  EXPECT_NEAR(convert_to_seconds(cluster.simulator.get_time() - crash_time), 1, 0.01);
+}
+
+TEST(JournalTest, StandbyWaitsForTheLeadersLeaseInsteadOfItsOwn) {
+  Cluster cluster({.leader_lease = 5s});
+  Server& leader = cluster.wait_for_leader();
+  cluster.get_standby_of(leader).start({.leader_lease = 1s});
+  leader.crash();
+  cluster.wait_for_leader(2);
+  EXPECT_GE(cluster.simulator.get_time(), 5s);
+}
+
+TEST(JournalTest, PausedLeaderRevealsNothingAndNoticesItsSuccessor) {
+  Cluster cluster;
+  Server& old_leader = cluster.wait_for_leader();
+  old_leader.get_node().set_paused(true);
+  cluster.commit_record(cluster.wait_for_leader(2), "new");
+  old_leader.get_node().set_paused(false);
+  old_leader.submit_request("");
+  old_leader.submit_request("stale");
+  EXPECT_EQ(old_leader.get_waiter_count(), 2);
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return old_leader.get_term() == 0; }, 100ms));
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, LeaderThatCannotReachTheStoreResigns) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  cluster.store.set_reachable(leader.get_node(), false);
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return leader.get_term() == 0; },
+                                          cluster.options.resign_timeout + 1s));
+}
+
+TEST(JournalTest, LeaderKeepsItsTermThroughAShortStoreOutage) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  cluster.store.set_available(false);
+  leader.submit_request("a");
+  cluster.simulator.run_for(2s);
+  cluster.store.set_available(true);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(leader.get_term(), 1);
+  EXPECT_EQ(cluster.revealed_state, "a;");
+}
+
+TEST(JournalTest, SnapshotsBoundTheLogAndATrimmedStandbyReloads) {
+  Cluster cluster({.snapshot_entry_count = 10});
+  Server& leader = cluster.wait_for_leader();
+  Node& standby = cluster.get_standby_of(leader).get_node();
+  standby.set_paused(true);
+  for (int index = 0; index < 500; ++index) cluster.commit_record(leader, std::to_string(index));
+  EXPECT_LT(cluster.store.get_entry_count(), 50);
+  standby.set_paused(false);
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, SnapshotMatchesItsIndexWhileTheQueueNeverEmpties) {
+  Cluster cluster({.snapshot_bytes = kMiB});
+  Server& leader = cluster.wait_for_leader();
+  for (int index = 0; index < 30; ++index) {
+    leader.submit_request(std::string(700 * kKiB, static_cast<char>('A' + index % 26)));
+    cluster.simulator.run_for(500us);
+  }
+  cluster.commit_record(leader, "last");
+  ASSERT_GT(cluster.store.get_snapshot().index, 0);
+  cluster.get_standby_of(leader).start(cluster.options);
+  cluster.simulator.run_for(1s);
+  cluster.expect_convergence();
+}
+
+TEST(JournalTest, StandbyThatCannotApplyARecordNeverLeads) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  cluster.commit_record(leader, "invalid");
+  leader.crash();
+  cluster.simulator.run_for(30s);
+  EXPECT_EQ(std::ranges::count(cluster.servers, 0, &Server::get_term), 3);
+}
+
+void inject_random_fault(Cluster& cluster, Server& server) {
+  switch (server.get_node().generate_random() % 4) {
+    case 0:
+      return server.start(cluster.options);
+    case 1:
+      return server.get_node().set_paused(!server.get_node().is_paused());
+    default:
+      return cluster.store.set_reachable(server.get_node(),
+                                         server.get_node().generate_random() % 3 != 0);
+  }
+}
+
+TEST(JournalTest, RevealedStatesAreLinearizableUnderFaults) {
+  uint64_t total_term_count = 0;
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster({.snapshot_entry_count = 20}, seed);
+    cluster.store.get_options().timeout_probability = 0.05;
+    for (int step = 0; step < 3000; ++step) {
+      Server& server = cluster.servers[step % 3];
+      uint64_t choice = server.get_node().generate_random();
+      if (choice % 50 == 0) inject_random_fault(cluster, server);
+      if (server.get_term() != 0 && !server.get_node().is_paused()) {
+        server.submit_request(choice % 3 == 0 ? std::to_string(step) : "");
+      }
+      cluster.simulator.run_for(std::chrono::milliseconds(choice % 41));
+    }
+    cluster.store.get_options().timeout_probability = 0;
+    for (Server& server : cluster.servers) {
+      server.get_node().set_paused(false);
+      cluster.store.set_reachable(server.get_node(), true);
+    }
+    cluster.simulator.run_for(10s);
+    Server& leader = cluster.wait_for_leader();
+    cluster.commit_record(leader, "last");
+    cluster.expect_convergence();
+    total_term_count += leader.get_term();
+  }
+  EXPECT_GT(total_term_count, 1000);
+}
+
+}  // namespace
+}  // namespace leasefs::journal
