@@ -1,0 +1,41 @@
+// Starts one etcd member so that it never votes with a disk that has lost acknowledged entries.
+#pragma once
+
+#include <filesystem>
+
+#include "rpc/keys.h"
+
+namespace leasefs::etcd {
+
+struct MemberAddress {
+  std::string name;
+  std::string host;  // Without brackets.
+  uint16_t client_port = 0;
+  uint16_t peer_port = 0;
+
+  [[nodiscard]] std::string get_client_address() const;
+  [[nodiscard]] std::string get_peer_url() const;
+};
+
+// Parses "NAME=HOST:CLIENT_PORT:PEER_PORT".
+Result<MemberAddress> parse_member_address(std::string_view text);
+
+struct MemberOptions {
+  std::string name;
+  std::vector<MemberAddress> members;  // Including this one.
+  std::filesystem::path directory;
+  rpc::Key server_key;
+  std::string program = "etcd";
+};
+
+// Declares that `directory` may vote as it is: it belongs to a new cluster, or it was moved on
+// purpose. The mark is bound to its own inode, so a copy of the directory does not have it.
+Status mark_directory_current(const std::filesystem::path& directory);
+bool is_directory_current(const std::filesystem::path& directory);
+
+// Replaces this process with etcd, and returns only on an error. If the directory is not marked, or
+// the leader finds entries missing from it, the member first rejoins as a learner and is promoted;
+// that waits until the other members have a quorum.
+Status run_member(const MemberOptions& options);
+
+}  // namespace leasefs::etcd

@@ -1,0 +1,1 @@
+leasefs_add_component(system leasefs_common)

@@ -1,0 +1,42 @@
+// Starting and identifying local processes. The first element of a command is looked up in PATH.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "system/files.h"
+
+namespace leasefs::system {
+
+// Killed when this object is destroyed, or when the thread that started it exits.
+class ChildProcess {
+ public:
+  static Result<ChildProcess> start(const std::vector<std::string>& command);
+  ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
+  ~ChildProcess();
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  bool has_exited();
+  void send_signal(int signal_number) const;
+
+ private:
+  explicit ChildProcess(pid_t pid) : pid_(pid) {}
+
+  pid_t pid_;  // 0 once reaped.
+};
+
+// Starts `command` in its own session, with its output appended to `log_path`.
+Result<pid_t> start_daemon(const std::vector<std::string>& command,
+                           const std::filesystem::path& log_path);
+
+// Returns only on an error.
+Status replace_process(const std::vector<std::string>& command);
+
+// Returns text that no other process has, even with the same `pid` or after a reboot. Fails with
+// kNotFound once all threads of the process have exited, even if it has not been reaped.
+Result<std::string> get_process_identity(pid_t pid);
+
+std::filesystem::path get_program_path();
+
+}  // namespace leasefs::system
