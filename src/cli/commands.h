@@ -19,7 +19,10 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
                                  const std::string& description);
 
 void add_cluster_commands(CLI::App& app);
-void add_server_commands(CLI::App& app);
+void add_keygen_command(CLI::App& app);
+void add_etcd_commands(CLI::App& app);
+void add_metadata_commands(CLI::App& app);
+void add_data_server_command(CLI::App& app);
 void add_file_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);

@@ -35,6 +35,9 @@ int main(int argc, char** argv) {
   CLI::App app("A parallel file system for shared-file checkpoints", "leasefs");
   app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
   app.require_subcommand(1);
+  leasefs::cli::add_cluster_commands(app);
+  leasefs::cli::add_keygen_command(app);
+  leasefs::cli::add_etcd_commands(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;

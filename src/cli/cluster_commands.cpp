@@ -1,0 +1,95 @@
+// `leasefs cluster up`, `down` and `start`.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+
+namespace leasefs::cli {
+namespace {
+
+struct ClusterOptions {
+  std::string directory;
+  cluster::ClusterShape shape;
+  std::string node_name;
+  bool is_json = false;
+};
+
+CLI::App& add_cluster_command(CLI::App& group, const std::string& name,
+                              const std::string& description, ClusterOptions& options) {
+  CLI::App& command = *group.add_subcommand(name, description);
+  command.add_option("--dir", options.directory, "Directory of the cluster")->required();
+  return command;
+}
+
+// Copies the flag's text into a node configuration; the server validates it like any other.
+template <typename T>
+void add_node_option(CLI::App& command, const std::string& key, cluster::NodeSettings& settings,
+                     Result<T> (*parse_text)(std::string_view), const std::string& description) {
+  std::string flag = "--" + key;
+  std::ranges::replace(flag, '_', '-');
+  auto store_text = [&settings, key, flag, parse_text](const std::string& text) {
+    if (Result<T> value = parse_text(text); !value) {
+      throw CLI::ValidationError(flag, value.error().message);
+    }
+    settings[key] = text;
+  };
+  command.add_option_function<std::string>(flag, store_text, description);
+}
+
+void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
+  up.add_option("--data-servers", shape.data_server_count, "Number of data servers")
+      ->check(CLI::Range(size_t{1}, cluster::kMaxDataServerCount));
+  up.add_option("--metadata-servers", shape.metadata_server_count, "Number of metadata servers")
+      ->check(CLI::Range(1, 9))
+      ->default_str(std::to_string(cluster::kDefaultMetadataServerCount));
+  cluster::NodeSettings& metadata = shape.metadata_settings;
+  add_node_option(up, "lease", metadata, parse_duration, "Lease of a client");
+  add_node_option(up, "failure_timeout", metadata, parse_duration, "See metadata-server");
+  add_node_option(up, "repair_delay", metadata, parse_duration, "See metadata-server");
+  add_node_option(up, "mirrors", metadata, parse_size, "See metadata-server");
+  add_node_option(up, "stripe_unit", metadata, parse_size, "See metadata-server");
+  add_node_option(up, "snapshot_entries", metadata, parse_size, "See metadata-server");
+  add_node_option(up, "capacity", shape.data_settings, parse_size, "Capacity of each data server");
+  add_node_option(up, "io_threads", shape.data_settings, parse_size, "See data-server");
+  up.add_option_function<bool>(
+      "--direct-writes", [&shape](bool value) { shape.data_settings["direct_writes"] = value; },
+      "See data-server");
+}
+
+Status start_cluster(const ClusterOptions& options) {
+  RETURN_IF_ERROR(cluster::start_cluster(options.directory, options.shape));
+  std::string config = (std::filesystem::absolute(options.directory) / "client.toml").string();
+  if (options.is_json) {
+    fmt::print("{}\n", nlohmann::json{{"config", config}}.dump(
+                           -1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    fmt::print("The cluster is ready. Set LEASEFS_CONFIG={}\n", config);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  auto options = std::make_shared<ClusterOptions>();
+  CLI::App& group = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  group.require_subcommand(1);
+
+  CLI::App& up = add_cluster_command(
+      group, "up", "Create a cluster, or start the nodes that are not running", *options);
+  add_shape_options(up, options->shape);
+  up.add_flag("--json", options->is_json, "Print the result as JSON");
+  set_action(up, [options] { return start_cluster(*options); });
+
+  CLI::App& down = add_cluster_command(group, "down", "Stop every node; keep the data", *options);
+  set_action(down, [options] { return cluster::stop_cluster(options->directory); });
+
+  CLI::App& start =
+      add_cluster_command(group, "start", "Start one node, or add a data server", *options);
+  start.add_option("NODE", options->node_name, "Such as ds8, mds0 or etcd2")->required();
+  set_action(start,
+             [options] { return cluster::start_node(options->directory, options->node_name); });
+}
+
+}  // namespace leasefs::cli

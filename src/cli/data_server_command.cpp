@@ -1,0 +1,71 @@
+// `leasefs data-server`.
+#include "cli/server_process.h"
+#include "data/data_server.h"
+#include "data/real_disk.h"
+
+namespace leasefs::cli {
+namespace {
+
+constexpr uint64_t kMaxDefaultThreadCount = 4;
+
+class DataServerCommand {
+ public:
+  explicit DataServerCommand(CLI::App& command) : settings_(command) {
+    using enum Settings::Presence;
+    options_.failure_domain = get_host_name();
+    server_.add_to(settings_, kMaxDefaultThreadCount);
+    settings_.add_setting("data_dir", disk_.directory, "Directory for the replicas", kRequired);
+    settings_.add_setting("metadata_servers", options_.metadata_addresses,
+                          "HOST:PORT of every metadata server", kRequired);
+    settings_.add_setting("advertised_address", options_.advertised_address,
+                          "HOST:PORT that clients connect to, if it is not the listen address");
+    settings_.add_setting("failure_domain", options_.failure_domain,
+                          "Servers that can fail together share a domain; mirrors never do");
+    settings_.add_size_setting(
+        "capacity", options_.capacity_bytes,
+        "Upper limit on the stored bytes; by default the file system's size");
+    settings_.add_setting("direct_writes", disk_.use_direct_writes,
+                          "Write with O_DIRECT instead of through the page cache");
+  }
+
+  Status run_server() {
+    RETURN_IF_ERROR(settings_.load_values());
+    ASSIGN_OR_RETURN(auto process, ServerProcess::create(server_));
+    RealRuntime& runtime = process->get_runtime();
+    ASSIGN_OR_RETURN(std::unique_ptr<Disk> disk, data::open_real_disk(runtime, disk_));
+    options_.name = server_.name;
+    options_.listen_address = server_.listen_address;
+    options_.ticket_key = process->get_ticket_key();
+    if (options_.advertised_address.empty()) options_.advertised_address = replace_wildcard_host();
+    return process->run_server<data::DataServer>(
+        [&] {
+          return data::DataServer::start(runtime, process->get_network(), *disk,
+                                         process->get_metrics(), options_);
+        },
+        [&](data::DataServer& server) { runtime.run_task(server.shut_down()); });
+  }
+
+ private:
+  // Returns the listen address with the host's name, or nothing if clients can use the bound one.
+  [[nodiscard]] std::string replace_wildcard_host() const {
+    const std::string& address = server_.listen_address;
+    if (!address.starts_with("0.0.0.0:") && !address.starts_with("[::]:")) return {};
+    return get_host_name() + address.substr(address.rfind(':'));
+  }
+
+  Settings settings_;
+  ServerSettings server_;
+  data::DataServerOptions options_;
+  data::RealDiskOptions disk_;
+};
+
+}  // namespace
+
+void add_data_server_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("data-server", "Run one data server in the foreground");
+  set_action(command, [state = std::make_shared<DataServerCommand>(command)] {
+    return state->run_server();
+  });
+}
+
+}  // namespace leasefs::cli

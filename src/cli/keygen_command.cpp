@@ -1,0 +1,44 @@
+// `leasefs keygen`.
+#include <absl/strings/numbers.h>
+#include <pwd.h>
+
+#include "cli/commands.h"
+#include "cluster/key_directory.h"
+
+namespace leasefs::cli {
+namespace {
+
+struct KeygenOptions {
+  std::string directory;
+  std::vector<std::string> users;
+};
+
+Result<uint32_t> resolve_user(const std::string& user) {
+  if (uint32_t user_id = 0; absl::SimpleAtoi(user, &user_id)) return user_id;
+  if (const passwd* entry = getpwnam(user.c_str())) return entry->pw_uid;
+  return make_error(ErrorCode::kNotFound, "user \"{}\" does not exist", user);
+}
+
+Status generate_keys(const KeygenOptions& options) {
+  std::vector<uint32_t> user_ids;
+  for (const std::string& user : options.users) {
+    ASSIGN_OR_RETURN(user_ids.emplace_back(), resolve_user(user));
+  }
+  ASSIGN_OR_RETURN(auto paths, cluster::create_missing_keys(options.directory, user_ids));
+  for (const std::filesystem::path& path : paths) fmt::print("created {}\n", path.string());
+  if (paths.empty()) fmt::print("{} already has every key\n", options.directory);
+  return {};
+}
+
+}  // namespace
+
+void add_keygen_command(CLI::App& app) {
+  auto options = std::make_shared<KeygenOptions>();
+  CLI::App& command = *app.add_subcommand("keygen", "Create the keys that a directory lacks");
+  command.add_option("--dir", options->directory, "Directory of the keys")->required();
+  command.add_option("--user", options->users,
+                     "Also create user-UID.key, a client key that acts only as this user or UID");
+  set_action(command, [options] { return generate_keys(*options); });
+}
+
+}  // namespace leasefs::cli

@@ -1,0 +1,93 @@
+#include "cli/server_process.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <thread>
+
+#include "cluster/key_directory.h"
+#include "rpc/tcp_network.h"
+
+namespace leasefs::cli {
+namespace {
+
+constexpr uint64_t kMaxIoThreadCount = 256;
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+uint64_t get_usable_core_count() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace
+
+void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_count) {
+  using enum Settings::Presence;
+  name = get_host_name();
+  io_thread_count = std::min(get_usable_core_count(), max_default_thread_count);
+  settings.add_setting("name", name, "Name of the server, unique in the cluster", kRequired);
+  settings.add_setting("listen_address", listen_address, "HOST:PORT to listen on", kRequired);
+  settings.add_setting("key_file", key_file, "The cluster's server key", kRequired);
+  settings.add_setting("metrics_address", metrics_address,
+                       "IP:PORT on which to serve Prometheus metrics, without authentication");
+  settings.add_setting("io_threads", io_thread_count, "Number of network threads");
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSettings& settings) {
+  RETURN_IF_ERROR(check_range("io_threads", settings.io_thread_count, 1, kMaxIoThreadCount));
+  ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(settings.key_file));
+  sigset_t signals = get_termination_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  auto process = std::make_unique<ServerProcess>(key, settings.io_thread_count);
+  if (!settings.metrics_address.empty()) {
+    RETURN_IF_ERROR(process->expose_metrics(settings.metrics_address));
+  }
+  spdlog::info("{} is starting on {} as process {}", settings.name, settings.listen_address,
+               getpid());
+  return process;
+}
+
+ServerProcess::ServerProcess(const rpc::Key& key, size_t io_thread_count)
+    : key_(key), runtime_(io_thread_count), network_(rpc::create_tcp_network(runtime_, key)) {}
+
+ServerProcess::~ServerProcess() {
+  runtime_.stop();
+}
+
+void ServerProcess::wait_for_termination_signal() {
+  sigset_t signals = get_termination_signals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("shutting down on SIG{}", sigabbrev_np(signal_number));
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the process at once.
+}
+
+Status ServerProcess::expose_metrics(const std::string& address) {
+  try {
+    exposer_.emplace(address);
+  } catch (const std::runtime_error&) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot listen on metrics_address {}: it is in use, or not a local IP:PORT",
+                      address);
+  }
+  exposer_->RegisterCollectable(metrics_);
+  return {};
+}
+
+}  // namespace leasefs::cli

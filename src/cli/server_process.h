@@ -1,0 +1,65 @@
+// What the processes of metadata and data servers have in common.
+#pragma once
+
+#include <prometheus/exposer.h>
+#include <prometheus/registry.h>
+
+#include "cli/settings.h"
+#include "common/real_runtime.h"
+#include "protocol/ticket.h"
+#include "rpc/keys.h"
+
+namespace leasefs::cli {
+
+struct ServerSettings {
+  std::string name;
+  std::string listen_address;
+  std::filesystem::path key_file;
+  std::string metrics_address;
+  uint64_t io_thread_count = 0;
+
+  // The default thread count is the number of usable cores, up to `max_default_thread_count`.
+  void add_to(Settings& settings, uint64_t max_default_thread_count);
+};
+
+std::string get_host_name();
+
+class ServerProcess {
+ public:
+  // Call it before any other thread exists: it blocks SIGTERM and SIGINT.
+  static Result<std::unique_ptr<ServerProcess>> create(const ServerSettings& settings);
+  ServerProcess(const rpc::Key& key, size_t io_thread_count);
+  ~ServerProcess();
+
+  // Starts a server in the runtime, runs `shut_down` on it after SIGTERM or SIGINT, and destroys
+  // it.
+  template <typename Server>
+  Status run_server(std::function<Result<std::unique_ptr<Server>>()> start,
+                    std::function<void(Server&)> shut_down = {}) {
+    Result<std::unique_ptr<Server>> server;
+    runtime_.run_locked([&] { server = start(); });
+    if (!server) return tl::unexpected(server.error());
+    wait_for_termination_signal();
+    if (shut_down) shut_down(**server);
+    runtime_.run_locked([&] { server->reset(); });
+    return {};
+  }
+
+  RealRuntime& get_runtime() { return runtime_; }
+  rpc::Network& get_network() { return *network_; }
+  prometheus::Registry& get_metrics() { return *metrics_; }
+  [[nodiscard]] const rpc::Key& get_key() const { return key_; }
+  [[nodiscard]] TicketKey get_ticket_key() const { return rpc::derive_secret(key_, "ticket"); }
+
+ private:
+  static void wait_for_termination_signal();
+  Status expose_metrics(const std::string& address);
+
+  rpc::Key key_;
+  std::shared_ptr<prometheus::Registry> metrics_ = std::make_shared<prometheus::Registry>();
+  std::optional<prometheus::Exposer> exposer_;
+  RealRuntime runtime_;
+  std::unique_ptr<rpc::Network> network_;
+};
+
+}  // namespace leasefs::cli

@@ -1,0 +1,20 @@
+// The key files of one cluster.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "rpc/keys.h"
+
+namespace leasefs::cluster {
+
+// Fails unless `path` holds the server key.
+Result<rpc::Key> load_server_key(const std::filesystem::path& path);
+
+// Creates whichever of these are missing from `directory`, and returns their paths: server.key,
+// operator.key, client.key, user-UID.key for each of `user_ids`, and etcdctl/ with a certificate
+// for etcd's own tools. Never replaces a key.
+Result<std::vector<std::filesystem::path>> create_missing_keys(
+    const std::filesystem::path& directory, const std::vector<uint32_t>& user_ids = {});
+
+}  // namespace leasefs::cluster
