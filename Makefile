@@ -1,0 +1,78 @@
+# The entry points for building, testing and packaging. See CONTRIBUTING.md.
+
+PRESET ?= release
+BUILD_DIRECTORY := build/$(PRESET)
+CORE_COUNT := $(shell nproc)
+# Each cluster test runs about a dozen server processes.
+CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+PRODUCT_TARGETS := $(patsubst %/CMakeLists.txt,%/all,$(wildcard src/*/CMakeLists.txt))
+FUZZ_SECONDS ?= 30
+
+# Debian's interpreter, which has the packaged modules.
+PYTHON := /usr/bin/python3
+PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs \
+	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS)
+INSTALL_PACKAGES := packaging/install-dependencies
+
+find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name '$(name)' -o) -false \))
+CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
+
+.PHONY: build demo test test-unit test-cluster test-applications soak fuzz lint format \
+	package build-all clean
+.NOTPARALLEL:
+
+build:
+	@$(INSTALL_PACKAGES) build
+	cmake --preset $(PRESET) --log-level=WARNING
+	cmake --build --preset $(PRESET) --target $(PRODUCT_TARGETS)
+
+# Also builds the tests, and the examples whose libraries are among the test packages.
+build-all:
+	@$(INSTALL_PACKAGES) build test
+	cmake --preset $(PRESET) --log-level=WARNING
+	cmake --build --preset $(PRESET)
+
+demo: build
+	@packaging/run-demo $(BUILD_DIRECTORY)/bin/leasefs
+
+test: test-unit test-cluster test-applications
+
+# Unit tests, the simulation and the Spin model.
+test-unit: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
+
+test-cluster: build-all
+	$(PYTEST) tests/cluster tests/history
+
+test-applications: build-all
+	$(PYTEST) tests/applications
+
+soak: build-all
+	$(PYTEST) --soak tests/cluster tests/history
+	$(PYTHON) spec/check_model.py --large
+
+fuzz:
+	@$(INSTALL_PACKAGES) build test
+	cmake --preset fuzz --log-level=WARNING -DLEASEFS_FUZZ_SECONDS=$(FUZZ_SECONDS)
+	cmake --build --preset fuzz --target fuzzers
+	ctest --test-dir build/fuzz -L fuzz -j $(CORE_COUNT) --output-on-failure
+
+lint: build-all
+	@$(INSTALL_PACKAGES) lint
+	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8 --max-line-length 100 --extend-exclude build,dist .
+	$(PYTHON) -m mypy --strict --ignore-missing-imports $(call find_files,tools examples spec,*.py)
+	shellcheck .ci/run $$(find packaging -type f -executable)
+	run-clang-tidy-19 -quiet -j $(CORE_COUNT) -p $(BUILD_DIRECTORY) '^$(CURDIR)/(src|tests|examples)/.*\.(c|cpp)$$'
+
+format:
+	@$(INSTALL_PACKAGES) lint
+	@clang-format-19 -i $(CXX_FILES)
+
+package: build
+	@$(INSTALL_PACKAGES) package
+	packaging/build-deb $(BUILD_DIRECTORY) dist
+	packaging/build-tarball $(BUILD_DIRECTORY) dist
+
+clean:
+	rm -rf build dist

@@ -1,0 +1,23 @@
+# shellcheck shell=bash
+# Shared by build-deb and build-tarball, whose arguments are BUILD_DIRECTORY OUTPUT_DIRECTORY.
+
+build_directory=$(realpath "$1")
+mkdir -p "$2"
+output_directory=$(realpath "$2")
+packaging_directory=$(realpath "$(dirname "$0")")
+version=$("$build_directory/bin/leasefs" --version | cut -d ' ' -f 2)
+staging_directory=$(mktemp --directory --tmpdir="$build_directory" staging.XXXXXX)
+trap 'rm -rf "$staging_directory"' EXIT
+umask 022
+
+# Installs the program, libraries, headers, manual and example configuration below the prefix $1.
+install_products() {
+  cmake --install "$build_directory" --prefix "$1" --strip >/dev/null
+  install -D -m 644 -t "$1/share/doc/leasefs" "$packaging_directory"/../docs/*.md
+  install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*.toml
+}
+
+# Prints the paths of the program and the shared libraries below the prefix $1.
+list_binaries() {
+  find "$1" -type f \( -path '*/bin/leasefs' -o -name 'libleasefs*.so*' \)
+}
