@@ -10,6 +10,7 @@ import random
 import threading
 import time
 
+from support import failures
 from support.processes import kill_processes, list_child_processes, pause_process
 from support.protocol import Protocol
 
@@ -49,29 +50,25 @@ class ServerFaults(FaultGroup):
         self.cluster.start_node(node)
         self.wait_for_recovery(node)
 
-    def hold_fault(self, context, node):
-        with context:
+    def hold_failure(self, fail_node, node):
+        with fail_node(self.cluster, node):
             self.wait_briefly()
         self.wait_for_recovery(node)
 
     def inject_kill(self, node):
-        self.cluster.kill_nodes(node)
-        self.restart_node(node)
+        self.hold_failure(failures.kill_node, node)
 
     def inject_pause(self, node):
-        self.hold_fault(pause_process(self.cluster.get_pid(node)), node)
+        self.hold_failure(failures.pause_node, node)
 
     def inject_partition(self, node):
-        self.hold_fault(self.cluster.isolate_node(node), node)
+        self.hold_failure(failures.isolate_node, node)
 
-    def inject_one_way_partition(self, node):
-        sides = [[node], self.cluster.firewall.list_other_endpoints(node)]
-        self.hold_fault(self.cluster.firewall.block_traffic(*self.random.sample(sides, 2)), node)
+    def inject_blocked_input(self, node):
+        self.hold_failure(failures.block_incoming_traffic, node)
 
-    def partition_from(self, node, prefix):
-        others = [name for name in self.cluster.firewall.list_other_endpoints(node)
-                  if name.startswith(prefix)]
-        self.hold_fault(self.cluster.firewall.partition([node], others), node)
+    def inject_blocked_output(self, node):
+        self.hold_failure(failures.block_outgoing_traffic, node)
 
 
 class DiskFaults(ServerFaults):
@@ -97,10 +94,10 @@ class DataServerFaults(DiskFaults):
         self.cluster.wait_until_healthy()
 
     def inject_partition_from_clients(self, node):
-        self.partition_from(node, "client")
+        self.hold_failure(failures.partition_from_clients, node)
 
     def inject_partition_from_metadata_servers(self, node):
-        self.partition_from(node, "mds")
+        self.hold_failure(failures.partition_from_metadata_servers, node)
 
     def inject_flipped_bits(self, node):
         def choose_offsets(data):
@@ -128,7 +125,7 @@ class MetadataServerFaults(ServerFaults):
         self.cluster.get_active_metadata_server()
 
     def inject_partition_from_etcd(self, node):
-        self.partition_from(node, "etcd")
+        self.hold_failure(failures.partition_from_etcd, node)
 
     def inject_two_failovers(self, node):
         self.cluster.kill_nodes(node)
@@ -150,7 +147,7 @@ class EtcdFaults(DiskFaults):
         return self.random.choice(self.cluster.list_nodes("etcd"))
 
     def wait_for_recovery(self, _):
-        self.cluster.get_active_metadata_server()
+        self.cluster.wait_until_etcd_is_healthy()
 
 
 class ClientFaults(FaultGroup):
@@ -182,7 +179,7 @@ class ClientFaults(FaultGroup):
             self.wait_briefly()
 
     def inject_partition_from_metadata_servers(self, name):
-        with self.cluster.firewall.partition([name], self.cluster.list_nodes("mds")):
+        with failures.partition_from_metadata_servers(self.cluster, name):
             self.wait_briefly()
 
     def inject_eviction(self, name):

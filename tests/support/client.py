@@ -18,7 +18,8 @@ class ErrorCode(enum.IntEnum):
     NOT_FOUND = 3
     ACCESS_DENIED = 10
     NOT_PERMITTED = 11
-    CORRUPT = 23
+    WOULD_BLOCK = 15
+    NOT_SUPPORTED = 19
     DISCONNECTED = 40
     TIMEOUT = 41
     UNAUTHENTICATED = 42

@@ -5,9 +5,12 @@ import contextlib
 import json
 import os
 import re
+import secrets
 import shutil
 import signal
 import subprocess
+import tomllib
+from pathlib import Path
 
 from support.build import BINARY
 from support.client import Client
@@ -59,6 +62,9 @@ class Cluster:
         self._cleanups.callback(_kill_process_group, process)
         return process
 
+    def start_command(self, *arguments):
+        return self.start_process([BINARY, *arguments], arguments[0])
+
     def start_client(self, name="client", config_path=None):
         """Returns a new library Client. The firewall knows it as `name`."""
         environment = {**self.environment, "LEASEFS_CONFIG": str(config_path or self.config_path)}
@@ -78,6 +84,41 @@ class Cluster:
 
     def get_group_id(self, name):
         return self.firewall.get_group_id(name) if self.firewall else None
+
+    # Configuration.
+
+    def write_client_config(self, **overrides):
+        """Returns the path of a copy of the client configuration, with `overrides`."""
+        path = self.directory / f"client-{secrets.token_hex(4)}.toml"
+        _write_toml(path, {**tomllib.loads(self.config_path.read_text()), **overrides})
+        return path
+
+    def read_node_config(self, node):
+        return tomllib.loads((self.directory / node / "config.toml").read_text())
+
+    def reconfigure_node(self, node, **overrides):
+        self.stop_node(node)
+        config = {**self.read_node_config(node), **overrides}
+        _write_toml(self.directory / node / "config.toml", config)
+        self.start_node(node)
+        self.wait_until_healthy()
+
+    # etcd.
+
+    def list_etcd_endpoints(self):
+        return self.read_node_config("mds0")["etcd_endpoints"]
+
+    def run_etcdctl(self, *arguments):
+        keys = self.directory / "etcdctl"
+        return subprocess.run(
+            ["etcdctl", f"--endpoints={','.join(self.list_etcd_endpoints())}",
+             f"--cacert={keys}/ca.crt", f"--cert={keys}/member.crt", f"--key={keys}/member.key",
+             *arguments], text=True, capture_output=True)
+
+    def wait_until_etcd_is_healthy(self):
+        """Waits until every member votes; a learner fails the health check."""
+        wait_until(lambda: self.run_etcdctl("endpoint", "health").returncode == 0,
+                   "every etcd member is healthy")
 
     # Status.
 
@@ -181,6 +222,12 @@ class Cluster:
         """
         return self.firewall.partition([name], self.firewall.list_other_endpoints(name))
 
+    def partition_from_group(self, name, prefix):
+        """Like isolate_node(), but only from the endpoints whose names start with `prefix`."""
+        others = self.firewall.list_other_endpoints(name)
+        return self.firewall.partition(
+            [name], [other for other in others if other.startswith(prefix)])
+
     def start_nodes(self, nodes):
         with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
             list(pool.map(self.start_node, nodes))
@@ -194,10 +241,9 @@ class Cluster:
         """Returns the allocated bytes on the disks of `nodes`, by default of all data servers."""
         total_bytes = 0
         for node in nodes or self.list_nodes("ds"):
-            for directory, _, names in os.walk(self.get_disk_path(node)):
-                for name in names:
-                    with contextlib.suppress(FileNotFoundError):
-                        total_bytes += os.stat(os.path.join(directory, name)).st_blocks * 512
+            for path in self._list_disk_files(node):
+                with contextlib.suppress(FileNotFoundError):
+                    total_bytes += path.stat().st_blocks * 512
         return total_bytes
 
     def wipe_disk(self, node):
@@ -219,14 +265,24 @@ class Cluster:
         shutil.rmtree(self.get_disk_path(node))
         self.get_disk_path(node).with_suffix(".old").rename(self.get_disk_path(node))
 
+    def has_bytes_on_disk(self, node, data):
+        for path in self._list_disk_files(node):
+            with contextlib.suppress(FileNotFoundError):
+                if data in path.read_bytes():
+                    return True
+        return False
+
     def flip_bits(self, node, find_offsets):
         """Flips a bit at each of find_offsets(content) in each file. Returns the number of bits."""
         flipped_count = 0
-        for directory, _, names in os.walk(self.get_disk_path(node)):
-            for name in names:
-                with contextlib.suppress(FileNotFoundError):
-                    flipped_count += _flip_file_bits(os.path.join(directory, name), find_offsets)
+        for path in self._list_disk_files(node):
+            with contextlib.suppress(FileNotFoundError):
+                flipped_count += _flip_file_bits(path, find_offsets)
         return flipped_count
+
+    def _list_disk_files(self, node):
+        return [Path(directory, name) for directory, _, names in os.walk(self.get_disk_path(node))
+                for name in names]
 
     # The end of a test.
 
@@ -264,6 +320,10 @@ def parse_json_output(output):
 def get_server_status(status, node):
     """Returns the entry of data server `node`; an empty one if it has never registered."""
     return next((server for server in status["data_servers"] if server["name"] == node), {})
+
+
+def _write_toml(path, table):
+    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()))
 
 
 def _kill_process_group(process):

@@ -77,7 +77,7 @@ class Protocol:
 
     def send_read(self, address, ticket, stripe=0, length=8, timeout=60):
         """Reads from the start of the first unit of `stripe`."""
-        offset = stripe * self.decode_ticket(ticket)["stripe_unit"]
+        offset = stripe and stripe * self.decode_ticket(ticket)["stripe_unit"]
         return self.call_server(address, "Read", {
             "ticket": encode_bytes(ticket), "stripe": stripe, "offsets": [offset],
             "lengths": [length]}, timeout=timeout)["payload"]

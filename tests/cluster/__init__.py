@@ -1,0 +1,1 @@
+"""Scenarios on clusters of real processes."""
