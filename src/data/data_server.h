@@ -34,6 +34,9 @@ class DataServer {
                                                    DataServerOptions options);
   virtual ~DataServer() = default;
 
+  // Completes when the server first serves clients. Fails if it never will, because its directory
+  // is unreadable or belongs to another server or cluster.
+  virtual Task<Status> wait_until_ready() = 0;
   // Refuses new writes and completes those admitted.
   virtual Task<> shut_down() = 0;
 };

@@ -1,0 +1,74 @@
+// Decides whether a ticket is valid now, and drains the writes that a fence covers.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/limits.h"
+#include "protocol/ticket.h"
+#include "rpc/metadata_link.h"
+
+namespace leasefs::data {
+
+class Admission {
+ public:
+  // Counts a write as running until it is destroyed.
+  class [[nodiscard]] WriteGuard {
+   public:
+    WriteGuard(Admission& admission, const pb::Ticket& ticket);
+    WriteGuard(const WriteGuard&) = delete;
+    ~WriteGuard();
+
+   private:
+    Admission& admission_;
+    std::pair<FileId, uint64_t> file_epoch_;
+    ClientId client_id_;
+  };
+
+  Admission(Runtime& runtime, const TicketKey& key)
+      : runtime_(runtime), key_(key), write_finished_(runtime) {}
+
+  // Starts to admit tickets, by the clock of `link`.
+  void start_serving(const rpc::MetadataLink& link, uint64_t incarnation);
+  void stop_serving() { link_ = nullptr; }
+  [[nodiscard]] uint64_t get_incarnation() const { return incarnation_; }
+  // A later term replaces the limit; the same term can only extend it.
+  void extend_service(uint64_t term, ClusterTime serve_until);
+
+  // Checks the MAC and `stripe`, then does check_ticket(), and raises the file's epoch.
+  Result<pb::Ticket> admit_ticket(std::string_view bytes, uint32_t stripe);
+  // Checks the fences, the expiry and the server's own time limit: kFenced or kNotReady.
+  [[nodiscard]] Status check_ticket(const pb::Ticket& ticket) const;
+
+  void apply_fence(const pb::Fence& fence);
+  // Refuses the file's tickets below `epoch`, which must be journaled.
+  void raise_epoch(FileId file_id, uint64_t epoch);
+  // The highest epoch recently seen for the file, or 0.
+  [[nodiscard]] uint64_t get_epoch(FileId file_id) const;
+  // Waits until no write that `fence` covers is running. The fence must have been applied.
+  Task<> drain_writes(pb::Fence fence);
+  Task<> drain_all_writes();
+  // Forgets fences whose tickets have all expired.
+  void prune_fences();
+
+ private:
+  struct FileFence {
+    uint64_t epoch = 0;
+    LocalTime expiry;
+  };
+
+  void raise_epoch(FileId file_id, uint64_t epoch, Duration retention);
+  [[nodiscard]] bool has_running_write(const pb::Fence& fence) const;
+
+  Runtime& runtime_;
+  TicketKey key_;
+  const rpc::MetadataLink* link_ = nullptr;  // Null while the server admits nothing.
+  uint64_t incarnation_ = 0;
+  std::pair<uint64_t, ClusterTime> service_limit_;  // A term and a time on its clock.
+  absl::btree_map<FileId, FileFence> file_fences_;
+  absl::btree_map<ClientId, LocalTime> client_fence_expiries_;
+  absl::btree_map<std::pair<FileId, uint64_t>, size_t> write_counts_by_epoch_;
+  absl::btree_map<ClientId, size_t> write_counts_by_client_;
+  Condition write_finished_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,245 @@
+#include "data/log_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::data {
+namespace {
+
+constexpr uint64_t kMaxGroupBytes = 8 * kMiB;
+constexpr size_t kMaxGroupEntryCount = 1024;
+// While a write is running, entries accumulate until they have this size.
+constexpr uint64_t kMinConcurrentWriteBytes = kMiB;
+constexpr size_t kMaxRunningWriteCount = 8;
+
+// Smaller logs are not preallocated, so a small file costs no extra disk operation.
+constexpr uint64_t kMinPreallocatedLogSize = 256 * kKiB;
+constexpr uint64_t kMaxPreallocationBytes = 128 * kMiB;
+// One preallocation takes at most this fraction of the free space.
+constexpr uint64_t kFreeBytesPerPreallocatedByte = 256;
+
+// Long enough for a heartbeat to report the failure.
+constexpr Duration kResetDelay = 2s;
+
+}  // namespace
+
+LogFile LogFile::make_empty(Runtime& runtime, ReplicaKey key) {
+  return {.name = key.get_log_name(), .header = {.identity = {key, runtime.generate_random()}}};
+}
+
+LogWriter::LogWriter(Storage& storage, LogFile log, std::function<void()> on_change)
+    : storage_(storage),
+      log_(std::move(log)),
+      on_change_(std::move(on_change)),
+      size_(log_.size),
+      allocated_size_(log_.size),
+      resize_mutex_(storage.get_runtime(), 1),
+      operation_finished_(storage.get_runtime()) {}
+
+void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_durable) {
+  if (!status_) return on_durable(tl::unexpected(status_.error()));
+  queued_bytes_ += payload.size();
+  queue_.push_back({std::move(entry), std::move(payload), std::move(on_durable)});
+  if (!is_dispatching_) {
+    scope_.spawn(dispatch_groups());
+  } else if (can_start_write()) {
+    operation_finished_.notify_all();
+  }
+  on_change_();
+}
+
+bool LogWriter::can_start_write() const {
+  return running_write_count_ == 0 || (running_write_count_ < kMaxRunningWriteCount &&
+                                       queued_bytes_ >= kMinConcurrentWriteBytes);
+}
+
+Task<> LogWriter::dispatch_groups() {
+  is_dispatching_ = true;
+  const auto permit = co_await resize_mutex_.acquire();
+  if (status_ && !log_.file) {
+    if (const Status status = co_await create_file(); !status) handle_failure(status.error());
+  }
+  // Also for an existing file, which a compaction may have renamed without a successful sync.
+  if (status_ && !is_name_durable_ && !directory_sync_) directory_sync_ = storage_.sync_directory();
+  while (!queue_.empty()) {
+    if (!can_start_write()) {
+      co_await operation_finished_.wait();
+      continue;
+    }
+    GroupWrite write = form_group();
+    if (size_ > allocated_size_) co_await preallocate();
+    if (status_) scope_.spawn(write_group(std::move(write)));
+  }
+  is_dispatching_ = false;
+  operation_finished_.notify_all();
+}
+
+Task<Status> LogWriter::create_file() {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await storage_.await_operation(storage_.get_disk().open_file(
+                          log_.name, Disk::OpenMode::kCreateIfMissing)));
+  log_.file = std::move(opened.file);
+  if (opened.size == 0) co_return Status();
+  // The remains of a log whose removal failed.
+  CO_RETURN_IF_ERROR(co_await storage_.await_operation(log_.file->truncate(0)));
+  co_return co_await storage_.await_operation(log_.file->sync());
+}
+
+LogWriter::GroupWrite LogWriter::form_group() {
+  GroupWrite write{.position = size_};
+  Group group{.header = {.identity = log_.header.identity,
+                         .position = std::max(size_, kFirstGroupPosition),
+                         .durable_size = log_.size}};
+  UnsyncedGroup& unsynced = groups_.emplace_back();
+  uint64_t payload_bytes = 0;
+  while (!queue_.empty() && payload_bytes < kMaxGroupBytes &&
+         write.payloads.size() < kMaxGroupEntryCount) {
+    QueuedEntry& queued = queue_.front();
+    payload_bytes += queued.payload.size();
+    *group.descriptor.add_entries() = std::move(queued.entry);
+    write.payloads.push_back(std::move(queued.payload));
+    unsynced.callbacks.push_back(std::move(queued.on_durable));
+    queue_.pop_front();
+  }
+  queued_bytes_ -= payload_bytes;
+  write.blocks = encode_group(group, write.payloads);
+  if (size_ == 0) write.blocks.insert(write.blocks.begin(), encode_log_header(log_.header));
+  size_ = group.header.position + group.header.size;
+  unsynced.end_position = size_;
+  unsynced.payload_positions = std::move(group.payload_positions);
+  return write;
+}
+
+// File systems serialize direct writes that extend a file, but not those into allocated space.
+Task<> LogWriter::preallocate() {
+  const uint64_t excess =
+      std::min({size_, kMaxPreallocationBytes,
+                storage_.get_disk_free_bytes() / kFreeBytesPerPreallocatedByte});
+  const uint64_t start = std::exchange(allocated_size_, size_);
+  if (excess < kMinPreallocatedLogSize) co_return;
+  allocated_size_ += round_up(excess, kBlockSize);
+  // A failure is harmless: the write allocates its own space or reports the error.
+  std::ignore =
+      co_await storage_.await_operation(log_.file->allocate(start, allocated_size_ - start));
+}
+
+Task<> LogWriter::write_group(GroupWrite write) {
+  const uint64_t end_position = write.position + get_total_size(write.blocks);
+  ++running_write_count_;
+  const Status status =
+      co_await storage_.await_operation(log_.file->write(write.position, std::move(write.blocks)));
+  --running_write_count_;
+  operation_finished_.notify_all();
+  if (!status) handle_failure(status.error());
+  if (!status_) co_return;
+  std::ranges::find(groups_, end_position, &UnsyncedGroup::end_position)->is_written = true;
+  if (!is_syncing_) scope_.spawn(sync_groups());
+}
+
+uint64_t LogWriter::get_written_size() const {
+  const auto unwritten = std::ranges::find(groups_, false, &UnsyncedGroup::is_written);
+  return unwritten == groups_.begin() ? log_.size : std::prev(unwritten)->end_position;
+}
+
+Task<> LogWriter::sync_groups() {
+  is_syncing_ = true;
+  while (get_written_size() > log_.size) {
+    const uint64_t written_size = get_written_size();
+    Status status = co_await storage_.await_operation(log_.file->sync());
+    if (status && directory_sync_) {
+      status = co_await *directory_sync_;
+      is_name_durable_ = status.has_value();
+      directory_sync_.reset();
+    }
+    if (!status) handle_failure(status.error());
+    if (status_) complete_groups(written_size);
+  }
+  is_syncing_ = false;
+  operation_finished_.notify_all();
+}
+
+void LogWriter::complete_groups(uint64_t durable_size) {
+  log_.size = durable_size;
+  while (!groups_.empty() && groups_.front().end_position <= durable_size) {
+    UnsyncedGroup group = std::move(groups_.front());
+    groups_.pop_front();
+    for (size_t i = 0; i < group.callbacks.size(); ++i) {
+      group.callbacks[i](group.payload_positions[i]);
+    }
+  }
+  on_change_();
+}
+
+Task<> LogWriter::seal(uint64_t version, uint64_t replay_position) {
+  const LogHeader header{.identity = log_.header.identity,
+                         .sealed_size = log_.size,
+                         .sealed_version = version,
+                         .replay_position = replay_position};
+  if (header.sealed_size == 0) co_return;
+  const auto permit = co_await resize_mutex_.acquire();
+  // Neither step needs a sync or can lose data, so a failure only leaves it for the next call.
+  if (is_idle() && allocated_size_ > size_ &&
+      co_await storage_.await_operation(log_.file->truncate(size_))) {
+    allocated_size_ = size_;
+  }
+  if (status_ && header != log_.header &&
+      co_await storage_.await_operation(log_.file->write(0, {encode_log_header(header)}))) {
+    log_.header = header;
+  }
+}
+
+void LogWriter::close() {
+  is_closed_ = true;
+  on_change_ = [] {};
+  fail_appends({ErrorCode::kNotReady, fmt::format("log {} was closed", log_.name)});
+}
+
+Task<> LogWriter::wait_until_stopped() {
+  while (is_dispatching_ || is_syncing_ || running_write_count_ > 0) {
+    co_await operation_finished_.wait();
+  }
+  const auto permit = co_await resize_mutex_.acquire();
+}
+
+void LogWriter::fail_appends(const Error& error) {
+  status_ = tl::unexpected(error);
+  queued_bytes_ = 0;
+  for (UnsyncedGroup& group : std::exchange(groups_, {})) {
+    for (DurableCallback& callback : group.callbacks) callback(tl::unexpected(error));
+  }
+  for (QueuedEntry& queued : std::exchange(queue_, {})) queued.on_durable(tl::unexpected(error));
+  operation_finished_.notify_all();
+}
+
+void LogWriter::handle_failure(const Error& error) {
+  if (!status_) return;
+  const bool is_disk_full = error.code == ErrorCode::kNoSpace;
+  if (is_disk_full) storage_.record_disk_full();
+  const std::string message = fmt::format("cannot append to log {}: {}", log_.name, error.message);
+  spdlog::error("{}", message);
+  fail_appends({is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kIo, message});
+  on_change_();
+  scope_.spawn(reset_to_durable_size());
+}
+
+// After a failed sync the page cache may hold blocks that the disk lacks, so nothing beyond the
+// durable size can be kept.
+Task<> LogWriter::reset_to_durable_size() {
+  co_await wait_until_stopped();
+  Duration delay = has_error(status_, ErrorCode::kNoSpace) ? 0s : kResetDelay;
+  while (!is_closed_) {
+    Status status;
+    if (log_.file) {
+      const auto permit = co_await resize_mutex_.acquire();
+      status = co_await storage_.await_operation(log_.file->truncate(log_.size));
+      if (status) status = co_await storage_.await_operation(log_.file->sync());
+    }
+    co_await sleep_for(storage_.get_runtime(), std::exchange(delay, kResetDelay));
+    if (!status || is_closed_) continue;
+    size_ = allocated_size_ = log_.size;
+    status_ = {};
+    on_change_();
+    co_return;
+  }
+}
+
+}  // namespace leasefs::data

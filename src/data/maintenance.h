@@ -1,0 +1,35 @@
+// Background care of replicas: snapshots, sealing, compaction and unloading.
+#pragma once
+
+#include "data/server_context.h"
+
+namespace leasefs::data {
+
+class Maintenance {
+ public:
+  explicit Maintenance(ServerContext& server);
+
+  // Makes all applied records durable and seals every loaded log, so that the next start is quick.
+  Task<> seal_all_logs();
+
+ private:
+  Task<> run_idle_maintenance();
+  Task<Status> maintain_replica(ReplicaPointer replica);
+  Task<Status> maintain_store(Replica& replica, bool is_idle);
+
+  Task<> run_unloading();
+  // Returns the loaded replicas that exceed a limit or were long unused, least recently used first.
+  std::vector<ReplicaPointer> select_replicas_to_unload();
+  Task<> unload_replicas(std::vector<ReplicaPointer> replicas);
+  Task<Status> unload_replica(ReplicaPointer replica);
+
+  ServerContext& server_;
+  ReplicaContext& context_;
+  // For replicas that await maintenance, when they were first seen to.
+  absl::btree_map<ReplicaKey, LocalTime> waiting_since_;
+  absl::btree_set<ReplicaKey> running_;
+  Semaphore compaction_mutex_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,20 @@
+#include "data/replica_key.h"
+
+#include <charconv>
+
+namespace leasefs::data {
+
+std::string ReplicaKey::get_log_name() const {
+  return fmt::format("{}-{}.log", file_id, stripe);
+}
+
+std::optional<ReplicaKey> ReplicaKey::parse_log_name(std::string_view name) {
+  ReplicaKey key;
+  const char* end = name.data() + name.size();
+  const char* separator = std::from_chars(name.data(), end, key.file_id).ptr;
+  if (separator != end) std::from_chars(separator + 1, end, key.stripe);
+  if (key.get_log_name() != name) return std::nullopt;
+  return key;
+}
+
+}  // namespace leasefs::data

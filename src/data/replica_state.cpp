@@ -1,0 +1,99 @@
+#include "data/replica_state.h"
+
+namespace leasefs::data {
+
+Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, uint64_t position,
+                                         uint32_t size) {
+  ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(message, size));
+  const auto& checksums = message.chunk_checksums();
+  return std::make_shared<StoredBatch>(
+      get_batch_id(message), std::move(extents),
+      std::make_shared<StoredPayload>(position, size,
+                                      std::vector(checksums.begin(), checksums.end())));
+}
+
+pb::Batch StoredBatch::encode() const {
+  return encode_batch(id, extents, payload->chunk_checksums);
+}
+
+StoredExtents StoredBatch::get_stored_extents() const {
+  StoredExtents stored;
+  stored.reserve(extents.size());
+  uint32_t payload_offset = 0;
+  for (const Extent& extent : extents) {
+    stored.push_back(
+        {extent.offset, extent.length, payload_offset, extent.stamp, id.layout_id, payload});
+    payload_offset += extent.length;
+  }
+  return stored;
+}
+
+void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index) {
+  for (const IndexChange& change : changes) {
+    if (const auto* batch = std::get_if<BatchPointer>(&change)) {
+      for (const StoredExtent& extent : (*batch)->get_stored_extents()) index.insert(extent);
+    } else if (const auto* truncation = std::get_if<Truncation>(&change)) {
+      index.truncate(truncation->size);
+    } else {
+      for (const auto& extent : std::get<Relocation>(change).extents) index.relocate(extent);
+    }
+  }
+}
+
+uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {
+  const auto found = finished_transactions.find(layout_id);
+  return found == finished_transactions.end() ? 0 : found->second;
+}
+
+void ReplicaState::add_batch(BatchPointer batch) {
+  const BatchId id = batch->id;
+  if (!is_finished(id)) batches_.insert_or_assign(id, std::move(batch));
+}
+
+bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexChange>& changes) {
+  if (record.kind == pb::RECORD_COMMIT) {
+    if (!commit_batches(record, changes)) return false;
+  } else if (record.kind == pb::RECORD_ABORT) {
+    finish_transaction(record.subject, RecordSummary::kAborted);
+  } else {
+    changes.emplace_back(Truncation{record.subject});
+    summary_.min_epoch = std::max(summary_.min_epoch, record.argument);
+  }
+  ++summary_.version;
+  return true;
+}
+
+bool ReplicaState::commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes) {
+  const size_t initial_count = changes.size();
+  BatchId id{.layout_id = record.subject, .transaction = record.argument};
+  for (auto next = batches_.lower_bound(id); id.sequence < record.batch_count;
+       ++next, ++id.sequence) {
+    if (next == batches_.end() || next->first != id) {
+      changes.resize(initial_count);
+      return false;
+    }
+    changes.emplace_back(next->second);
+  }
+  finish_transaction(id.layout_id, id.transaction);
+  return true;
+}
+
+void ReplicaState::finish_transaction(LayoutId layout_id, uint64_t transaction) {
+  batches_.erase(batches_.lower_bound({layout_id, 0, 0}),
+                 batches_.upper_bound({layout_id, transaction, UINT32_MAX}));
+  auto& finished = summary_.finished_transactions;
+  uint64_t& last_transaction = finished[layout_id];
+  last_transaction = std::max(last_transaction, transaction);
+  if (finished.size() > RecordSummary::kMaxLayoutCount) finished.erase(finished.begin());
+}
+
+void ReplicaState::set_summary(RecordSummary summary) {
+  summary_ = std::move(summary);
+  absl::erase_if(batches_, [this](const auto& entry) { return is_finished(entry.first); });
+}
+
+bool ReplicaState::is_finished(BatchId id) const {
+  return id.transaction <= summary_.get_finished_transaction(id.layout_id);
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,11 @@
+// Verifies every stored byte that is still needed, and has the corrupt ones repaired.
+#pragma once
+
+#include "data/server_context.h"
+
+namespace leasefs::data {
+
+// Scrubs all replicas once and updates `progress` as it goes, except for is_done.
+Task<> scrub_replicas(ServerContext& server, pb::ScrubProgress& progress);
+
+}  // namespace leasefs::data

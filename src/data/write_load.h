@@ -1,0 +1,66 @@
+// Measures the client write load, and derives credits and the pace of background work from it.
+#pragma once
+
+#include <functional>
+
+#include "rpc/channel.h"
+
+namespace leasefs::data {
+
+class WriteLoad {
+ public:
+  explicit WriteLoad(Runtime& runtime) : runtime_(runtime) {}
+
+  // Uses the owner id of `channel` to count the active connections.
+  void start_write(rpc::Channel& channel, uint64_t byte_count);
+  void finish_write(uint64_t byte_count, Duration latency);
+
+  // One connection's share of a second of disk throughput.
+  [[nodiscard]] uint64_t get_credit_bytes() const;
+  [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
+  // The mean latency of recent writes; 0 if there were none.
+  [[nodiscard]] Duration get_latency() const;
+
+  // The limit for copies that are not urgent; 0 for none.
+  void set_copy_limit(uint64_t bytes_per_second) { copy_bytes_per_second_ = bytes_per_second; }
+  [[nodiscard]] uint64_t get_copy_limit() const { return copy_bytes_per_second_; }
+  // Delays `byte_count` bytes of background I/O, so that it takes a small share of the disk while
+  // clients write.
+  Task<> pace_maintenance(uint64_t byte_count);
+  // Also applies the copy limit. Returns as soon as `is_urgent` does.
+  Task<> pace_copy(uint64_t byte_count, std::function<bool()> is_urgent);
+
+ private:
+  struct Window {
+    uint64_t number = 0;
+    uint64_t channel_count = 0;
+    uint64_t write_count = 0;
+    uint64_t written_bytes = 0;
+    Duration total_latency{};
+    Duration busy_time{};
+  };
+  // A token bucket without burst: the bytes that were let through and are not yet paid for.
+  struct Debt {
+    double byte_count = 0;
+    LocalTime time;
+  };
+
+  void advance_time();
+  void update_throughput();
+  Task<> pace(Debt& debt, uint64_t byte_count, bool is_copy, std::function<bool()> is_urgent);
+  // 0 for no limit.
+  [[nodiscard]] double get_background_rate(bool is_copy) const;
+
+  Runtime& runtime_;
+  uint64_t backlog_bytes_ = 0;
+  double bytes_per_second_ = 256 * kMiB;
+  Window window_;
+  Window previous_window_;
+  LocalTime window_start_time_;
+  LocalTime last_event_time_;
+  uint64_t copy_bytes_per_second_ = 0;
+  Debt copy_debt_;
+  Debt maintenance_debt_;
+};
+
+}  // namespace leasefs::data
