@@ -112,7 +112,7 @@ class Cluster:
         keys = self.directory / "etcdctl"
         return subprocess.run(
             ["etcdctl", f"--endpoints={','.join(self.list_etcd_endpoints())}",
-             f"--cacert={keys}/ca.crt", f"--cert={keys}/member.crt", f"--key={keys}/member.key",
+             f"--cacert={keys}/ca.crt", f"--cert={keys}/etcd.crt", f"--key={keys}/etcd.key",
              *arguments], text=True, capture_output=True)
 
     def wait_until_etcd_is_healthy(self):

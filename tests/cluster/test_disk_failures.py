@@ -1,0 +1,81 @@
+"""The file system under a data server hangs, fills up, fails or loses power."""
+
+import contextlib
+import os
+import random
+import signal
+
+import pytest
+
+from cluster.workloads import MIB, Checkpoint, ExpectedFiles, generate_bytes
+from support.loop_disk import LoopDisk, has_loop_devices
+
+pytestmark = pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
+
+
+@pytest.fixture
+def attach_disk(cluster, request):
+    """Returns a function that restarts a data server on an empty LoopDisk."""
+    def attach(node, size=1024 * MIB):
+        cluster.wipe_disk(node)
+        disk = LoopDisk(cluster.directory / f"{node}.image", cluster.get_disk_path(node), size)
+        request.addfinalizer(disk.remove)
+        cluster.start_node(node)
+        cluster.wait_until_healthy()
+        return disk
+
+    return attach
+
+
+def test_checkpoint_ends_with_two_copies_while_a_disk_hangs(cluster, attach_disk):
+    disk = attach_disk("ds0")
+    files = ExpectedFiles(cluster)
+    with contextlib.ExitStack() as stack:
+        with Checkpoint(files) as checkpoint:
+            stack.enter_context(disk.freeze())
+            checkpoint.wait_for_progress()
+        cluster.kill_nodes("ds1")
+        files.verify_files()
+    cluster.start_node("ds1")
+    files.verify_without_each_server()
+
+
+def test_checkpoint_ends_with_two_copies_after_a_disk_fails(cluster, attach_disk):
+    disk = attach_disk("ds0")
+    files = ExpectedFiles(cluster)
+    with Checkpoint(files):
+        disk.cut_power()
+    cluster.kill_nodes("ds0", "ds1")
+    files.verify_files()
+
+
+def test_full_file_system_sends_writes_elsewhere(cluster, attach_disk):
+    attach_disk("ds0", size=48 * MIB)
+    files = ExpectedFiles(cluster)
+    files.write_range("/file", 0, 200 * MIB)
+    files.verify_without_each_server()
+
+
+def test_committed_data_survives_power_loss_on_every_data_server(cluster, attach_disk, is_soak):
+    disks = {node: attach_disk(node) for node in cluster.list_nodes("ds")}
+    files = ExpectedFiles(cluster)
+    for index in range(100 if is_soak else 8):
+        client = cluster.start_client()
+        client.open_file("/uncommitted", "w").write(0, generate_bytes(16 * MIB))
+        files.record_write("/uncommitted", 0, b"")
+        path, offset = f"/file{index // 2}", random.randrange(MIB)
+        data = generate_bytes(random.randrange(6 * MIB))
+        client.write_file(path, data, offset)
+        for node in disks:
+            os.kill(cluster.get_pid(node), signal.SIGSTOP)
+        for disk in disks.values():
+            disk.cut_power()
+        client.process.kill()
+        cluster.kill_nodes(*disks)
+        files.record_write(path, offset, data)
+        for disk in disks.values():
+            disk.restore_power()
+        cluster.start_nodes(list(disks))
+        cluster.wait_until_healthy()
+        files.verify_files()
+    files.verify_without_each_server()

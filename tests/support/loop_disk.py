@@ -1,0 +1,61 @@
+"""An ext4 file system in an image file, which can hang, fill up and lose power."""
+
+import contextlib
+import fcntl
+import os
+import struct
+import subprocess
+
+from support.processes import wait_until
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def has_loop_devices():
+    return os.geteuid() == 0 and os.path.exists("/dev/loop-control")
+
+
+class LoopDisk:
+    """Mounts a new file system of `size` bytes at the existing directory `path`."""
+
+    def __init__(self, image_path, path, size):
+        self._image_path = image_path
+        self._path = path
+        with open(image_path, "xb") as image:
+            image.truncate(size)
+        subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", image_path], check=True)
+        self._mount()
+        (path / "lost+found").rmdir()
+        path.chmod(0o700)
+
+    @contextlib.contextmanager
+    def freeze(self):
+        """Within the context, every write to the file system blocks."""
+        subprocess.run(["fsfreeze", "--freeze", self._path], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self._path], check=True)
+
+    def cut_power(self):
+        """Discards whatever has not been synced. All I/O fails until restore_power()."""
+        descriptor = os.open(self._path, os.O_RDONLY)
+        try:
+            fcntl.ioctl(
+                descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(descriptor)
+
+    def restore_power(self):
+        """No process may have a file open."""
+        wait_until(lambda: subprocess.run(["umount", self._path]).returncode == 0,
+                   f"{self._path} is unmounted")
+        self._mount()
+
+    def remove(self):
+        subprocess.run(["umount", "--lazy", self._path], check=True)
+        self._image_path.unlink()
+
+    def _mount(self):
+        subprocess.run(["mount", "-o", "loop", self._image_path, self._path], check=True)
