@@ -22,6 +22,7 @@ void add_cluster_commands(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_etcd_commands(CLI::App& app);
 void add_metadata_commands(CLI::App& app);
+void add_backup_commands(CLI::App& app);
 void add_data_server_command(CLI::App& app);
 void add_file_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);

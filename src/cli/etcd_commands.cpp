@@ -21,20 +21,21 @@ class EtcdCommand {
     options_.name = get_host_name();
     options_.program = find_etcd_program();
     settings_.add_setting("name", options_.name, "Name of this member");
-    settings_.add_setting("members", members_, "NAME=HOST:CLIENT_PORT:PEER_PORT of every member");
+    settings_.add_setting("members", members_, "NAME=HOST:CLIENT_PORT:PEER_PORT of every member",
+                          kRequired);
     settings_.add_setting("data_dir", options_.directory, "Directory for the data", kRequired);
-    settings_.add_setting("key_file", key_file_, "The cluster's server key");
+    settings_.add_setting("key_file", key_file_, "The cluster's server key", kRequired);
     settings_.add_setting("program", options_.program, "The etcd program, version 3.4");
   }
 
   Status initialize_directory() {
+    settings_.restrict_to({"data_dir"});
     RETURN_IF_ERROR(settings_.load_values());
     return etcd::mark_directory_current(options_.directory);
   }
 
   Status run_member() {
     RETURN_IF_ERROR(settings_.load_values());
-    if (key_file_.empty()) return make_error(ErrorCode::kInvalidArgument, "--key-file is required");
     ASSIGN_OR_RETURN(options_.server_key, cluster::load_server_key(key_file_));
     for (const std::string& text : members_) {
       ASSIGN_OR_RETURN(options_.members.emplace_back(), etcd::parse_member_address(text));

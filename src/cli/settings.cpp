@@ -17,6 +17,14 @@ void Settings::add_size_setting(const std::string& key, uint64_t& target,
                    Presence::kOptional);
 }
 
+void Settings::restrict_to(const std::set<std::string>& keys) {
+  for (Setting& setting : settings_) {
+    if (keys.contains(setting.key)) continue;
+    command_.get_option(get_flag_name(setting.key))->group("");
+    setting.is_missing = [] { return false; };
+  }
+}
+
 Status Settings::load_values() const {
   if (!config_path_.empty()) {
     ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::load(config_path_));

@@ -1,6 +1,8 @@
 // Options of a server command that come from flags or from the TOML file that --config names.
 #pragma once
 
+#include <set>
+
 #include "cli/commands.h"
 #include "common/config_file.h"
 
@@ -21,6 +23,9 @@ class Settings {
     register_setting(key, target, add_flag(get_flag_name(key), target, description), presence);
   }
   void add_size_setting(const std::string& key, uint64_t& target, const std::string& description);
+
+  // Hides and does not require the other settings. The file may still contain them.
+  void restrict_to(const std::set<std::string>& keys);
 
   // Call it after the flags have been parsed.
   [[nodiscard]] Status load_values() const;

@@ -1,5 +1,6 @@
 #include "etcd/store.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -208,6 +209,16 @@ Future<Status> Store::save_snapshot(Snapshot snapshot) {
 
 Future<Result<Snapshot>> Store::load_snapshot() {
   return start_task(read_snapshot(client_));
+}
+
+Task<Result<uint64_t>> Store::read_last_index() {
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
+                      co_await run_transaction(client_, {.on_success = {make_get(kHeadKey)}}));
+  uint64_t index = 0;
+  if (outcome.pairs[0].empty() || absl::SimpleAtoi(outcome.get_first_pair(0).value(), &index)) {
+    co_return index;
+  }
+  co_return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", kHeadKey);
 }
 
 // The condition keeps a delayed duplicate from deleting what is written afterwards.

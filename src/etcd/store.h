@@ -25,6 +25,8 @@ class Store final : public journal::Store {
   Future<Status> save_snapshot(journal::Snapshot snapshot) override;
   Future<Result<journal::Snapshot>> load_snapshot() override;
 
+  // Returns 0 for an empty journal.
+  Task<Result<uint64_t>> read_last_index();
   // Deletes every entry and snapshot.
   Task<Status> erase_all();
 

@@ -1,6 +1,7 @@
 #include "journal/format.h"
 
 #include <bit>
+#include <climits>
 #include <cstring>
 
 #include "common/checksum.h"
@@ -49,6 +50,17 @@ Result<std::string_view> remove_trailer(std::string_view bytes) {
   return bytes;
 }
 
+template <typename Message>
+Result<Message> decode_message(std::string_view bytes) {
+  ASSIGN_OR_RETURN(bytes, remove_trailer(bytes));
+  Message message;
+  if (bytes.size() > INT_MAX ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorrupt, "malformed message");
+  }
+  return message;
+}
+
 }  // namespace
 
 void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
@@ -68,13 +80,18 @@ std::string encode_entry(const Entry& entry) {
 }
 
 Result<Entry> decode_entry(std::string_view bytes) {
-  ASSIGN_OR_RETURN(std::string_view message, remove_trailer(bytes));
-  Entry entry;
-  if (!entry.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-      (entry.is_continued() && entry.fragments().empty())) {
-    return make_error(ErrorCode::kCorrupt, "malformed message");
+  return decode_message<Entry>(bytes);
+}
+
+Result<std::string> encode_backup(const Backup& backup) {
+  if (size_t size = backup.ByteSizeLong(); size > INT_MAX) {
+    return make_error(ErrorCode::kLimitExceeded, "a backup of {} exceeds 2 GiB", format_size(size));
   }
-  return entry;
+  return append_trailer(backup.SerializeAsString());
+}
+
+Result<Backup> decode_backup(std::string_view bytes) {
+  return decode_message<Backup>(bytes);
 }
 
 Snapshot encode_snapshot(const LogPosition& position, std::string state) {

@@ -1,5 +1,5 @@
-// The stored forms of entries and snapshots. Both end with a trailer of two little-endian 32-bit
-// fields: the format version, and the CRC32C of everything before that checksum.
+// The stored forms of entries, snapshots and backups. All end with a trailer of two little-endian
+// 32-bit fields: the format version, and the CRC32C of everything before that checksum.
 #pragma once
 
 #include "journal/entry.pb.h"
@@ -24,6 +24,11 @@ struct LogPosition {
 std::string encode_entry(const Entry& entry);
 // Fails with kCorrupt, or with kNotSupported for another format version.
 Result<Entry> decode_entry(std::string_view bytes);
+
+// Fails with kLimitExceeded above 2 GiB, the limit of Protocol Buffers.
+Result<std::string> encode_backup(const Backup& backup);
+// Fails like decode_entry().
+Result<Backup> decode_backup(std::string_view bytes);
 
 // Appends the index, term and leader lease of `position` (64 bits each) and the trailer to `state`.
 Snapshot encode_snapshot(const LogPosition& position, std::string state);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "journal/backup.h"
+#include "journal/format.h"
 #include "simulation/store.h"
 
 namespace leasefs::journal {
@@ -251,6 +253,29 @@ TEST(JournalTest, StandbyThatCannotApplyARecordNeverLeads) {
   leader.crash();
   cluster.simulator.run_for(30s);
   EXPECT_EQ(std::ranges::count(cluster.servers, 0, &Server::get_term), 3);
+}
+
+TEST(JournalTest, BackupHoldsEveryStoredRecordAndStartsANewJournal) {
+  Cluster cluster({.snapshot_entry_count = 10});
+  Server& leader = cluster.wait_for_leader();
+  for (int index = 0; index < 25; ++index) cluster.commit_record(leader, std::to_string(index));
+  Node& node = cluster.simulator.add_node("operator");
+  Result<Backup> backup = cluster.simulator.run_task(
+      read_backup(cluster.store.attach_node(node), cluster.store.get_last_index()));
+  backup = decode_backup(encode_backup(backup.value()).value());
+  ASSERT_FALSE(backup->state().empty() || backup->records().empty());
+  std::string state = backup->state();
+  for (const std::string& record : backup->records()) state += record + ";";
+  EXPECT_EQ(state, cluster.revealed_state);
+
+  simulation::SimulatedStore new_store(cluster.simulator);
+  Store& client = new_store.attach_node(node);
+  ASSERT_TRUE(cluster.simulator.run_task(initialize_store(client, 100, state)));
+  Server server(node, client, cluster.revealed_state);
+  server.start({});
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(server.get_term(), 101);
+  EXPECT_EQ(server.get_state(), state);
 }
 
 void inject_random_fault(Cluster& cluster, Server& server) {

@@ -1,0 +1,40 @@
+#include "cli/metadata_settings.h"
+
+namespace leasefs::cli {
+namespace {
+
+constexpr uint64_t kMaxDefaultThreadCount = 8;
+constexpr uint64_t kMaxMirrorCount = 3;
+constexpr uint64_t kMaxSnapshotEntryCount = 1'000'000;
+
+}  // namespace
+
+void MetadataSettings::add_to(Settings& settings) {
+  server.add_to(settings, kMaxDefaultThreadCount);
+  settings.add_setting("etcd_endpoints", etcd_endpoints, "HOST:CLIENT_PORT of every etcd member",
+                       Settings::Presence::kRequired);
+  settings.add_setting("lease", options.lease, "Lease of a client");
+  settings.add_setting("mirrors", mirror_count, "Replicas of each stripe of a new file");
+  settings.add_size_setting("stripe_unit", stripe_unit, "Default stripe unit of a new file");
+  settings.add_setting("failure_timeout", options.failure_timeout,
+                       "Silence after which a data server is down");
+  settings.add_setting("repair_delay", options.repair_delay,
+                       "Downtime of a data server after which idle files are repaired");
+  settings.add_setting("snapshot_entries", options.journal.snapshot_entry_count,
+                       "Journal entries between two snapshots");
+}
+
+Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const {
+  RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, kMaxMirrorCount));
+  RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
+  RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,
+                              kMaxSnapshotEntryCount));
+  metadata::MetadataServerOptions result = options;
+  result.name = server.name;
+  result.listen_address = server.listen_address;
+  result.mirror_count = mirror_count;
+  result.stripe_unit = stripe_unit;
+  return result;
+}
+
+}  // namespace leasefs::cli

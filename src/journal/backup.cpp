@@ -1,0 +1,64 @@
+#include "journal/backup.h"
+
+#include "journal/replayer.h"
+
+namespace leasefs::journal {
+namespace {
+
+class BackupCollector final : public StateMachine {
+ public:
+  explicit BackupCollector(Backup& backup) : backup_(backup) {}
+
+  Status apply_record(std::string_view record) override {
+    backup_.add_records(std::string(record));
+    return {};
+  }
+  Status restore_state(std::string_view bytes) override {
+    backup_.set_state(std::string(bytes));
+    backup_.clear_records();
+    return {};
+  }
+  // A Replayer calls none of these.
+  std::string serialize_state() override { return {}; }
+  void start_term(uint64_t /*term*/) override {}
+  void end_term() override {}
+
+ private:
+  Backup& backup_;
+};
+
+}  // namespace
+
+Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
+  Backup backup;
+  BackupCollector collector(backup);
+  Replayer replayer(store, collector);
+  CO_RETURN_IF_ERROR(co_await replayer.load_snapshot());
+  while (replayer.get_position().index < minimum_index) {
+    Result<size_t> entry_count = co_await replayer.replay_entries(0s);
+    if (has_error(entry_count, ErrorCode::kTrimmed)) {
+      CO_RETURN_IF_ERROR(co_await replayer.load_snapshot());
+    } else if (!entry_count) {
+      co_return tl::unexpected(entry_count.error());
+    } else if (*entry_count == 0) {
+      co_return make_error(ErrorCode::kNotFound, "the journal ends before entry {}", minimum_index);
+    }
+  }
+  backup.set_index(replayer.get_position().index);
+  backup.set_term(replayer.get_position().term);
+  co_return backup;
+}
+
+// The snapshot comes first: until entry 1 exists, nobody who has loaded it can append.
+Task<Status> initialize_store(Store& store, uint64_t term, std::string state) {
+  Entry entry;
+  entry.set_index(1);
+  entry.set_term(term);
+  CO_RETURN_IF_ERROR(
+      co_await store.save_snapshot(encode_snapshot({.index = 1, .term = term}, std::move(state))));
+  CO_ASSIGN_OR_RETURN(bool is_stored, co_await store.append_entry(1, encode_entry(entry)));
+  if (!is_stored) co_return make_error(ErrorCode::kExists, "the journal is not empty");
+  co_return {};
+}
+
+}  // namespace leasefs::journal
