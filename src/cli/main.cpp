@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
   leasefs::cli::add_cluster_commands(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
+  leasefs::cli::add_data_server_command(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -49,16 +49,13 @@ Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
   co_return backup;
 }
 
-// The snapshot comes first: until entry 1 exists, nobody who has loaded it can append.
+// Entry 1 claims the store. It does not decode, so no Journal can lead until the snapshot covers
+// it.
 Task<Status> initialize_store(Store& store, uint64_t term, std::string state) {
-  Entry entry;
-  entry.set_index(1);
-  entry.set_term(term);
-  CO_RETURN_IF_ERROR(
-      co_await store.save_snapshot(encode_snapshot({.index = 1, .term = term}, std::move(state))));
-  CO_ASSIGN_OR_RETURN(bool is_stored, co_await store.append_entry(1, encode_entry(entry)));
+  CO_ASSIGN_OR_RETURN(bool is_stored, co_await store.append_entry(1, "unfinished restore"));
   if (!is_stored) co_return make_error(ErrorCode::kExists, "the journal is not empty");
-  co_return {};
+  co_return co_await store.save_snapshot(
+      encode_snapshot({.index = 1, .term = term}, std::move(state)));
 }
 
 }  // namespace leasefs::journal
