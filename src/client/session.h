@@ -32,6 +32,8 @@ class File {
   [[nodiscard]] virtual FileId get_file_id() const = 0;
   // The attributes at open, with the size that this handle knows, its own writes included.
   [[nodiscard]] virtual pb::Attributes get_attributes() const = 0;
+  // One past the highest offset of this handle's uncommitted writes, or 0.
+  [[nodiscard]] virtual uint64_t get_uncommitted_end() const = 0;
   // The current signed ticket, for tools that check fencing.
   [[nodiscard]] virtual std::string get_ticket() const = 0;
 
@@ -89,7 +91,8 @@ std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::N
 // first.
 class Session {
  public:
-  // Fails if no metadata server accepts the client within `timeout`.
+  // Fails if no metadata server accepts the client within `timeout`. With a null `pool`, the
+  // Session has its own.
   static Task<Result<std::unique_ptr<Session>>> connect(Runtime& runtime, rpc::Network& network,
                                                         std::shared_ptr<DataServerPool> pool,
                                                         SessionOptions options, Duration timeout);

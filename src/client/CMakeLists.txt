@@ -1,0 +1,1 @@
+leasefs_add_component(client leasefs_rpc)

@@ -1,0 +1,136 @@
+#include "client/batch_sender.h"
+
+namespace leasefs::client {
+
+// One batch on its way to one server. Destroying it abandons the call.
+struct BatchSender::Delivery {
+  ServerId server_id = 0;
+  std::string ticket;                   // Of the latest transmission.
+  uint64_t epoch = 0;                   // Of that ticket.
+  std::optional<uint64_t> incarnation;  // Set once acknowledged.
+  TaskScope scope;
+};
+
+struct BatchSender::Shipment {
+  PendingBatch& batch;
+  pb::Write::Request request;
+  std::list<Delivery> deliveries;
+};
+
+namespace {
+
+void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch) {
+  if (receipt.batch_count == 0 || receipt.incarnation != incarnation) {
+    receipt = {incarnation, epoch, 0};
+  }
+  receipt.epoch = std::min(receipt.epoch, epoch);
+  ++receipt.batch_count;
+}
+
+}  // namespace
+
+Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
+                                 std::string ticket, Backoff& backoff) {
+  if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kIo ||
+      layout.get_pool().get_link(server_id).is_unreachable()) {
+    layout.report_server(server_id, error.code == ErrorCode::kNoSpace);
+  }
+  return layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
+}
+
+void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transaction,
+                                     uint32_t stripe) {
+  StripeWrites& writes = transaction->stripes.at(stripe);
+  if (!writes.partial_batch) return;
+  writes.partial_batch->builder.mark_sealed();
+  ++transaction->unacknowledged_count;
+  scope_.spawn(
+      ship_batch(transaction, stripe, writes.sealed_count++, std::move(writes.partial_batch)));
+}
+
+Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
+  while (layout_.get_status() && transaction.unacknowledged_count > 0) co_await drained_.wait();
+  co_return layout_.get_status();
+}
+
+void BatchSender::handle_layout_change() {
+  for (PendingBatch* batch : batches_) batch->changed.notify_all();
+  drained_.notify_all();
+}
+
+Task<> BatchSender::ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
+                               uint32_t sequence, std::shared_ptr<PendingBatch> batch) {
+  const auto position = batches_.insert(batches_.end(), batch.get());
+  const absl::Cleanup on_exit = [&] { batches_.erase(position); };
+  while (batch->running_copy_count > 0) co_await batch->changed.wait();
+  if (!layout_.get_status()) co_return;
+
+  Shipment shipment{.batch = *batch};
+  shipment.request.set_stripe(stripe);
+  *shipment.request.mutable_batch() = co_await batch->builder.encode_descriptor(
+      layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
+  while (layout_.get_status() && !update_deliveries(shipment) && layout_.get_status()) {
+    co_await batch->changed.wait();
+  }
+  if (!layout_.get_status()) co_return;
+
+  StripeWrites& writes = transaction->stripes.at(stripe);
+  for (const Delivery& delivery : shipment.deliveries) {
+    add_acknowledgement(writes.receipts[delivery.server_id], *delivery.incarnation, delivery.epoch);
+  }
+  if (--transaction->unacknowledged_count == 0) drained_.notify_all();
+}
+
+// Makes the deliveries match the current placement. Returns true if all are acknowledged.
+bool BatchSender::update_deliveries(Shipment& shipment) {
+  const std::shared_ptr<const Placement> placement = layout_.get_placement();
+  const StripePlacement& stripe = placement->stripes[shipment.request.stripe()];
+  shipment.deliveries.remove_if([&](const Delivery& delivery) {
+    const auto replica =
+        std::ranges::find(stripe.replicas, delivery.server_id, &ReplicaPlacement::server_id);
+    return replica == stripe.replicas.end() || !replica->is_writable() ||
+           (delivery.incarnation && delivery.epoch < stripe.changed_epoch);
+  });
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (!replica.is_writable() ||
+        std::ranges::count(shipment.deliveries, replica.server_id, &Delivery::server_id) > 0) {
+      continue;
+    }
+    Delivery& delivery = shipment.deliveries.emplace_back();
+    delivery.server_id = replica.server_id;
+    delivery.scope.spawn(deliver_batch(shipment, delivery));
+  }
+  if (shipment.deliveries.empty()) {
+    layout_.end({ErrorCode::kIo,
+                 fmt::format("stripe {} has no writable replica", shipment.request.stripe())});
+  }
+  return std::ranges::all_of(shipment.deliveries, [](const Delivery& delivery) {
+    return delivery.incarnation.has_value();
+  });
+}
+
+Task<> BatchSender::deliver_batch(Shipment& shipment, Delivery& delivery) {
+  Backoff backoff = layout_.create_backoff();
+  while (true) {
+    auto reply = co_await transmit_batch(shipment, delivery);
+    if (reply) {
+      delivery.incarnation = reply->incarnation();
+      shipment.batch.changed.notify_all();
+      co_return;
+    }
+    Status status = co_await prepare_write_retry(
+        layout_, delivery.server_id, std::move(reply.error()), delivery.ticket, backoff);
+    if (!status) co_return layout_.end(std::move(status.error()));
+  }
+}
+
+Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, Delivery& delivery) {
+  DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
+  const auto credit = co_await link.acquire_credit(shipment.batch.builder.get_size());
+  delivery.ticket = layout_.get_ticket();
+  delivery.epoch = layout_.get_epoch();
+  shipment.request.set_ticket(delivery.ticket);
+  co_return co_await link.write(shipment.request, shipment.batch.builder.get_payload());
+}
+
+}  // namespace leasefs::client

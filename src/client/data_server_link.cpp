@@ -1,0 +1,148 @@
+#include "client/data_server_link.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::client {
+namespace {
+
+constexpr uint64_t kInitialCredit = 4 * kMiB;
+// A call that takes this long is repeated, on a new channel if its own was silent meanwhile.
+constexpr Duration kCallTimeout = 30s;
+// The metadata server detects dead and hung servers itself, and sooner. These limits only catch a
+// server that is cut off from this client, so they are long enough for a server at peak load.
+constexpr Duration kSilenceBeforePing = 2s;
+constexpr Duration kPingTimeout = 1500ms;
+constexpr int kMaxMissedPings = 2;
+constexpr Duration kUnreachableAfter = 2s;
+// Failures that are further apart than this are unrelated.
+constexpr Duration kFailureMemory = 5s;
+
+}  // namespace
+
+bool is_transport_error(const Error& error) {
+  return error.code == ErrorCode::kDisconnected || error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kUnauthenticated;
+}
+
+DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id)
+    : runtime_(runtime),
+      network_(network),
+      name_(fmt::format("#{}", server_id)),
+      credit_(runtime, kInitialCredit) {}
+
+void DataServerLink::set_address(const pb::ServerAddress& address) {
+  name_ = address.name();
+  is_up_ = address.is_up();
+  if (address_ == address.address()) return;
+  address_ = address.address();
+  first_failure_time_.reset();
+  close_channels();
+}
+
+bool DataServerLink::is_failing() const {
+  return first_failure_time_ && runtime_.get_time() - last_failure_time_ < kFailureMemory;
+}
+
+bool DataServerLink::is_unreachable() const {
+  return is_failing() && last_failure_time_ - *first_failure_time_ >= kUnreachableAfter;
+}
+
+size_t DataServerLink::get_pending_read_count() const {
+  return read_channel_ ? read_channel_->get_pending_call_count() : 0;
+}
+
+template <typename M>
+Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel,
+                                                    const typename M::Request& request,
+                                                    Duration timeout, BufferList payload) {
+  if (address_.empty()) co_return make_error(ErrorCode::kDisconnected, "the address is unknown");
+  if (!channel || !channel->is_open()) {
+    channel = rpc::Channel::create(runtime_, network_.connect(address_), nullptr);
+  }
+  const rpc::ChannelPointer used_channel = channel;
+  auto response = co_await used_channel->call<M>(request, timeout, std::move(payload));
+  if (response || !is_transport_error(response.error())) {
+    first_failure_time_.reset();
+  } else if (response.error().code != ErrorCode::kTimeout) {
+    record_failure();
+  } else if (runtime_.get_time() - used_channel->get_last_receive_time() >= kCallTimeout) {
+    used_channel->close();
+  }
+  co_return response;
+}
+
+Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& request,
+                                                     BufferList payload) {
+  start_monitor();
+  CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::Write>(write_channel_, request, kCallTimeout,
+                                                              std::move(payload)));
+  credit_.set_capacity(response.reply.credit_bytes());
+  co_return std::move(response.reply);
+}
+
+Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(const pb::Confirm::Request& request) {
+  start_monitor();
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await call<pb::Confirm>(write_channel_, request, kCallTimeout));
+  co_return std::move(response.reply);
+}
+
+Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(const pb::Read::Request& request) {
+  return call<pb::Read>(read_channel_, request, kCallTimeout);
+}
+
+Task<Status> DataServerLink::connect() {
+  if (write_channel_ && write_channel_->is_open()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await call<pb::Ping>(write_channel_, {}, kFailureMemory));
+  co_return Status();
+}
+
+void DataServerLink::record_failure() {
+  if (!is_failing()) first_failure_time_ = runtime_.get_time();
+  last_failure_time_ = runtime_.get_time();
+}
+
+void DataServerLink::close_channels() {
+  if (write_channel_) write_channel_->close();
+  if (read_channel_) read_channel_->close();
+}
+
+bool DataServerLink::has_pending_writes() const {
+  return write_channel_ && write_channel_->get_pending_call_count() > 0;
+}
+
+void DataServerLink::start_monitor() {
+  if (!has_pending_writes()) busy_since_ = runtime_.get_time();
+  if (monitor_scope_.get_task_count() == 0) monitor_scope_.spawn(monitor_write_channel());
+}
+
+Task<> DataServerLink::monitor_write_channel() {
+  int missed_ping_count = 0;
+  Duration delay = kSilenceBeforePing;
+  while (true) {
+    co_await sleep_for(runtime_, delay);
+    if (!has_pending_writes()) co_return;
+    const LocalTime silent_since = std::max(busy_since_, write_channel_->get_last_receive_time());
+    delay = silent_since + kSilenceBeforePing - runtime_.get_time();
+    if (delay > 0s) {
+      missed_ping_count = 0;
+      continue;
+    }
+    if (missed_ping_count == kMaxMissedPings) {
+      spdlog::warn("data server {} at {} answers neither WRITE nor PING", name_, address_);
+      first_failure_time_ = silent_since;
+      last_failure_time_ = runtime_.get_time();
+      close_channels();
+      co_return;
+    }
+    const LocalTime ping_time = runtime_.get_time();
+    const bool is_alive =
+        (co_await call<pb::Ping>(read_channel_, {}, kPingTimeout)).has_value() ||
+        (read_channel_ && read_channel_->get_last_receive_time() > ping_time + kPingTimeout / 2);
+    missed_ping_count = is_alive ? 0 : missed_ping_count + 1;
+    delay = is_alive ? kSilenceBeforePing
+                     : std::max<Duration>(0s, ping_time + kPingTimeout - runtime_.get_time());
+  }
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,68 @@
+// The connections to one data server, with flow control and failure detection.
+#pragma once
+
+#include "protocol/data.pb.h"
+#include "protocol/limits.h"
+#include "protocol/types.pb.h"
+#include "rpc/channel.h"
+
+namespace leasefs::client {
+
+// Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
+// writes. Each is opened on first use.
+class DataServerLink {
+ public:
+  DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id);
+
+  void set_address(const pb::ServerAddress& address);
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  // As last reported by the metadata server.
+  [[nodiscard]] bool is_up() const { return is_up_; }
+  // True if the last call failed in transport, recently.
+  [[nodiscard]] bool is_failing() const;
+  // True if calls have failed in transport for long enough to justify a LAYOUTERROR.
+  [[nodiscard]] bool is_unreachable() const;
+  [[nodiscard]] size_t get_pending_read_count() const;
+
+  // Hold the permit for the payload of a WRITE until its reply.
+  Task<Semaphore::Permit> acquire_credit(uint64_t byte_count) {
+    return credit_.acquire(byte_count);
+  }
+
+  // Each of these serializes `request` before it first suspends.
+  Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
+  Task<Result<pb::Confirm::Reply>> confirm(const pb::Confirm::Request& request);
+  Task<Result<rpc::Response<pb::Read>>> read(const pb::Read::Request& request);
+
+  // Establishes the write channel, or gives up after a few seconds.
+  Task<Status> connect();
+
+ private:
+  template <typename M>
+  Task<Result<rpc::Response<M>>> call(rpc::ChannelPointer& channel,
+                                      const typename M::Request& request, Duration timeout,
+                                      BufferList payload = {});
+  void record_failure();
+  void close_channels();
+  void start_monitor();
+  Task<> monitor_write_channel();
+  [[nodiscard]] bool has_pending_writes() const;
+
+  Runtime& runtime_;
+  rpc::Network& network_;
+  std::string name_;
+  std::string address_;
+  bool is_up_ = false;
+  rpc::ChannelPointer write_channel_;
+  rpc::ChannelPointer read_channel_;
+  Semaphore credit_;
+  std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
+  LocalTime last_failure_time_;
+  LocalTime busy_since_;  // When the write channel last went from idle to busy.
+  TaskScope monitor_scope_;
+};
+
+// True if the peer may not have received the request.
+bool is_transport_error(const Error& error);
+
+}  // namespace leasefs::client

@@ -1,0 +1,42 @@
+// What the Sessions of one Runtime know about the data servers.
+#pragma once
+
+#include "client/data_server_link.h"
+#include "protocol/layout.pb.h"
+#include "protocol/placement.h"
+
+namespace leasefs::client {
+
+class DataServerPool {
+ public:
+  DataServerPool(Runtime& runtime, rpc::Network& network) : runtime_(runtime), network_(network) {}
+
+  // The reference stays valid as long as the pool.
+  DataServerLink& get_link(ServerId server_id);
+  Task<> connect_to_servers();
+
+  [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
+  void set_server_map(const pb::GetServers::Reply& server_map);
+  // Returns true if the caller should fetch the server map, which limits the rate of fetches.
+  bool claim_server_map_fetch();
+
+  // Decodes `message`, unless another handle already holds that epoch of the file.
+  Result<std::shared_ptr<const Placement>> share_placement(FileId file_id,
+                                                           const pb::Placement& message);
+
+  // Returns how long to wait for a READ of `byte_count` bytes before asking another replica too.
+  [[nodiscard]] Duration get_hedge_delay(uint64_t byte_count) const;
+  void record_read_latency(uint64_t byte_count, Duration latency);
+
+ private:
+  Runtime& runtime_;
+  rpc::Network& network_;
+  std::map<ServerId, DataServerLink> links_;
+  uint64_t server_map_version_ = 0;
+  std::optional<LocalTime> last_fetch_time_;
+  std::map<FileId, std::weak_ptr<const Placement>> placements_;
+  size_t prune_threshold_ = 64;
+  std::array<Duration, 2> mean_read_latencies_ = {2ms, 50ms};  // Of small and of large reads.
+};
+
+}  // namespace leasefs::client

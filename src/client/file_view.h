@@ -1,0 +1,50 @@
+// What one Session knows about the committed state of a file.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/result.h"
+#include "protocol/types.pb.h"
+
+namespace leasefs::client {
+
+// Shared by the Session's handles of the file. Versions never decrease.
+class FileView {
+ public:
+  [[nodiscard]] uint64_t get_size() const { return view_.size(); }
+  [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
+  // Changes whenever data that was read earlier may have become outdated for this Session.
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
+
+  // Takes the contents of `view` if it is newer.
+  void merge_view(pb::FileView& view) {
+    if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
+    view_.Swap(&view);
+    ++generation_;
+  }
+
+  // Returns the lowest version of `stripe` that a read may accept.
+  [[nodiscard]] Result<uint64_t> get_min_version(uint32_t stripe) const {
+    if (stripe >= static_cast<uint32_t>(view_.stripe_versions_size())) {
+      return make_error(ErrorCode::kIo, "the metadata server sent no version for stripe {}",
+                        stripe);
+    }
+    const auto observed = observed_versions_.find(stripe);
+    return std::max(view_.stripe_versions(static_cast<int>(stripe)),
+                    observed == observed_versions_.end() ? 0 : observed->second);
+  }
+
+  // Records that a read has returned `version` of `stripe`.
+  void observe_version(uint32_t stripe, uint64_t version) {
+    if (version <= get_min_version(stripe).value_or(version)) return;
+    observed_versions_[stripe] = version;
+    ++generation_;
+  }
+
+ private:
+  pb::FileView view_;
+  absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;  // Those ahead of view_.
+  uint64_t generation_ = 0;
+};
+
+}  // namespace leasefs::client

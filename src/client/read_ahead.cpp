@@ -1,0 +1,166 @@
+#include "client/read_ahead.h"
+
+#include <cstring>
+
+#include "client/batch_builder.h"
+#include "client/reader.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr uint64_t kMinDistance = 64 * kKiB;
+constexpr uint64_t kMaxDistance = 16 * kMiB;
+constexpr uint64_t kMaxPrefetchSize = 2 * kMiB;
+constexpr uint64_t kMaxRecordsPerPrefetch = 4096;
+constexpr size_t kMaxPrefetchCount = 16;
+
+}  // namespace
+
+// `record_count` records from `offset`, packed in `data`.
+struct ReadAhead::Prefetch {
+  uint64_t offset;
+  Pattern pattern;
+  uint64_t record_count;
+  Semaphore::Permit permit;
+  Condition finished;
+  Buffer data;
+  std::optional<bool> has_succeeded;
+
+  [[nodiscard]] uint64_t get_end() const { return offset + record_count * pattern.stride; }
+  [[nodiscard]] bool contains(uint64_t position) const {
+    return position >= offset && position < get_end() &&
+           (position - offset) % pattern.stride < pattern.length;
+  }
+  // Returns the bytes from `position` to the end of its record.
+  [[nodiscard]] std::string_view get_bytes(uint64_t position) const {
+    const uint64_t skipped = (position - offset) % pattern.stride;
+    return data.get_view().substr((position - offset) / pattern.stride * pattern.length + skipped,
+                                  pattern.length - skipped);
+  }
+};
+
+Task<Result<uint64_t>> ReadAhead::read(ReadPiece piece) {
+  drop_outdated_prefetches();
+  const uint64_t generation = generation_;
+  const ByteRange range{piece.offset, piece.offset + piece.destination.size()};
+  observe_read(range);
+  start_prefetches(range);
+
+  size_t copied_count = co_await copy_prefetched_bytes(piece);
+  if (layout_.get_view().get_generation() != generation) copied_count = 0;
+  if (copied_count == piece.destination.size()) co_return copied_count;
+  const ReadPiece rest{piece.offset + copied_count, piece.destination.subspan(copied_count)};
+  CO_ASSIGN_OR_RETURN(const uint64_t read_count,
+                      co_await read_pieces(layout_, window_, {&rest, 1}));
+  if (copied_count == 0 || layout_.get_view().get_generation() == generation) {
+    co_return copied_count + read_count;
+  }
+  co_return co_await read_pieces(layout_, window_, {&piece, 1});
+}
+
+void ReadAhead::drop_outdated_prefetches() {
+  if (generation_ == layout_.get_view().get_generation()) return;
+  generation_ = layout_.get_view().get_generation();
+  prefetches_.clear();
+  run_bytes_ = 0;
+  next_offset_ = 0;
+}
+
+void ReadAhead::observe_read(ByteRange range) {
+  const uint64_t length = range.end - range.offset;
+  const ByteRange previous = std::exchange(previous_range_, range);
+  // A hit continues the run even out of order, as with the reads of several threads.
+  const bool is_hit = find_prefetch(range.offset) != nullptr;
+  Pattern pattern;
+  if (range.offset == previous.end && !previous.is_empty()) {
+    pattern = {1, 1};
+  } else if (range.offset > previous.end && length == previous.end - previous.offset) {
+    pattern = {length, range.offset - previous.offset};
+  }
+  const bool is_repeated =
+      pattern.stride != 0 && pattern.stride == pattern_.stride && pattern.length == pattern_.length;
+  if (is_hit || is_repeated) {
+    run_bytes_ += length;
+    while (prefetches_.size() > 1 && (*std::next(prefetches_.begin()))->get_end() <= range.offset) {
+      prefetches_.pop_front();
+    }
+    return;
+  }
+  pattern_ = pattern;
+  prefetches_.clear();
+  run_bytes_ = 0;
+  next_offset_ = 0;
+}
+
+void ReadAhead::start_prefetches(ByteRange range) {
+  if (run_bytes_ == 0 || pattern_.stride == 0) return;
+  const bool is_sequential = pattern_.stride == pattern_.length;
+  next_offset_ = std::max(next_offset_, is_sequential ? range.end : range.offset + pattern_.stride);
+  // The distance grows with the run, which bounds the share of prefetched bytes that go unused.
+  const uint64_t distance =
+      std::clamp(std::max(run_bytes_ / 2, range.end - range.offset), kMinDistance, kMaxDistance);
+  const uint64_t size =
+      std::min(std::max(distance / 2, range.end - range.offset), kMaxPrefetchSize);
+  const uint64_t file_size = layout_.get_view().get_size();
+  while (next_offset_ < file_size && prefetches_.size() < kMaxPrefetchCount &&
+         (next_offset_ - range.end) / pattern_.stride * pattern_.length < distance) {
+    const uint64_t remaining = file_size - next_offset_;
+    Pattern pattern = pattern_;
+    if (is_sequential) pattern.length = pattern.stride = std::min(size, remaining);
+    if (remaining < pattern.length) return;
+    const uint64_t record_count =
+        std::min({std::max<uint64_t>(1, size / pattern.length), kMaxRecordsPerPrefetch,
+                  (remaining - pattern.length) / pattern.stride + 1});
+    if (!budget_.can_acquire(record_count * pattern.length)) return;
+    prefetches_.push_back(std::make_shared<Prefetch>(
+        Prefetch{next_offset_, pattern, record_count, {}, Condition(layout_.get_runtime())}));
+    next_offset_ = prefetches_.back()->get_end();
+    scope_.spawn(run_prefetch(prefetches_.back()));
+  }
+}
+
+Task<> ReadAhead::run_prefetch(std::shared_ptr<Prefetch> prefetch) {
+  const Pattern pattern = prefetch->pattern;
+  const uint64_t byte_count = prefetch->record_count * pattern.length;
+  prefetch->permit = co_await budget_.acquire(byte_count);
+  prefetch->data = Buffer::allocate(byte_count);
+  std::vector<ReadPiece> pieces;
+  pieces.reserve(prefetch->record_count);
+  for (uint64_t index = 0; index < prefetch->record_count; ++index) {
+    pieces.push_back({prefetch->offset + index * pattern.stride,
+                      {prefetch->data.data() + index * pattern.length, pattern.length}});
+  }
+  const auto read_count = co_await read_pieces(layout_, window_, pieces, prefetch->data);
+  prefetch->has_succeeded = read_count && *read_count == byte_count;
+  prefetch->finished.notify_all();
+}
+
+std::shared_ptr<ReadAhead::Prefetch> ReadAhead::find_prefetch(uint64_t offset) const {
+  const auto found = std::ranges::find_if(
+      prefetches_, [&](const auto& prefetch) { return prefetch->contains(offset); });
+  return found == prefetches_.end() ? nullptr : *found;
+}
+
+// Fills a prefix of `piece` and returns its length.
+Task<size_t> ReadAhead::copy_prefetched_bytes(ReadPiece piece) {
+  size_t copied_count = 0;
+  while (copied_count < piece.destination.size()) {
+    const auto prefetch = find_prefetch(piece.offset + copied_count);
+    if (!prefetch) break;
+    while (!prefetch->has_succeeded.has_value()) co_await prefetch->finished.wait();
+    if (!*prefetch->has_succeeded) break;
+    const std::string_view bytes = prefetch->get_bytes(piece.offset + copied_count)
+                                       .substr(0, piece.destination.size() - copied_count);
+    char* destination = piece.destination.data() + copied_count;
+    auto copy_bytes = [=] { std::memcpy(destination, bytes.data(), bytes.size()); };
+    if (bytes.size() < kMinParallelBytes) {
+      copy_bytes();
+    } else {
+      co_await run_in_parallel(layout_.get_runtime(), copy_bytes);
+    }
+    copied_count += bytes.size();
+  }
+  co_return copied_count;
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,113 @@
+#include "client/reader.h"
+
+#include <cstring>
+
+#include "client/batch_builder.h"
+#include "client/replica_read.h"
+#include "common/checksum.h"
+
+namespace leasefs::client {
+namespace {
+
+// Owns everything that verify_and_scatter() touches, apart from the destinations.
+struct ReceivedPayload {
+  rpc::Response<pb::Read> response;
+  std::vector<std::span<char>> destinations;
+  Buffer owner;
+  bool is_intact = false;
+
+  void verify_and_scatter() {
+    std::string_view bytes = response.payload.front().get_view();
+    const auto& checksums = response.reply.chunk_checksums();
+    is_intact =
+        verify_chunk_checksums(bytes, {checksums.data(), checksums.data() + checksums.size()});
+    if (!is_intact) return;
+    for (const std::span<char> destination : destinations) {
+      std::memcpy(destination.data(), bytes.data(), destination.size());
+      bytes.remove_prefix(destination.size());
+    }
+  }
+};
+
+// Returns false if `response` is not a valid reply to `read`.
+Task<bool> deliver_payload(Runtime& runtime, const StripeRead& read,
+                           rpc::Response<pb::Read> response, Buffer owner) {
+  if (response.payload.size() != 1 || response.payload.front().size() != read.byte_count ||
+      response.reply.version() < read.request.min_version()) {
+    co_return false;
+  }
+  auto payload = std::make_shared<ReceivedPayload>(
+      ReceivedPayload{std::move(response), read.destinations, std::move(owner)});
+  if (read.byte_count < kMinParallelBytes) {
+    payload->verify_and_scatter();
+  } else {
+    co_await run_in_parallel(runtime, [payload] { payload->verify_and_scatter(); });
+  }
+  co_return payload->is_intact;
+}
+
+Task<Status> read_stripe(Layout& layout, StripeRead& read, Buffer owner) {
+  const uint32_t stripe = read.request.stripe();
+  CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
+  if (min_version == 0) {
+    for (const std::span<char> destination : read.destinations) std::ranges::fill(destination, 0);
+    co_return Status();
+  }
+  read.request.set_min_version(min_version);
+  std::set<ServerId> corrupt_servers;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corrupt_servers));
+    const uint64_t version = reply.response.reply.version();
+    if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response), owner)) {
+      layout.get_view().observe_version(stripe, version);
+      co_return Status();
+    }
+    corrupt_servers.insert(reply.server_id);
+  }
+}
+
+// The concurrent READs of one call.
+struct ReadGroup {
+  Status status;
+  Condition finished;
+  TaskScope scope;
+};
+
+Task<> run_read(Layout& layout, StripeRead& read, Buffer owner, Semaphore::Permit /*permit*/,
+                ReadGroup& group) {
+  const Status status = co_await read_stripe(layout, read, std::move(owner));
+  if (!status && group.status) {
+    group.status =
+        make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
+                   read.range.offset, read.range.end, layout.get_file_id(), status.error().message);
+  }
+  if (group.scope.get_task_count() == 1) group.finished.notify_all();
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,
+                                   std::span<const ReadPiece> pieces, Buffer owner) {
+  while (true) {
+    const uint64_t epoch = layout.get_epoch();
+    const uint64_t file_size = layout.get_view().get_size();
+    std::vector<StripeRead> reads =
+        plan_reads(pieces, layout.get_placement()->get_striping(), file_size);
+    uint64_t byte_count = 0;
+    ReadGroup group{.finished = Condition(layout.get_runtime())};
+    for (StripeRead& read : reads) {
+      auto permit = co_await window.acquire(read.byte_count);
+      if (!group.status) break;
+      byte_count += read.byte_count;
+      group.scope.spawn(run_read(layout, read, owner, std::move(permit), group));
+    }
+    while (group.scope.get_task_count() > 0) co_await group.finished.wait();
+    CO_RETURN_IF_ERROR(std::move(group.status));
+    // A truncate changes the epoch, and may have removed bytes that were then read as a hole.
+    if (layout.get_epoch() == epoch || layout.get_view().get_size() == file_size) {
+      co_return byte_count;
+    }
+  }
+}
+
+}  // namespace leasefs::client

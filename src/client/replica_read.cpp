@@ -1,0 +1,113 @@
+#include "client/replica_read.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kPlacementPollInterval = 100ms;
+
+// The best candidate compares lowest.
+struct Candidate {
+  pb::ReplicaState state;
+  bool is_suspect;
+  size_t load;
+  size_t preference;
+  ServerId server_id;
+
+  auto operator<=>(const Candidate&) const = default;
+};
+using Candidates = absl::InlinedVector<Candidate, 4>;
+
+// The concurrent attempts of one READ under one placement.
+struct Race {
+  Layout& layout;
+  StripeRead& read;
+  std::set<ServerId>& corrupt_servers;
+  Condition changed;
+  std::optional<Result<ReplicaReply>> outcome;
+  size_t failure_count = 0;
+  TaskScope attempts;
+};
+
+Candidates rank_replicas(const Race& race) {
+  const auto placement = race.layout.get_placement();
+  const auto& replicas = placement->stripes[race.read.request.stripe()].replicas;
+  // Among equals, all clients prefer the same replica for a stripe unit, which caches it once.
+  const uint64_t row = race.read.range.offset / placement->stripe_unit / placement->stripes.size();
+  Candidates candidates;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    const ReplicaPlacement& replica = replicas[(row + index) % replicas.size()];
+    if (race.corrupt_servers.contains(replica.server_id)) continue;
+    const DataServerLink& link = race.layout.get_pool().get_link(replica.server_id);
+    candidates.push_back({replica.state, link.is_failing() || !link.is_up(),
+                          link.get_pending_read_count() / 2, index, replica.server_id});
+  }
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+// Repeats the READ on one replica until it succeeds or cannot succeed.
+Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
+  Layout& layout = race.layout;
+  pb::Read::Request& request = race.read.request;
+  Backoff backoff = layout.create_backoff();
+  while (true) {
+    if (!layout.permits(race.read.range, pb::IOMODE_READ)) {
+      CO_RETURN_IF_ERROR(
+          co_await layout.acquire_segment(race.read.range, kWholeFile, pb::IOMODE_READ));
+    }
+    std::string ticket = layout.get_ticket();
+    request.set_ticket(ticket);
+    const LocalTime start_time = layout.get_runtime().get_time();
+    auto response = co_await layout.get_pool().get_link(server_id).read(request);
+    if (response) {
+      layout.get_pool().record_read_latency(race.read.byte_count,
+                                            layout.get_runtime().get_time() - start_time);
+      co_return ReplicaReply{server_id, std::move(*response)};
+    }
+    ++race.failure_count;
+    race.changed.notify_all();
+    if (response.error().code == ErrorCode::kCorrupt) co_return tl::unexpected(response.error());
+    // The replicas may have moved, and this client may have missed the callback.
+    if (race.failure_count % 8 == 0) layout.request_refresh();
+    CO_RETURN_IF_ERROR(co_await layout.prepare_retry(server_id, std::move(response.error()),
+                                                     std::move(ticket), backoff));
+  }
+}
+
+Task<> run_attempt(Race& race, ServerId server_id) {
+  auto reply = co_await ask_replica(race, server_id);
+  if (has_error(reply, ErrorCode::kCorrupt)) {
+    race.corrupt_servers.insert(server_id);
+  } else if (!race.outcome) {
+    race.outcome = std::move(reply);
+  }
+  race.changed.notify_all();
+}
+
+}  // namespace
+
+Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
+                                              std::set<ServerId>& corrupt_servers) {
+  while (layout.get_status()) {
+    const uint64_t epoch = layout.get_epoch();
+    Race race{layout, read, corrupt_servers, Condition(layout.get_runtime())};
+    const Candidates candidates = rank_replicas(race);
+    if (candidates.empty()) co_return make_error(ErrorCode::kCorrupt, "every replica is corrupt");
+    for (const Candidate& candidate : candidates) {
+      const size_t failure_count = race.failure_count;
+      race.attempts.spawn(run_attempt(race, candidate.server_id));
+      if (!race.outcome && race.failure_count == failure_count) {
+        co_await race.changed.wait(layout.get_pool().get_hedge_delay(read.byte_count));
+      }
+      if (race.outcome) break;
+    }
+    while (!race.outcome && race.attempts.get_task_count() > 0 && layout.get_status() &&
+           layout.get_epoch() == epoch) {
+      co_await race.changed.wait(kPlacementPollInterval);
+    }
+    if (race.outcome) co_return std::move(*race.outcome);
+  }
+  co_return tl::unexpected(layout.get_status().error());
+}
+
+}  // namespace leasefs::client

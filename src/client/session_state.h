@@ -1,0 +1,74 @@
+// The lease, handles and locks of one Session, and the metadata server's callbacks on them.
+#pragma once
+
+#include "client/handle.h"
+#include "client/lock_table.h"
+
+namespace leasefs::client {
+
+class SessionState {
+ public:
+  struct OpenResult {
+    std::shared_ptr<Handle> handle;
+    pb::Attributes attributes;
+  };
+
+  SessionState(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
+               SessionOptions options);
+  ~SessionState();
+
+  Runtime& get_runtime() { return runtime_; }
+  DataServerPool& get_pool() { return *pool_; }
+  LockTable& get_locks() { return locks_; }
+  [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
+  // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
+  Result<std::shared_ptr<Lease>> get_lease();
+  Task<Status> disconnect();
+
+  // Sends a request that depends on no earlier state, under a new lease if necessary.
+  template <typename M>
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, get_lease());
+      auto reply = co_await lease->call<M>(request);
+      if (!has_error(reply, ErrorCode::kExpired)) co_return reply;
+    }
+  }
+
+  Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
+  // Null if the Session does not have the file open.
+  [[nodiscard]] std::shared_ptr<SharedFile> find_file(FileId file_id) const;
+
+ private:
+  std::shared_ptr<Lease> create_lease();
+  void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
+  void handle_expiry(const Lease& lease);
+  std::shared_ptr<SharedFile> share_file(FileId file_id);
+  void retire_handle(Handle& handle);
+  Task<> discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id, bool has_lost_writes);
+
+  [[nodiscard]] std::shared_ptr<Handle> find_handle(LayoutId layout_id) const;
+  Task<std::shared_ptr<Handle>> wait_for_handle(LayoutId layout_id);
+  Task<Result<rpc::Response<pb::LayoutRecall>>> serve_recall(rpc::Call<pb::LayoutRecall> call);
+  Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
+  Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
+
+  Runtime& runtime_;
+  rpc::Network& network_;
+  std::shared_ptr<DataServerPool> pool_;
+  SessionOptions options_;
+  MemoryBudgets budgets_;
+  LockTable locks_;
+  std::map<FileId, std::weak_ptr<SharedFile>> files_;
+  std::map<LayoutId, Handle*> handles_;  // Those whose layout has not ended.
+  std::set<LayoutId> discarding_layouts_;
+  std::set<LayoutId> unknown_layouts_;  // Listed by the last renewal, and without a handle.
+  size_t outstanding_open_count_ = 0;
+  Condition open_finished_;
+  bool is_disconnected_ = false;
+  std::shared_ptr<Lease> lease_;
+  TaskScope scope_;
+  std::optional<rpc::Dispatcher> dispatcher_;
+};
+
+}  // namespace leasefs::client
