@@ -1,0 +1,37 @@
+# etcd members: certificates, and disks that come back empty or old
+
+## Certificates
+
+Files generated once would have to name every host in advance, and be distributed beside the server
+key. Instead the authority's Ed25519 key derives from the server key, and each process issues its own
+certificate at start-up. Whoever has that key could forge tickets anyway.
+
+## Old disks
+
+Raft assumes that a member never forgets. Let A and B acknowledge an entry while C lags. If B returns
+with an old disk and A is down, B and C elect a leader without the entry. No peer can tell an old disk
+from that of a member that was merely down.
+
+| Option | Result |
+| --- | --- |
+| Rely on etcd | It panics with "tocommit is out of range", but only if the same leader still runs, which is the harmless case. |
+| A boot counter in etcd | Misses a copy taken during the same run, and cannot be read without a quorum. |
+| Rejoin as a learner at every start | Needs no detection, but does nothing without a quorum, and each routine restart would shrink the membership for a moment. |
+| A mark that records its own inode and creation time | Detects empty directories and every file-level copy, with no peer. Misses block-level rollbacks. |
+
+The choice is the mark, plus a step for what it misses: if the others have a quorum, the starting
+member writes a key through them, which puts every forgotten entry on a majority that does not include
+it. Then it runs etcd on trial, and rejoins if etcd exits. What remains is a block-level rollback while
+the others have no quorum; the manual says to delete the directory in that case.
+
+`RestoredCopyDoesNotVoteWithALaggingMember` builds the scenario above. A rejoin of a small database
+takes 150 to 230 ms.
+
+`leasefs etcd run` ends in `exec`, so that the pid that systemd or a test signals is etcd's. Promotion
+needs a live client, so the learner runs as a child first and is then restarted.
+
+## Ports of local clusters
+
+Probing for free ports races with other clusters, and the ports of a stopped cluster look free. A
+registry of ports would be shared state outside the cluster directory. Each cluster takes a random
+address in 127.0.0.0/8 instead, so two collide with probability 1 in 16 million.
