@@ -73,7 +73,7 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
   const ByteRange dependency{range.offset,
                              range.end > file_->view.get_size() ? kMaxFileSize : range.end};
   if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
-  CO_RETURN_IF_ERROR(Status(layout_.get_status()));
+  CO_RETURN_IF_ERROR(layout_.get_status());
   if (!is_writable_) {
     if (pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize) {
       co_return co_await read_ahead_.read(pieces.front());

@@ -44,7 +44,7 @@ Result<std::shared_ptr<Lease>> SessionState::get_lease() {
 
 Task<Status> SessionState::disconnect() {
   is_disconnected_ = true;
-  return lease_->disconnect();
+  co_return co_await lease_->disconnect();
 }
 
 void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time) {
@@ -109,7 +109,7 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   handles_.emplace(layout_id, handle.get());
   Layout& layout = handle->get_layout();
   layout.apply_state(*reply->mutable_layout());
-  CO_RETURN_IF_ERROR(Status(layout.get_status()));
+  CO_RETURN_IF_ERROR(layout.get_status());
   // The OPEN has taken effect, so it is not repeated; the File reopens by id.
   if (lease->is_expired()) layout.end({ErrorCode::kExpired, "the lease ended during OPEN"});
   co_return OpenResult{std::move(handle), std::move(*reply->mutable_attributes())};

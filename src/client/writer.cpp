@@ -109,7 +109,7 @@ bool Writer::try_admit_call(WriteCall& call) {
 Task<Status> Writer::admit_call(WriteCall& call) {
   Backoff backoff = layout_.create_backoff();
   do {
-    CO_RETURN_IF_ERROR(Status(layout_.get_status()));
+    CO_RETURN_IF_ERROR(layout_.get_status());
     if (pause_count_ > 0) {
       co_await changed_.wait();
       continue;

@@ -1,0 +1,221 @@
+// The functions of leasefs.h that open and use a file.
+#include <absl/container/inlined_vector.h>
+
+#include "api/handles.h"
+
+using namespace leasefs;
+using namespace leasefs::api;
+
+static_assert(+LEASEFS_IOMODE_READ == pb::IOMODE_READ &&
+              +LEASEFS_IOMODE_WRITE == pb::IOMODE_WRITE &&
+              +LEASEFS_IOMODE_EXCLUSIVE == pb::IOMODE_EXCLUSIVE);
+static_assert(+LEASEFS_LOCK_SHARED == pb::LOCK_TYPE_SHARED &&
+              +LEASEFS_LOCK_EXCLUSIVE == pb::LOCK_TYPE_EXCLUSIVE);
+
+namespace {
+
+constexpr int kSupportedFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_CLOEXEC;
+
+template <typename T>
+T run_task(leasefs_file* file, Task<T> task) {
+  return file->client->context.run_task(std::move(task));
+}
+
+int check_flags(int flags) {
+  if ((flags & ~kSupportedFlags) != 0) {
+    return report_error(EINVAL, fmt::format("unsupported flags {:#o}", flags & ~kSupportedFlags));
+  }
+  if ((flags & O_ACCMODE) == O_ACCMODE || (flags & (O_ACCMODE | O_TRUNC)) == (O_RDONLY | O_TRUNC)) {
+    return report_error(EINVAL, fmt::format("invalid access mode in flags {:#o}", flags));
+  }
+  return 0;
+}
+
+pb::Open::Request make_open_request(const char* path, int flags, uint32_t mode,
+                                    const leasefs_open_options& options) {
+  pb::Open::Request request;
+  request.set_read((flags & O_ACCMODE) != O_WRONLY);
+  request.set_write((flags & O_ACCMODE) != O_RDONLY);
+  request.set_create((flags & O_CREAT) != 0);
+  request.set_must_create(request.create() && (flags & O_EXCL) != 0);
+  request.set_truncate((flags & O_TRUNC) != 0);
+  request.set_mode(mode & 07777);
+  *request.mutable_location() =
+      make_location(path, (flags & O_NOFOLLOW) == 0 && !request.must_create());
+  pb::StripingOptions& striping = *request.mutable_striping();
+  striping.set_size_hint(options.size_hint);
+  striping.set_stripe_unit(options.stripe_unit);
+  striping.set_stripe_count(options.stripe_count);
+  striping.set_mirror_count(options.mirror_count);
+  return request;
+}
+
+// Returns the total size of `pieces`, or reports why they are invalid.
+template <typename Piece>
+int64_t check_pieces(const leasefs_file* file, const Piece* pieces, size_t piece_count) {
+  RETURN_IF_NEGATIVE(piece_count == 0 ? check_call(file) : check_call(file, {{pieces, "pieces"}}));
+  uint64_t total_size = 0;
+  for (const Piece& piece : std::span(pieces, piece_count)) {
+    if (piece.size > 0) RETURN_IF_NEGATIVE(check_arguments({{piece.data, "data"}}));
+    if (piece.size > kMaxFileSize - total_size) {
+      return report_error(EINVAL, fmt::format("the total size exceeds {}", kMaxFileSize));
+    }
+    total_size += piece.size;
+  }
+  return static_cast<int64_t>(total_size);
+}
+
+Result<ByteRange> make_range(uint64_t offset, uint64_t length) {
+  if (offset >= kMaxFileSize) {
+    return make_error(ErrorCode::kInvalidArgument, "offset {} is not below {}", offset,
+                      kMaxFileSize);
+  }
+  const bool is_unbounded = length == 0 || length > kMaxFileSize - offset;
+  return ByteRange{offset, is_unbounded ? kMaxFileSize : offset + length};
+}
+
+Task<Status> set_lock(leasefs_file* file, uint64_t offset, uint64_t length, pb::LockType type,
+                      bool wait) {
+  CO_ASSIGN_OR_RETURN(const ByteRange range, make_range(offset, length));
+  pb::FileLock lock;
+  lock.set_type(type);
+  *lock.mutable_range() = encode_range(range);
+  lock.set_owner(file->lock_owner);
+  if (type != pb::LOCK_TYPE_UNLOCKED) lock.set_process_id(getpid());
+  co_return co_await file->file->set_lock(std::move(lock), wait, {});
+}
+
+int lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type, bool wait) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  if (type != LEASEFS_LOCK_SHARED && type != LEASEFS_LOCK_EXCLUSIVE) {
+    return report_error(EINVAL, fmt::format("invalid lock type {}", type));
+  }
+  return report_outcome(
+      run_task(file, set_lock(file, offset, length, static_cast<pb::LockType>(type), wait)));
+}
+
+Task<Status> close_file(leasefs_file* file) {
+  const Status unlocked = co_await set_lock(file, 0, 0, pb::LOCK_TYPE_UNLOCKED, false);
+  const Status closed = co_await file->file->close();
+  file->file.reset();
+  co_return closed ? unlocked : closed;
+}
+
+}  // namespace
+
+int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t mode,
+                 const leasefs_open_options* options, leasefs_file** file) {
+  RETURN_IF_NEGATIVE(check_call(client, {{path, "path"}, {static_cast<void*>(file), "file"}}));
+  *file = nullptr;
+  RETURN_IF_NEGATIVE(check_flags(flags));
+  const leasefs_open_options chosen = options == nullptr ? leasefs_open_options{} : *options;
+  auto opened = client->context.run_task(
+      client->session->open(make_open_request(path, flags, mode, chosen),
+                            {.relaxed_ordering = chosen.relaxed_ordering != 0}));
+  if (!opened) return report_error(opened.error());
+  *file = new leasefs_file{client, std::move(*opened), client->next_lock_owner++};
+  ++client->open_file_count;
+  return 0;
+}
+
+int leasefs_close(leasefs_file* file) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  const std::unique_ptr<leasefs_file> owner(file);
+  const Status status = run_task(file, close_file(file));
+  --file->client->open_file_count;
+  return report_outcome(status);
+}
+
+int leasefs_fsync(leasefs_file* file) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  return report_outcome(run_task(file, file->file->sync()));
+}
+
+int64_t leasefs_pwrite(leasefs_file* file, const void* data, size_t size, uint64_t offset) {
+  const leasefs_write_piece piece{offset, data, size};
+  return leasefs_pwritev(file, &piece, 1);
+}
+
+int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, size_t piece_count) {
+  const int64_t total_size = check_pieces(file, pieces, piece_count);
+  if (total_size < 0) return total_size;
+  absl::InlinedVector<client::WritePiece, 1> converted;
+  converted.reserve(piece_count);
+  for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
+    converted.push_back({piece.offset, {static_cast<const char*>(piece.data), piece.size}});
+  }
+  RETURN_IF_NEGATIVE(report_outcome(run_task(file, file->file->write(converted))));
+  return total_size;
+}
+
+int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64_t* offset) {
+  const leasefs_write_piece piece{0, data, size};
+  const int64_t total_size = check_pieces(file, &piece, 1);
+  if (total_size < 0) return total_size;
+  const auto appended = run_task(file, file->file->append({static_cast<const char*>(data), size}));
+  if (!appended) return report_error(appended.error());
+  if (offset != nullptr) *offset = *appended;
+  return total_size;
+}
+
+int64_t leasefs_pread(leasefs_file* file, void* data, size_t size, uint64_t offset) {
+  const leasefs_read_piece piece{offset, data, size};
+  return leasefs_preadv(file, &piece, 1);
+}
+
+int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, size_t piece_count) {
+  if (const int64_t result = check_pieces(file, pieces, piece_count); result < 0) return result;
+  absl::InlinedVector<client::ReadPiece, 1> converted;
+  converted.reserve(piece_count);
+  for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {
+    converted.push_back({piece.offset, {static_cast<char*>(piece.data), piece.size}});
+  }
+  const auto byte_count = run_task(file, file->file->read(converted));
+  return byte_count ? static_cast<int64_t>(*byte_count) : report_error(byte_count.error());
+}
+
+int leasefs_ftruncate(leasefs_file* file, uint64_t size) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  return report_outcome(run_task(file, file->file->truncate(size, false)));
+}
+
+int leasefs_extend_file(leasefs_file* file, uint64_t size) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  return report_outcome(run_task(file, file->file->truncate(size, true)));
+}
+
+int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes) {
+  RETURN_IF_NEGATIVE(check_call(file, {{attributes, "attributes"}}));
+  file->client->context.get_runtime().run_locked(
+      [&] { *attributes = convert_attributes(file->file->get_attributes()); });
+  return 0;
+}
+
+int leasefs_acquire_layout(leasefs_file* file, uint64_t offset, uint64_t length, int iomode) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  const Result<ByteRange> range = make_range(offset, length);
+  if (!range) return report_error(range.error());
+  return report_outcome(
+      run_task(file, file->file->acquire_layout(*range, static_cast<pb::Iomode>(iomode))));
+}
+
+int leasefs_return_layout(leasefs_file* file, uint64_t offset, uint64_t length) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  const Result<ByteRange> range = make_range(offset, length);
+  if (!range) return report_error(range.error());
+  return report_outcome(run_task(file, file->file->return_layout(*range)));
+}
+
+int leasefs_lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type) {
+  return lock_range(file, offset, length, type, true);
+}
+
+int leasefs_try_lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type) {
+  return lock_range(file, offset, length, type, false);
+}
+
+int leasefs_unlock_range(leasefs_file* file, uint64_t offset, uint64_t length) {
+  RETURN_IF_NEGATIVE(check_call(file));
+  return report_outcome(
+      run_task(file, set_lock(file, offset, length, pb::LOCK_TYPE_UNLOCKED, false)));
+}

@@ -1,0 +1,73 @@
+#include "api/handles.h"
+
+#include <pthread.h>
+
+namespace leasefs::api {
+namespace {
+
+thread_local std::string last_error_message;
+std::atomic<uint64_t> fork_count = 0;
+
+}  // namespace
+
+int report_error(int error_number, std::string message) {
+  last_error_message = std::move(message);
+  return -error_number;
+}
+
+int report_error(const Error& error) {
+  return report_error(convert_to_errno(error.code), error.message);
+}
+
+uint64_t get_fork_count() {
+  [[maybe_unused]] static const int registration =
+      pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+int check_arguments(std::initializer_list<Argument> arguments) {
+  for (const auto& [pointer, name] : arguments) {
+    if (pointer == nullptr) return report_error(EINVAL, fmt::format("{} is null", name));
+  }
+  return 0;
+}
+
+int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments) {
+  if (client == nullptr) return report_error(EBADF, "client is null");
+  if (client->fork_count != get_fork_count()) {
+    return report_error(EBADF,
+                        "the client belongs to the parent process; connect again after fork");
+  }
+  return check_arguments(arguments);
+}
+
+int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments) {
+  if (file == nullptr) return report_error(EBADF, "file is null");
+  return check_call(file->client, arguments);
+}
+
+leasefs_attributes convert_attributes(const pb::Attributes& attributes) {
+  return {.file_id = attributes.file_id(),
+          .size = attributes.size(),
+          .access_time_ns = attributes.access_time_ns(),
+          .modify_time_ns = attributes.modify_time_ns(),
+          .change_time_ns = attributes.change_time_ns(),
+          .mode = attributes.mode(),
+          .user_id = attributes.user_id(),
+          .group_id = attributes.group_id(),
+          .link_count = attributes.link_count(),
+          .open_transaction_count = attributes.open_transaction_count(),
+          .lost_transaction_count = attributes.lost_transaction_count()};
+}
+
+pb::Location make_location(const char* path, bool follow_symlink) {
+  pb::Location location = client::make_location(path);
+  location.set_follow_symlink(follow_symlink);
+  return location;
+}
+
+}  // namespace leasefs::api
+
+const char* leasefs_get_error_message() {
+  return leasefs::api::last_error_message.c_str();
+}

@@ -1,0 +1,64 @@
+// The objects behind the opaque types of leasefs.h, and the conversions that its functions share.
+#pragma once
+
+#include <leasefs/leasefs.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "client/context.h"
+
+struct leasefs_client {
+  explicit leasefs_client(leasefs::client::ClientConfig config) : context(std::move(config)) {}
+  leasefs_client(const leasefs_client&) = delete;
+  leasefs_client& operator=(const leasefs_client&) = delete;
+  ~leasefs_client() { context.release(session); }
+
+  leasefs::client::Context context;
+  std::unique_ptr<leasefs::client::Session> session;
+  std::atomic<size_t> open_file_count = 0;
+  std::atomic<uint64_t> next_lock_owner = 1;
+  uint64_t fork_count = 0;  // Of the process, at connect.
+};
+
+struct leasefs_file {
+  leasefs_client* client;
+  std::shared_ptr<leasefs::client::File> file;
+  uint64_t lock_owner;
+};
+
+namespace leasefs::api {
+
+// Each of these stores the calling thread's error message and returns the negative errno value.
+int report_error(int error_number, std::string message);
+int report_error(const Error& error);
+
+template <typename T>
+int report_outcome(const Result<T>& result) {
+  return result ? 0 : report_error(result.error());
+}
+
+// Returns how many times the process has been the child of a fork() since the first call.
+uint64_t get_fork_count();
+
+// A pointer argument that must not be null, and its name for the error message.
+struct Argument {
+  const void* pointer;
+  const char* name;
+};
+
+// Each of these returns 0, or reports why the call cannot proceed.
+int check_arguments(std::initializer_list<Argument> arguments);
+int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments = {});
+int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments = {});
+
+leasefs_attributes convert_attributes(const pb::Attributes& attributes);
+pb::Location make_location(const char* path, bool follow_symlink);
+
+}  // namespace leasefs::api
+
+// Returns from the enclosing function if `check` is a negative errno value.
+#define RETURN_IF_NEGATIVE(...)                                      \
+  do {                                                               \
+    if (const int result = (__VA_ARGS__); result < 0) return result; \
+  } while (false)
