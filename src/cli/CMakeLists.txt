@@ -11,3 +11,4 @@ target_compile_definitions(leasefs_program PRIVATE LEASEFS_VERSION="${PROJECT_VE
 target_link_libraries(leasefs_program PRIVATE leasefs_cli)
 target_link_libraries(leasefs_cli PUBLIC leasefs_data)
 install(TARGETS leasefs_program)
+target_link_libraries(leasefs_cli PUBLIC leasefs_bench)

@@ -36,6 +36,10 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
   app.require_subcommand(1);
   leasefs::cli::add_cluster_commands(app);
+  leasefs::cli::add_file_commands(app);
+  leasefs::cli::add_inspection_commands(app);
+  leasefs::cli::add_operator_commands(app);
+  leasefs::cli::add_bench_commands(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
   leasefs::cli::add_data_server_command(app);

@@ -1,0 +1,1 @@
+leasefs_add_component(admin leasefs_client leasefs_system)

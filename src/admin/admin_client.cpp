@@ -1,0 +1,52 @@
+#include "admin/admin_client.h"
+
+namespace leasefs::admin {
+namespace {
+
+constexpr Duration kConnectTimeout = 10s;
+
+}  // namespace
+
+AdminClient::AdminClient(client::Context& context) : context_(context) {
+  context_.get_runtime().run_locked([this] {
+    link_ = std::make_unique<rpc::MetadataLink>(
+        context_.get_runtime(), context_.get_network(),
+        rpc::MetadataLink::Options{.addresses = context_.get_config().session.metadata_addresses});
+  });
+}
+
+AdminClient::~AdminClient() {
+  context_.get_runtime().run_locked([this] {
+    channels_.clear();
+    link_.reset();
+  });
+}
+
+Status AdminClient::check_connection() {
+  RETURN_IF_ERROR(context_.run_task(link_->call<pb::GetServers>({}, kConnectTimeout)));
+  return {};
+}
+
+Result<pb::GetStatus::Reply> AdminClient::get_status(bool list_clients) {
+  pb::GetStatus::Request request;
+  request.set_list_clients(list_clients);
+  return call<pb::GetStatus>(request);
+}
+
+Result<pb::DescribeLayout::Reply> AdminClient::describe_layout(pb::Location location) {
+  pb::DescribeLayout::Request request;
+  *request.mutable_context()->mutable_credentials() = context_.get_config().session.credentials;
+  *request.mutable_location() = std::move(location);
+  return call<pb::DescribeLayout>(request);
+}
+
+rpc::Channel& AdminClient::get_channel(const std::string& address) {
+  rpc::ChannelPointer& channel = channels_[address];
+  if (!channel || !channel->is_open()) {
+    channel = rpc::Channel::create(context_.get_runtime(), context_.get_network().connect(address),
+                                   nullptr);
+  }
+  return *channel;
+}
+
+}  // namespace leasefs::admin

@@ -1,0 +1,65 @@
+// Operator calls to the metadata server, and raw calls to data servers.
+#pragma once
+
+#include <map>
+
+#include "client/context.h"
+#include "protocol/admin.pb.h"
+#include "rpc/metadata_link.h"
+
+namespace leasefs::admin {
+
+// Holds no lease. Thread-safe. The Context must outlive it.
+class AdminClient {
+ public:
+  explicit AdminClient(client::Context& context);
+  ~AdminClient();
+
+  // Blocks until the active metadata server replies, for at most the operation timeout.
+  template <typename M>
+  Result<typename M::Reply> call(typename M::Request request) {
+    return context_.run_task(
+        link_->call<M>(std::move(request), context_.get_config().session.operation_timeout));
+  }
+
+  // Fails after a few seconds if no metadata server is active, so that commands do not hang.
+  Status check_connection();
+  Result<pb::GetStatus::Reply> get_status(bool list_clients = false);
+  Result<pb::DescribeLayout::Reply> describe_layout(pb::Location location);
+
+  template <typename M>
+  struct DataServerCall {
+    std::string address;
+    typename M::Request request;
+    BufferList payload;
+  };
+  // Sends all `calls` at once and returns their results in the same order.
+  template <typename M>
+  std::vector<Result<rpc::Response<M>>> call_data_servers(std::vector<DataServerCall<M>> calls) {
+    return context_.run_task(exchange_calls<M>(std::move(calls)));
+  }
+
+ private:
+  static constexpr Duration kDataServerTimeout = 60s;
+
+  template <typename M>
+  Task<std::vector<Result<rpc::Response<M>>>> exchange_calls(std::vector<DataServerCall<M>> calls) {
+    std::vector<Future<Result<rpc::Response<M>>>> futures;
+    futures.reserve(calls.size());
+    for (auto& call : calls) {
+      rpc::Channel& channel = get_channel(call.address);
+      futures.push_back(channel.call<M>(call.request, kDataServerTimeout, std::move(call.payload)));
+    }
+    std::vector<Result<rpc::Response<M>>> results;
+    results.reserve(futures.size());
+    for (auto& future : futures) results.push_back(co_await future);
+    co_return results;
+  }
+  rpc::Channel& get_channel(const std::string& address);
+
+  client::Context& context_;
+  std::unique_ptr<rpc::MetadataLink> link_;
+  std::map<std::string, rpc::ChannelPointer> channels_;
+};
+
+}  // namespace leasefs::admin

@@ -1,0 +1,89 @@
+// Blocking wrappers of client::Session and client::File, for tools with one thread per client.
+#pragma once
+
+#include "client/context.h"
+
+namespace leasefs::admin {
+
+// Prefixes the message of an error in `result` with `subject`, such as a path.
+template <typename T>
+Result<T> add_error_subject(std::string_view subject, Result<T> result) {
+  if (!result && !result.error().message.starts_with(subject)) {
+    result.error().message = fmt::format("{}: {}", subject, result.error().message);
+  }
+  return result;
+}
+
+// Errors name the path. Destroying it without close() aborts its writes. Thread-safe.
+class BlockingFile {
+ public:
+  BlockingFile(client::Context& context, std::shared_ptr<client::File> file, std::string path)
+      : context_(context), file_(std::move(file)), path_(std::move(path)) {}
+  ~BlockingFile() { context_.release(file_); }
+
+  Status write(std::span<const client::WritePiece> pieces) {
+    return run_task(file_->write(pieces));
+  }
+  Result<uint64_t> read(std::span<const client::ReadPiece> pieces) {
+    return run_task(file_->read(pieces));
+  }
+  Status sync() { return run_task(file_->sync()); }
+  Status truncate(uint64_t size) { return run_task(file_->truncate(size, /*grow_only=*/false)); }
+  Status close() { return run_task(file_->close()); }
+  [[nodiscard]] pb::Attributes get_attributes() const;
+  [[nodiscard]] std::string get_ticket() const;
+
+ private:
+  template <typename T>
+  Result<T> run_task(Task<Result<T>> task) {
+    return add_error_subject(path_, context_.run_task(std::move(task)));
+  }
+
+  client::Context& context_;
+  std::shared_ptr<client::File> file_;
+  std::string path_;
+};
+
+// Errors name the path. The destructor ends the lease; destroy the files first. Thread-safe.
+class BlockingSession {
+ public:
+  static Result<std::unique_ptr<BlockingSession>> connect(client::Context& context,
+                                                          bool share_connections = true);
+  BlockingSession(client::Context& context, std::unique_ptr<client::Session> session)
+      : context_(context), session_(std::move(session)) {}
+  ~BlockingSession();
+
+  void connect_to_data_servers() { context_.run_task(session_->connect_to_data_servers()); }
+
+  // Sets the location of `request` to `path`.
+  Result<std::unique_ptr<BlockingFile>> open_file(const std::string& path,
+                                                  pb::Open::Request request,
+                                                  client::OpenOptions options = {});
+  Result<pb::Attributes> get_attributes(const std::string& path, bool follow_symlink = true);
+  // Returns all entries, in name order.
+  Result<std::vector<pb::DirectoryEntry>> list_directory(const std::string& path);
+  Status make_directory(const std::string& path, uint32_t mode,
+                        const pb::StripingOptions& striping = {});
+  Status remove_entry(const std::string& path, bool is_directory);
+  Status rename_entry(const std::string& source, const std::string& target,
+                      bool no_replace = false);
+
+ private:
+  template <typename Request>
+  auto call(std::string_view subject, Request request) {
+    return add_error_subject(subject, context_.run_task(session_->call(std::move(request))));
+  }
+
+  client::Context& context_;
+  std::unique_ptr<client::Session> session_;
+};
+
+// Returns "`directory`/`name`" with a single slash between them.
+std::string join_path(std::string_view directory, std::string_view name);
+
+using TreeVisitor = std::function<Status(const std::string& path, const pb::Attributes&)>;
+// Visits `path` and everything below it, each directory after its entries. Does not follow symbolic
+// links, and skips directories that are removed meanwhile.
+Status walk_tree(BlockingSession& session, const std::string& path, const TreeVisitor& visit);
+
+}  // namespace leasefs::admin

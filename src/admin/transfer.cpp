@@ -1,0 +1,181 @@
+#include "admin/transfer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <deque>
+#include <future>
+#include <random>
+
+#include "system/files.h"
+
+namespace leasefs::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kChunkSize = 8 * kMiB;
+constexpr size_t kPipelineDepth = 6;
+constexpr std::string_view kStandardStream = "-";
+
+std::string make_temporary_path(const fs::path& destination) {
+  std::random_device random;
+  return destination.parent_path() / fmt::format(".leasefs-{:08x}{:08x}.tmp", random(), random());
+}
+
+Result<system::FileDescriptor> open_local_file(const std::string& path, int flags,
+                                               mode_t mode = 0) {
+  const int standard_descriptor = flags == O_RDONLY ? STDIN_FILENO : STDOUT_FILENO;
+  const int descriptor = path == kStandardStream ? ::dup(standard_descriptor)
+                                                 : ::open(path.c_str(), flags | O_CLOEXEC, mode);
+  if (descriptor < 0) return make_system_error(errno, "open " + path);
+  return system::FileDescriptor(descriptor);
+}
+
+// The chunk is short only at the end of the input.
+Result<Buffer> read_local_chunk(int descriptor, const std::string& path) {
+  Buffer chunk = Buffer::allocate(kChunkSize);
+  size_t size = 0;
+  while (size < kChunkSize) {
+    const ssize_t count = ::read(descriptor, chunk.data() + size, kChunkSize - size);
+    if (count < 0) return make_system_error(errno, "read " + path);
+    if (count == 0) break;
+    size += count;
+  }
+  chunk.resize(size);
+  return chunk;
+}
+
+Status write_local_chunk(int descriptor, const std::string& path, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::write(descriptor, bytes.data(), bytes.size());
+    if (count < 0) return make_system_error(errno, "write " + path);
+    bytes.remove_prefix(count);
+  }
+  return {};
+}
+
+Result<Buffer> read_remote_chunk(BlockingFile& file, uint64_t offset, uint64_t length) {
+  Buffer chunk = Buffer::allocate(length);
+  const client::ReadPiece piece{offset, {chunk.data(), length}};
+  ASSIGN_OR_RETURN(const uint64_t count, file.read({&piece, 1}));
+  if (count == length) return chunk;
+  return make_error(ErrorCode::kIo, "the file was truncated to {} bytes or less during the copy",
+                    offset + count);
+}
+
+Result<uint64_t> send_chunks(int descriptor, const std::string& path, uint64_t size_hint,
+                             BlockingFile& file, const TransferObserver& observe) {
+  std::deque<std::future<Status>> writes;
+  uint64_t offset = 0;
+  for (bool is_at_end = false; !is_at_end || !writes.empty();) {
+    if (is_at_end || writes.size() == kPipelineDepth) {
+      RETURN_IF_ERROR(writes.front().get());
+      writes.pop_front();
+      RETURN_IF_ERROR(observe(offset, size_hint));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const Buffer chunk, read_local_chunk(descriptor, path));
+    is_at_end = chunk.size() < kChunkSize;
+    if (chunk.empty()) continue;
+    writes.push_back(std::async(std::launch::async, [&file, chunk, offset] {
+      const client::WritePiece piece{offset, chunk.get_view()};
+      return file.write({&piece, 1});
+    }));
+    offset += chunk.size();
+  }
+  return offset;
+}
+
+Status receive_chunks(BlockingFile& file, uint64_t size, int descriptor, const std::string& path,
+                      const TransferObserver& observe) {
+  std::deque<std::future<Result<Buffer>>> reads;
+  for (uint64_t requested_end = 0, written_end = 0; written_end < size;) {
+    for (; requested_end < size && reads.size() < kPipelineDepth; requested_end += kChunkSize) {
+      reads.push_back(std::async(std::launch::async, read_remote_chunk, std::ref(file),
+                                 requested_end, std::min(kChunkSize, size - requested_end)));
+    }
+    ASSIGN_OR_RETURN(const Buffer chunk, reads.front().get());
+    reads.pop_front();
+    RETURN_IF_ERROR(write_local_chunk(descriptor, path, chunk.get_view()));
+    written_end += chunk.size();
+    RETURN_IF_ERROR(observe(written_end, size));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TransferResult> upload_file(BlockingSession& session, const std::string& local_path,
+                                   std::string remote_path, pb::StripingOptions striping,
+                                   const TransferObserver& observe) {
+  ASSIGN_OR_RETURN(const auto source, open_local_file(local_path, O_RDONLY));
+  struct stat attributes{};
+  if (::fstat(source.get_number(), &attributes) != 0) return make_system_error(errno, local_path);
+  if (S_ISDIR(attributes.st_mode)) return make_system_error(EISDIR, local_path);
+  const bool is_regular = S_ISREG(attributes.st_mode);
+  striping.set_size_hint(is_regular ? attributes.st_size : 0);
+  if (local_path != kStandardStream) {
+    remote_path = resolve_destination(session, local_path, remote_path);
+  }
+
+  pb::Open::Request request;
+  request.set_write(true);
+  request.set_create(true);
+  request.set_must_create(true);
+  request.set_mode(is_regular ? attributes.st_mode & ACCESSPERMS : 0644);
+  *request.mutable_striping() = striping;
+  const std::string temporary_path = make_temporary_path(remote_path);
+  ASSIGN_OR_RETURN(const auto file, add_error_subject("create " + remote_path,
+                                                      session.open_file(temporary_path, request)));
+  absl::Cleanup remove_temporary_file = [&] {
+    std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false);
+  };
+  ASSIGN_OR_RETURN(const uint64_t byte_count, send_chunks(source.get_number(), local_path,
+                                                          striping.size_hint(), *file, observe));
+  RETURN_IF_ERROR(file->close());
+  RETURN_IF_ERROR(session.rename_entry(temporary_path, remote_path));
+  std::move(remove_temporary_file).Cancel();
+  return TransferResult{remote_path, byte_count};
+}
+
+Result<TransferResult> download_file(BlockingSession& session, const std::string& remote_path,
+                                     std::string local_path, const TransferObserver& observe) {
+  pb::Open::Request request;
+  request.set_read(true);
+  ASSIGN_OR_RETURN(const auto file, session.open_file(remote_path, request));
+  const pb::Attributes attributes = file->get_attributes();
+  if (fs::is_directory(local_path)) local_path = local_path / fs::path(remote_path).filename();
+
+  const bool is_stream =
+      local_path == kStandardStream || (fs::exists(local_path) && !fs::is_regular_file(local_path));
+  const std::string final_path = is_stream ? local_path : fs::weakly_canonical(local_path).string();
+  const std::string written_path = is_stream ? local_path : make_temporary_path(final_path);
+  ASSIGN_OR_RETURN(
+      const auto destination,
+      add_error_subject(
+          "create " + local_path,
+          open_local_file(written_path, is_stream ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL,
+                          attributes.mode() & ACCESSPERMS)));
+  const absl::Cleanup remove_temporary_file = [&] {
+    if (!is_stream) ::unlink(written_path.c_str());
+  };
+  RETURN_IF_ERROR(
+      receive_chunks(*file, attributes.size(), destination.get_number(), local_path, observe));
+  RETURN_IF_ERROR(file->close());
+  if (!is_stream) fs::rename(written_path, final_path);
+  return TransferResult{local_path, attributes.size()};
+}
+
+std::string resolve_destination(BlockingSession& session, const std::string& source,
+                                const std::string& destination) {
+  const auto attributes = session.get_attributes(destination);
+  if (!attributes || !S_ISDIR(attributes->mode())) return destination;
+  const fs::path source_path(source);
+  const fs::path entry = source_path.has_filename() ? source_path : source_path.parent_path();
+  return join_path(destination, entry.filename().string());
+}
+
+}  // namespace leasefs::admin

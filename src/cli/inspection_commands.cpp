@@ -1,0 +1,224 @@
+// `leasefs status`, `top`, `layout` and `fsck`.
+#include <absl/strings/ascii.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "admin/consistency_check.h"
+#include "cli/cluster_connection.h"
+#include "protocol/placement.h"
+
+namespace leasefs::cli {
+namespace {
+
+struct InspectionOptions {
+  std::string path = "/";
+  bool list_clients = false;
+  Duration interval = 1s;
+  uint64_t sample_count = 0;
+};
+
+Json describe_cluster(const pb::GetStatus::Reply& status) {
+  return {{"active_metadata_server", status.active_metadata_server()},
+          {"term", status.term()},
+          {"in_grace", status.in_grace()},
+          {"client_count", status.client_count()},
+          {"unreclaimed_client_count", status.unreclaimed_client_count()},
+          {"layout_count", status.layout_count()},
+          {"inode_count", status.inode_count()},
+          {"degraded_stripe_count", status.degraded_stripe_count()},
+          {"syncing_replica_count", status.syncing_replica_count()},
+          {"is_rebalancing", status.is_rebalancing()}};
+}
+
+Json describe_server(const pb::DataServerStatus& server) {
+  return {{"name", server.name()},
+          {"state", server.state()},
+          {"used_bytes", server.used_bytes()},
+          {"capacity_bytes", server.capacity_bytes()},
+          {"replica_count", server.replica_count()}};
+}
+
+Status show_status(ClusterConnection& cluster, const InspectionOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(const auto status, admin_client->get_status(options.list_clients));
+  Json result = describe_cluster(status);
+  result["data_servers"] = Json::array();
+  for (const pb::DataServerStatus& server : status.data_servers()) {
+    Json& row = result["data_servers"].emplace_back(describe_server(server));
+    row["address"] = server.address();
+    row["failure_domain"] = server.failure_domain();
+    row["problem"] = server.problem();
+  }
+  if (options.list_clients) result["clients"] = Json::array();
+  for (const pb::ClientStatus& client : status.clients()) {
+    result["clients"].push_back({{"client_id", client.client_id()},
+                                 {"name", client.name()},
+                                 {"layout_count", client.layout_count()},
+                                 {"has_reclaimed", client.has_reclaimed()}});
+  }
+  cluster.print_result(result);
+  return {};
+}
+
+// Lists the servers that are not up first, and then the busiest.
+Json describe_activity(const pb::GetStatus::Reply& previous, const pb::GetStatus::Reply& current,
+                       double seconds) {
+  using Server = pb::DataServerStatus;
+  std::map<ServerId, Server> previous_servers;
+  for (const Server& server : previous.data_servers())
+    previous_servers[server.server_id()] = server;
+  Json result = describe_cluster(current);
+  std::multimap<std::pair<bool, double>, Json> rows;
+  for (const Server& server : current.data_servers()) {
+    const Server& before = previous_servers.emplace(server.server_id(), server).first->second;
+    Json row = describe_server(server);
+    double total_rate = 0;
+    for (const auto& [key, get_counter] : {std::pair("write_mib_s", &Server::written_bytes),
+                                           std::pair("read_mib_s", &Server::read_bytes),
+                                           std::pair("copy_mib_s", &Server::copied_bytes)}) {
+      // A restart resets the counters.
+      const uint64_t count = (server.*get_counter)();
+      const double rate = (count - std::min(count, (before.*get_counter)())) / seconds / kMiB;
+      row[key] = rate;
+      result[key] = result.value(key, 0.0) + rate;
+      total_rate += rate;
+    }
+    row["problem"] = server.problem();
+    rows.emplace(std::pair(server.state() == "up", -total_rate), std::move(row));
+  }
+  result["data_servers"] = Json::array();
+  for (auto& [order, row] : rows) result["data_servers"].push_back(std::move(row));
+  return result;
+}
+
+// Replaces the screen with as many lines of `text` as fit.
+void draw_screen(const std::string& text, size_t row_count) {
+  size_t end = 0;
+  for (size_t row = 1; row < row_count && end < text.size(); ++row) end = text.find('\n', end) + 1;
+  fmt::print("\033[H\033[2J{}", text.substr(0, end));
+  std::fflush(stdout);
+}
+
+Status show_activity(ClusterConnection& cluster, const InspectionOptions& options) {
+  using Clock = std::chrono::steady_clock;
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto previous, admin_client->get_status());
+  auto previous_time = Clock::now();
+  for (uint64_t count = 0; options.sample_count == 0 || count < options.sample_count; ++count) {
+    std::this_thread::sleep_for(options.interval);
+    ASSIGN_OR_RETURN(auto current, admin_client->get_status());
+    const auto now = Clock::now();
+    const Json activity = describe_activity(
+        previous, current, convert_to_seconds(now - std::exchange(previous_time, now)));
+    previous = std::move(current);
+    winsize window{};
+    if (!cluster.is_json() && ::ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 &&
+        window.ws_row > 0) {
+      draw_screen(format_as_text(activity), window.ws_row);
+    } else {
+      cluster.print_result(activity);
+    }
+  }
+  return {};
+}
+
+// Turns an enumerator such as IOMODE_WRITE into "write".
+std::string format_enumerator(const std::string& name) {
+  return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
+}
+
+Json describe_stripes(const Placement& placement, const pb::FileView& view,
+                      const pb::GetServers::Reply& server_map) {
+  std::map<ServerId, std::string> names;
+  for (const auto& server : server_map.servers()) names[server.server_id()] = server.name();
+  Json rows = Json::array();
+  for (const StripePlacement& stripe : placement.stripes) {
+    const int index = rows.size();
+    Json row{{"stripe", index},
+             {"version", index < view.stripe_versions_size() ? view.stripe_versions(index) : 0}};
+    for (const auto& [server_id, state] : stripe.replicas) {
+      row["servers"].push_back(names[server_id]);
+      row["states"].push_back(format_enumerator(pb::ReplicaState_Name(state)));
+    }
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+Json describe_holder(const pb::LayoutHolder& holder) {
+  Json segments = Json::array();
+  for (const pb::Segment& segment : holder.segments()) {
+    const uint64_t end = segment.range().end();
+    segments.push_back(fmt::format("{} {}-{}", format_enumerator(pb::Iomode_Name(segment.iomode())),
+                                   segment.range().offset(),
+                                   end == kMaxFileSize ? "end" : std::to_string(end)));
+  }
+  return {{"client_id", holder.client_id()},
+          {"client_name", holder.client_name()},
+          {"layout_id", holder.layout_id()},
+          {"segments", segments}};
+}
+
+Status show_layout(ClusterConnection& cluster, const InspectionOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(
+      const auto layout,
+      admin::add_error_subject(options.path,
+                               admin_client->describe_layout(client::make_location(options.path))));
+  ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
+  ASSIGN_OR_RETURN(const auto server_map, admin_client->call<pb::GetServers>({}));
+  Json holders = Json::array();
+  for (const auto& holder : layout.holders()) holders.push_back(describe_holder(holder));
+  cluster.print_result({{"path", options.path},
+                        {"file_id", layout.attributes().file_id()},
+                        {"size", layout.view().size()},
+                        {"epoch", placement.epoch},
+                        {"stripe_unit", placement.stripe_unit},
+                        {"stripe_count", placement.stripes.size()},
+                        {"mirror_count", layout.mirror_count()},
+                        {"stripes", describe_stripes(placement, layout.view(), server_map)},
+                        {"holders", holders}});
+  return {};
+}
+
+Status check_file_system(ClusterConnection& cluster, const InspectionOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+  ASSIGN_OR_RETURN(const auto report,
+                   admin::check_consistency(*session, *admin_client, options.path));
+  Json problems = Json::array();
+  for (const auto& [subject, description] : report.problems) {
+    problems.push_back({{"subject", subject}, {"description", description}});
+  }
+  cluster.print_result({{"file_count", report.file_count},
+                        {"replica_count", report.replica_count},
+                        {"changing_file_count", report.changing_file_count},
+                        {"lost_transaction_paths", report.paths_with_lost_transactions},
+                        {"problem_count", problems.size()},
+                        {"problems", problems}});
+  if (problems.empty()) return {};
+  return make_error(ErrorCode::kCorrupt, "fsck found {} problems", problems.size());
+}
+
+}  // namespace
+
+void add_inspection_commands(CLI::App& app) {
+  auto status = add_client_command(app, "status", "Show the state of the cluster", show_status);
+  status.command.add_flag("--clients", status.options.list_clients, "Also list the clients");
+
+  auto top = add_client_command(app, "top", "Show the live load of each server", show_activity);
+  add_duration_option(top.command, "--interval", top.options.interval, "Time between samples");
+  top.command.add_option("-n,--count", top.options.sample_count, "Exit after this many samples");
+
+  auto layout =
+      add_client_command(app, "layout", "Show a file's placement and layout holders", show_layout);
+  layout.command.add_option("PATH", layout.options.path, "File")->required();
+
+  auto fsck = add_client_command(app, "fsck", "Compare the metadata with the stored replicas",
+                                 check_file_system);
+  fsck.command.add_option("PATH", fsck.options.path, "Directory or file")->capture_default_str();
+}
+
+}  // namespace leasefs::cli

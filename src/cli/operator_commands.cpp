@@ -1,0 +1,260 @@
+// `leasefs recall`, `evict`, `drain`, `undrain`, `rebalance` and `scrub`.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+
+#include <thread>
+
+#include "cli/cluster_connection.h"
+
+namespace leasefs::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using ClusterStatus = pb::GetStatus::Reply;
+
+constexpr Duration kPollInterval = 200ms;
+// How long a reported obstacle may stop all progress before --wait fails.
+constexpr Duration kBlockedTimeout = 5s;
+
+struct OperatorOptions {
+  std::string subject;  // A path, a client or a data server.
+  std::string client;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t rate = 0;
+  bool should_wait = false;
+};
+
+// Accepts a client's id, or its name if that is unique.
+Result<ClientId> find_client(admin::AdminClient& admin_client, const std::string& text) {
+  if (ClientId client_id = 0; absl::SimpleAtoi(text, &client_id)) return client_id;
+  ASSIGN_OR_RETURN(const auto status, admin_client.get_status(/*list_clients=*/true));
+  std::vector<ClientId> matches;
+  for (const pb::ClientStatus& client : status.clients()) {
+    if (client.name() == text) matches.push_back(client.client_id());
+  }
+  if (matches.size() == 1) return matches.front();
+  return make_error(ErrorCode::kNotFound,
+                    "{} clients have the name '{}'; `status --clients` lists their ids",
+                    matches.size(), text);
+}
+
+Status recall_layouts(ClusterConnection& cluster, const OperatorOptions& options) {
+  if (options.subject.empty() && options.client.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "recall requires PATH or --client");
+  }
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  pb::Recall::Request request;
+  if (options.client.empty()) {
+    *request.mutable_location() = client::make_location(options.subject);
+    const uint64_t offset = std::min(options.offset, kMaxFileSize);
+    const uint64_t length = options.length == 0 ? kMaxFileSize : options.length;
+    *request.mutable_range() =
+        encode_range({offset, offset + std::min(length, kMaxFileSize - offset)});
+  } else {
+    ASSIGN_OR_RETURN(const ClientId client_id, find_client(*admin_client, options.client));
+    request.set_client_id(client_id);
+  }
+  const auto start_time = Clock::now();
+  ASSIGN_OR_RETURN(const auto reply,
+                   admin::add_error_subject(options.subject + options.client,
+                                            admin_client->call<pb::Recall>(request)));
+  cluster.print_result({{"recalled_count", reply.recalled_count()},
+                        {"revoked_count", reply.revoked_count()},
+                        {"recall_s", convert_to_seconds(Clock::now() - start_time)}});
+  return {};
+}
+
+Status evict_client(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(const ClientId client_id, find_client(*admin_client, options.subject));
+  pb::Evict::Request request;
+  request.set_client_id(client_id);
+  RETURN_IF_ERROR(admin_client->call<pb::Evict>(request));
+  cluster.print_result({{"evicted_client_id", client_id}});
+  return {};
+}
+
+struct Progress {
+  bool is_done = false;
+  uint64_t remaining_bytes = 0;
+  std::string obstacle;
+};
+
+uint64_t sum_copied_bytes(const ClusterStatus& status) {
+  uint64_t byte_count = 0;
+  for (const auto& server : status.data_servers()) byte_count += server.copied_bytes();
+  return byte_count;
+}
+
+// Polls the status, across failovers too, and returns the one in which the operation is done.
+Result<ClusterStatus> wait_until_done(
+    admin::AdminClient& admin_client, const std::string& label,
+    const std::function<Progress(const ClusterStatus&)>& measure) {
+  ProgressBar progress_bar(ProgressBar::Fallback::kPeriodicLines);
+  uint64_t total_bytes = 0;
+  std::pair<uint64_t, uint64_t> last_counters;
+  auto last_progress_time = Clock::now();
+  while (true) {
+    ASSIGN_OR_RETURN(auto status, admin_client.get_status());
+    const Progress progress = measure(status);
+    if (progress.is_done) return status;
+    const std::pair counters(progress.remaining_bytes, sum_copied_bytes(status));
+    if (std::exchange(last_counters, counters) != counters || progress.obstacle.empty()) {
+      last_progress_time = Clock::now();
+    } else if (Clock::now() - last_progress_time > kBlockedTimeout) {
+      return make_error(ErrorCode::kIo, "{} cannot proceed, with {} remaining: {}", label,
+                        format_size(progress.remaining_bytes), progress.obstacle);
+    }
+    total_bytes = std::max(total_bytes, progress.remaining_bytes);
+    progress_bar.show_progress(label, total_bytes - progress.remaining_bytes, total_bytes);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+pb::DataServerStatus find_server(const ClusterStatus& status, const std::string& name) {
+  const auto server = std::ranges::find(status.data_servers(), name, &pb::DataServerStatus::name);
+  return server == status.data_servers().end() ? pb::DataServerStatus() : *server;
+}
+
+template <bool kIsDraining>
+Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  pb::SetDraining::Request request;
+  request.set_server_name(options.subject);
+  request.set_is_draining(kIsDraining);
+  if (options.rate != 0) request.set_copy_bytes_per_second(options.rate);
+  RETURN_IF_ERROR(admin_client->call<pb::SetDraining>(request));
+  const auto measure = [&](const ClusterStatus& status) {
+    const pb::DataServerStatus server = find_server(status, options.subject);
+    return Progress{server.state() == "drained", server.drain_remaining_bytes(),
+                    server.state() == "up" ? "the drain was cancelled" : server.problem()};
+  };
+  ASSIGN_OR_RETURN(const auto status,
+                   options.should_wait
+                       ? wait_until_done(*admin_client, "drain " + options.subject, measure)
+                       : admin_client->get_status());
+  const pb::DataServerStatus server = find_server(status, options.subject);
+  Json result{{"name", server.name()},
+              {"state", server.state()},
+              {"remaining_bytes", server.drain_remaining_bytes()}};
+  if (!server.problem().empty()) result["problem"] = server.problem();
+  cluster.print_result(result);
+  return {};
+}
+
+Status rebalance_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  pb::Rebalance::Request request;
+  if (options.rate != 0) request.set_copy_bytes_per_second(options.rate);
+  RETURN_IF_ERROR(admin_client->call<pb::Rebalance>(request));
+  const auto measure = [](const ClusterStatus& status) {
+    return Progress{!status.is_rebalancing(), status.rebalance_remaining_bytes()};
+  };
+  ASSIGN_OR_RETURN(const auto status, options.should_wait
+                                          ? wait_until_done(*admin_client, "rebalance", measure)
+                                          : admin_client->get_status());
+  cluster.print_result({{"is_rebalancing", status.is_rebalancing()},
+                        {"remaining_bytes", status.rebalance_remaining_bytes()}});
+  return {};
+}
+
+// Sums the progress of the servers that run the scrub `scrub_id` or a later one.
+struct ScrubTotals {
+  ScrubTotals(const ClusterStatus& status, uint64_t scrub_id) {
+    for (const pb::DataServerStatus& server : status.data_servers()) {
+      const pb::ScrubProgress& scrub = server.scrub();
+      const bool has_started = scrub.scrub_id() >= scrub_id;
+      if (has_started) {
+        checked_bytes += scrub.checked_bytes();
+        corrupt_count += scrub.corrupt_count();
+        repaired_count += scrub.repaired_count();
+      }
+      if ((has_started && scrub.is_done()) || server.state() == "drained") continue;
+      if (server.state() == "down") {
+        skipped_servers.push_back(server.name());
+        continue;
+      }
+      progress.is_done = false;
+      progress.remaining_bytes +=
+          has_started ? scrub.total_bytes() - std::min(scrub.checked_bytes(), scrub.total_bytes())
+                      : server.used_bytes();
+    }
+  }
+
+  Progress progress{.is_done = true};
+  uint64_t checked_bytes = 0;
+  uint64_t corrupt_count = 0;
+  uint64_t repaired_count = 0;
+  std::vector<std::string> skipped_servers;
+};
+
+Status scrub_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(const auto reply, admin_client->call<pb::StartScrub>({}));
+  if (!options.should_wait) {
+    cluster.print_result({{"scrub_id", reply.scrub_id()}});
+    return {};
+  }
+  const auto measure = [&](const ClusterStatus& status) {
+    return ScrubTotals(status, reply.scrub_id()).progress;
+  };
+  ASSIGN_OR_RETURN(const auto status, wait_until_done(*admin_client, "scrub", measure));
+  const ScrubTotals totals(status, reply.scrub_id());
+  cluster.print_result({{"scrub_id", reply.scrub_id()},
+                        {"checked_bytes", totals.checked_bytes},
+                        {"corrupt_count", totals.corrupt_count},
+                        {"repaired_count", totals.repaired_count},
+                        {"skipped_servers", totals.skipped_servers}});
+  if (totals.repaired_count < totals.corrupt_count) {
+    return make_error(ErrorCode::kCorrupt, "scrub repaired only {} of {} corruptions",
+                      totals.repaired_count, totals.corrupt_count);
+  }
+  if (totals.skipped_servers.empty()) return {};
+  return make_error(ErrorCode::kIo, "scrub is incomplete, because these servers are down: {}",
+                    absl::StrJoin(totals.skipped_servers, ", "));
+}
+
+void add_wait_option(const ClientCommand<OperatorOptions>& target) {
+  target.command.add_flag("--wait", target.options.should_wait,
+                          "Show progress and the remaining time until it is done");
+}
+
+void add_copy_options(const ClientCommand<OperatorOptions>& target) {
+  add_wait_option(target);
+  add_size_option(target.command, "--rate", target.options.rate,
+                  "Bytes per second that each server copies, for all later moves");
+}
+
+}  // namespace
+
+void add_operator_commands(CLI::App& app) {
+  auto recall = add_client_command(
+      app, "recall", "Recall and fence the layouts of a file or client", recall_layouts);
+  CLI::Option* path = recall.command.add_option("PATH", recall.options.subject, "File");
+  add_size_option(recall.command, "--offset", recall.options.offset, "Start of the range")
+      ->needs(path);
+  add_size_option(recall.command, "--length", recall.options.length, "Length of the range")
+      ->needs(path);
+  recall.command.add_option("--client", recall.options.client, "Id or name")->excludes(path);
+
+  auto evict = add_client_command(
+      app, "evict", "End a client's lease, which discards its uncommitted writes", evict_client);
+  evict.command.add_option("CLIENT", evict.options.subject, "Id or name")->required();
+
+  auto drain =
+      add_client_command(app, "drain", "Move every replica off a data server", set_draining<true>);
+  drain.command.add_option("NODE", drain.options.subject, "Data server")->required();
+  add_copy_options(drain);
+
+  auto undrain = add_client_command(app, "undrain", "Let a data server receive replicas again",
+                                    set_draining<false>);
+  undrain.command.add_option("NODE", undrain.options.subject, "Data server")->required();
+
+  add_copy_options(add_client_command(app, "rebalance", "Even out the usage of the data servers",
+                                      rebalance_cluster));
+  add_wait_option(add_client_command(app, "scrub", "Verify and repair the checksums of all data",
+                                     scrub_cluster));
+}
+
+}  // namespace leasefs::cli

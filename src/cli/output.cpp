@@ -1,0 +1,112 @@
+#include "cli/output.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <unistd.h>
+
+namespace leasefs::cli {
+namespace {
+
+constexpr std::string_view kBytesSuffix = "_bytes";
+constexpr size_t kBarWidth = 24;
+
+bool is_table(const Json& value) {
+  return value.is_array() && !value.empty() && value.front().is_object();
+}
+
+std::string format_key(const std::string& key) {
+  return key.ends_with(kBytesSuffix) ? key.substr(0, key.size() - kBytesSuffix.size()) : key;
+}
+
+std::string format_value(const std::string& key, const Json& value) {
+  if (value.is_string()) {
+    const auto text = value.get<std::string>();
+    return std::ranges::any_of(text, absl::ascii_iscntrl) ? absl::Utf8SafeCEscape(text) : text;
+  }
+  if (value.is_number() && key.ends_with(kBytesSuffix)) return format_size(value.get<uint64_t>());
+  if (value.is_number_float()) {
+    const auto number = value.get<double>();
+    return number >= 1000 ? fmt::format("{:.0f}", number) : fmt::format("{:.4g}", number);
+  }
+  if (!value.is_array()) return value.dump();
+  return absl::StrJoin(value, ", ", [&](std::string* text, const Json& element) {
+    *text += format_value(key, element);
+  });
+}
+
+std::string format_table(const Json& rows) {
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const auto& column : rows.front().items()) {
+    const std::string& key = column.key();
+    std::vector<std::string> cells{absl::AsciiStrToUpper(format_key(key))};
+    for (const Json& row : rows) cells.push_back(format_value(key, row.value(key, Json(""))));
+    const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
+    for (size_t index = 0; index < cells.size(); ++index) {
+      lines[index] += fmt::format("{:<{}}  ", cells[index], width);
+    }
+  }
+  for (std::string& line : lines) absl::StripTrailingAsciiWhitespace(&line);
+  return absl::StrJoin(lines, "\n") + "\n";
+}
+
+}  // namespace
+
+std::string format_as_text(const Json& result) {
+  if (result.is_array()) return result.empty() ? "" : format_table(result);
+  std::vector<std::string> sections(1);
+  for (const auto& [key, value] : result.items()) {
+    if (is_table(value)) {
+      sections.push_back(format_table(value));
+    } else if (!value.is_array() || !value.empty()) {
+      sections[0] += fmt::format("{:<25} {}\n", format_key(key) + ":", format_value(key, value));
+    }
+  }
+  std::erase(sections, "");
+  return absl::StrJoin(sections, "\n");
+}
+
+void print_result(const Json& result, bool is_json) {
+  fmt::print("{}", is_json ? result.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"
+                           : format_as_text(result));
+  std::fflush(stdout);
+}
+
+ProgressBar::ProgressBar(Fallback fallback)
+    : is_terminal_(::isatty(STDERR_FILENO) != 0), fallback_(fallback) {}
+
+void ProgressBar::show_progress(const std::string& label, uint64_t done_bytes,
+                                uint64_t total_bytes) {
+  const auto now = Clock::now();
+  if (label != label_ || done_bytes < last_bytes_) {
+    label_ = label;
+    start_bytes_ = done_bytes;
+    start_time_ = now;
+  }
+  last_bytes_ = done_bytes;
+  if (now < next_output_time_ || (!is_terminal_ && fallback_ == Fallback::kSilent)) return;
+  next_output_time_ = now + (is_terminal_ ? 90ms : 2s);
+
+  std::string line = label;
+  if (total_bytes > 0) {
+    const double fraction = std::min(1.0, static_cast<double>(done_bytes) / total_bytes);
+    line += fmt::format(" [{:<{}}] {:3.0f}%", std::string(fraction * kBarWidth, '#'), kBarWidth,
+                        100 * fraction);
+  }
+  line += "  " + format_size(done_bytes);
+  if (done_bytes > start_bytes_) {
+    const double rate = (done_bytes - start_bytes_) / convert_to_seconds(now - start_time_);
+    line += fmt::format("  {}/s", format_size(rate));
+    if (total_bytes > done_bytes) {
+      line += fmt::format("  {:.0f} s remaining", std::ceil((total_bytes - done_bytes) / rate));
+    }
+  }
+  fmt::print(stderr, "{}", is_terminal_ ? "\r" + line + "\033[K" : line + "\n");
+  is_line_shown_ = is_terminal_;
+}
+
+void ProgressBar::clear_line() {
+  if (std::exchange(is_line_shown_, false)) fmt::print(stderr, "\r\033[K");
+}
+
+}  // namespace leasefs::cli

@@ -1,0 +1,45 @@
+// Results as JSON or as text, and progress on a terminal.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "common/units.h"
+
+namespace leasefs::cli {
+
+using Json = nlohmann::ordered_json;
+
+// Renders an object as "key: value" lines, and arrays of objects as tables. Fields that end in
+// "_bytes" get a unit; control characters are escaped.
+std::string format_as_text(const Json& result);
+// With `is_json`, prints one line, in which U+FFFD replaces bytes that are not UTF-8.
+void print_result(const Json& result, bool is_json);
+
+// Shows the progress and the remaining time of a transfer on standard error.
+class ProgressBar {
+ public:
+  // What happens if standard error is not a terminal.
+  enum class Fallback { kSilent, kPeriodicLines };
+
+  explicit ProgressBar(Fallback fallback = Fallback::kSilent);
+  ~ProgressBar() { clear_line(); }
+
+  // A new `label`, or a lower `done_bytes`, starts a new rate estimate. A `total_bytes` of 0 means
+  // that it is unknown.
+  void show_progress(const std::string& label, uint64_t done_bytes, uint64_t total_bytes);
+  void clear_line();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  bool is_terminal_;
+  Fallback fallback_;
+  bool is_line_shown_ = false;
+  std::string label_;
+  uint64_t start_bytes_ = 0;
+  uint64_t last_bytes_ = 0;
+  Clock::time_point start_time_;
+  Clock::time_point next_output_time_;
+};
+
+}  // namespace leasefs::cli
