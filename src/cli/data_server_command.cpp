@@ -30,6 +30,10 @@ class DataServerCommand {
 
   Status run_server() {
     RETURN_IF_ERROR(settings_.load_values());
+    RETURN_IF_ERROR(check_addresses("metadata_servers", options_.metadata_addresses));
+    if (!options_.advertised_address.empty()) {
+      RETURN_IF_ERROR(check_addresses("advertised_address", {options_.advertised_address}));
+    }
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(server_));
     RealRuntime& runtime = process->get_runtime();
     ASSIGN_OR_RETURN(std::unique_ptr<Disk> disk, data::open_real_disk(runtime, disk_));
@@ -39,8 +43,10 @@ class DataServerCommand {
     if (options_.advertised_address.empty()) options_.advertised_address = replace_wildcard_host();
     return process->run_server<data::DataServer>(
         [&] {
-          return data::DataServer::start(runtime, process->get_network(), *disk,
-                                         process->get_metrics(), options_);
+          auto server = data::DataServer::start(runtime, process->get_network(), *disk,
+                                                process->get_metrics(), options_);
+          if (server) process->require_success((*server)->wait_until_ready());
+          return server;
         },
         [&](data::DataServer& server) { runtime.run_task(server.shut_down()); });
   }

@@ -78,6 +78,11 @@ void ServerProcess::wait_for_termination_signal() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the process at once.
 }
 
+Task<> ServerProcess::terminate_on_error(Task<Status> task) {
+  status_ = co_await task;
+  if (!status_) kill(getpid(), SIGTERM);
+}
+
 Status ServerProcess::expose_metrics(const std::string& address) {
   try {
     exposer_.emplace(address);

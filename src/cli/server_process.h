@@ -31,8 +31,8 @@ class ServerProcess {
   ServerProcess(const rpc::Key& key, size_t io_thread_count);
   ~ServerProcess();
 
-  // Starts a server in the runtime, runs `shut_down` on it after SIGTERM or SIGINT, and destroys
-  // it.
+  // Starts a server in the runtime. After SIGTERM, SIGINT or a failure, runs `shut_down` on
+  // it and destroys it.
   template <typename Server>
   Status run_server(std::function<Result<std::unique_ptr<Server>>()> start,
                     std::function<void(Server&)> shut_down = {}) {
@@ -41,9 +41,15 @@ class ServerProcess {
     if (!server) return tl::unexpected(server.error());
     wait_for_termination_signal();
     if (shut_down) shut_down(**server);
-    runtime_.run_locked([&] { server->reset(); });
-    return {};
+    runtime_.run_locked([&] {
+      scope_.cancel_all();
+      server->reset();
+    });
+    return status_;
   }
+
+  // Runs `task` in the background. If it fails, run_server() ends with its error.
+  void require_success(Task<Status> task) { scope_.spawn(terminate_on_error(std::move(task))); }
 
   RealRuntime& get_runtime() { return runtime_; }
   rpc::Network& get_network() { return *network_; }
@@ -53,6 +59,7 @@ class ServerProcess {
 
  private:
   static void wait_for_termination_signal();
+  Task<> terminate_on_error(Task<Status> task);
   Status expose_metrics(const std::string& address);
 
   rpc::Key key_;
@@ -60,6 +67,8 @@ class ServerProcess {
   std::optional<prometheus::Exposer> exposer_;
   RealRuntime runtime_;
   std::unique_ptr<rpc::Network> network_;
+  Status status_;
+  TaskScope scope_;
 };
 
 }  // namespace leasefs::cli

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/tcp_stream.h"
+
 namespace leasefs::cli {
 
 Settings::Settings(CLI::App& command) : command_(command) {
@@ -67,7 +69,9 @@ CLI::Option* Settings::add_flag(const std::string& name, bool& target, const std
 
 CLI::Option* Settings::add_flag(const std::string& name, uint64_t& target,
                                 const std::string& text) {
-  return command_.add_option(name, target, text)->capture_default_str();
+  return command_.add_option(name, target, text)
+      ->capture_default_str()
+      ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
 }
 
 CLI::Option* Settings::add_flag(const std::string& name, Duration& target,
@@ -79,6 +83,15 @@ Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint6
   if (value >= minimum && value <= maximum) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {}; it must be between {} and {}", key,
                     value, minimum, maximum);
+}
+
+Status check_addresses(std::string_view key, const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    if (auto parsed = rpc::split_address(address); !parsed) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}", key, parsed.error().message);
+    }
+  }
+  return {};
 }
 
 }  // namespace leasefs::cli

@@ -1,10 +1,10 @@
 #include "cluster/loopback.h"
 
-#include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 
 #include <random>
 
+#include "rpc/tcp_stream.h"
 #include "system/files.h"
 
 namespace leasefs::cluster {
@@ -41,10 +41,8 @@ Result<uint64_t> allocate_port(const std::string& host, uint64_t& next_port) {
 }
 
 bool has_listener(const std::string& address) {
-  size_t colon = address.rfind(':');
-  uint32_t port = 0;
-  return absl::SimpleAtoi(address.substr(colon + 1), &port) &&
-         probe_address(address.substr(0, colon), port) == EADDRINUSE;
+  auto parts = rpc::split_address(address);
+  return parts && probe_address(parts->first, std::stoi(parts->second)) == EADDRINUSE;
 }
 
 }  // namespace leasefs::cluster
