@@ -92,12 +92,13 @@ Task<Status> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica&
 }
 
 // The truncation is durable before any append, so no stale group can follow a new one.
-Task<Status> make_log_durable(Storage& storage, const LogFile& log, bool is_header_intact) {
+Task<Status> make_log_durable(Storage& storage, const LogFile& log, uint64_t file_size,
+                              bool is_header_intact) {
   if (!is_header_intact && log.size > 0) {
     CO_RETURN_IF_ERROR(
         co_await storage.await_operation(log.file->write(0, {encode_log_header(log.header)})));
   }
-  CO_RETURN_IF_ERROR(co_await storage.await_operation(log.file->truncate(log.size)));
+  if (file_size != log.size) CO_RETURN_IF_ERROR(co_await log.file->truncate(log.size));
   co_return co_await storage.await_operation(log.file->sync());
 }
 
@@ -116,7 +117,8 @@ Task<Result<RecoveredReplica>> recover_replica(Storage& storage, ReplicaKey key)
   }
   if (log.size == 0) log.header = {.identity = log.header.identity};
   if (!scanner.is_header_intact() || log.header.sealed_size != opened.size) {
-    CO_RETURN_IF_ERROR(co_await make_log_durable(storage, log, scanner.is_header_intact()));
+    CO_RETURN_IF_ERROR(
+        co_await make_log_durable(storage, log, opened.size, scanner.is_header_intact()));
   }
   if (replica.corrupt_region_count > 0) {
     spdlog::error("log {} has {} corrupt regions; recovered version {}", log.name,

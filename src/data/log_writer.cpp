@@ -177,8 +177,8 @@ Task<> LogWriter::seal(uint64_t version, uint64_t replay_position) {
   if (header.sealed_size == 0) co_return;
   const auto permit = co_await resize_mutex_.acquire();
   // Neither step needs a sync or can lose data, so a failure only leaves it for the next call.
-  if (is_idle() && allocated_size_ > size_ &&
-      co_await storage_.await_operation(log_.file->truncate(size_))) {
+  // The truncation may queue behind a large removal, which is no stall.
+  if (is_idle() && allocated_size_ > size_ && co_await log_.file->truncate(size_)) {
     allocated_size_ = size_;
   }
   if (status_ && header != log_.header &&

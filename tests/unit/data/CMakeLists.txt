@@ -1,0 +1,1 @@
+leasefs_add_test(data leasefs_data leasefs_simulation)

@@ -1,0 +1,182 @@
+// Copies between data servers: new replicas, lost and old disks, CONFIRM, corruption and scrub.
+#include "server_fixture.h"
+
+namespace leasefs::data {
+namespace {
+
+class CopyTest : public ServerFixture {
+ protected:
+  uint64_t get_copied_bytes(size_t host) {
+    simulator_.run_for(1s);
+    return get_state(host).heartbeat.copied_bytes();
+  }
+  void expect_complete_copy(size_t host, size_t source) {
+    ASSERT_TRUE(wait_until_complete(host));
+    EXPECT_EQ(inspect_replica(host).index_digest(), inspect_replica(source).index_digest());
+    cut_power(source);
+    cut_power(host);
+    get_value(start_server(host));
+    EXPECT_TRUE(has_bytes(read_content(host), content_));
+  }
+  pb::ScrubProgress run_scrub(size_t host) {
+    ++metadata_.scrub_id;
+    const pb::Heartbeat::Request& heartbeat = get_state(host).heartbeat;
+    EXPECT_TRUE(simulator_.run_until(
+        [&] {
+          return heartbeat.scrub().scrub_id() == metadata_.scrub_id && heartbeat.scrub().is_done();
+        },
+        30s));
+    return heartbeat.scrub();
+  }
+
+  // The position of the first payload of a log whose first batch is large.
+  static constexpr uint64_t kFirstPayloadPosition = 2 * kBlockSize;
+};
+
+TEST_F(CopyTest, NewReplicaCopiesCompactedStateAndUncommittedBatches) {
+  for (int i = 0; i < 4; ++i) commit_bytes(i * 999, 6 * kMiB);
+  const TestBatch uncommitted({1, 1, 0}, 5, "abc", 1000);
+  get_value(write_batch(0, uncommitted));
+  trim_records();
+  simulator_.run_for(10s);
+  ASSERT_LT(inspect_replica(0).stored_bytes(), 7 * kMiB);
+  cut_power(1);
+  place_replica(1, pb::REPLICA_RETIRED);
+  place_replica(2, pb::REPLICA_SYNCING);
+  get_value(confirm_batches(2, {1, 1, 0}, 1));
+  commit_bytes(7 * kMiB, 1000);
+  add_record({pb::RECORD_COMMIT, 1, 1, 1});
+  content_.replace(5, 3, "abc");
+  expect_complete_copy(2, 0);
+}
+
+TEST_F(CopyTest, OldDiskIsDetectedAndCopiesOnlyWhatItLacks) {
+  commit_bytes(0, 4 * kMiB);
+  simulator_.run_for(10s);
+  const auto old_files = hosts_[1].disk.take_snapshot();
+  commit_bytes(1000, 5000);
+  add_record({pb::RECORD_TRUNCATE, 0, 3 * kMiB, ++metadata_.epoch});
+  content_.replace(3 * kMiB, kMiB, kMiB, 0);
+  trim_records();
+  cut_power(0);
+  cut_power(1);
+  hosts_[1].disk.restore_snapshot(old_files);
+  get_value(start_server(1));
+  EXPECT_EQ(get_state(1).was_incomplete_when_ready, true);
+  EXPECT_EQ(get_error_code(read_content(1)), ErrorCode::kNotReady);
+  get_value(start_server(0));
+  ASSERT_TRUE(wait_until_complete(1));
+  EXPECT_EQ(get_copied_bytes(1), 5000);
+  expect_complete_copy(1, 0);
+}
+
+TEST_F(CopyTest, EmptyDiskIsRefilledFromRetiredPeer) {
+  commit_bytes(0, 100000);
+  trim_records();
+  cut_power(1);
+  hosts_[1].disk.wipe_files();
+  place_replica(0, pb::REPLICA_RETIRED);
+  get_value(start_server(1));
+  expect_complete_copy(1, 0);
+}
+
+TEST_F(CopyTest, IncompleteReplicasExchangeBatches) {
+  get_value(write_batch(0, {{1, 1, 0}, 0, "left", 1}));
+  get_value(write_batch(1, {{1, 1, 1}, 4, "right", 2}));
+  content_ = "leftright";
+  cut_power(0);
+  cut_power(1);
+  add_record({pb::RECORD_COMMIT, 2, 1, 1});
+  get_value(start_server(0));
+  get_value(start_server(1));
+  ASSERT_TRUE(wait_until_complete(0));
+  expect_complete_copy(1, 0);
+}
+
+TEST_F(CopyTest, ConfirmReportsLossOnlyAfterEveryPeerAnswered) {
+  get_value(write_batch(1, {{1, 1, 0}, 0, "abc", 1}));
+  cut_power(1);
+  EXPECT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 1)), ErrorCode::kNotReady);
+  get_value(start_server(1));
+  metadata_.send_updates();
+  get_value(confirm_batches(0, {1, 1, 0}, 1));
+  EXPECT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 2)), ErrorCode::kDataLost);
+}
+
+TEST_F(CopyTest, SourceDrainsWritesOfEarlierEpoch) {
+  hosts_[0].disk.get_options().latency = {50ms, 50ms};
+  auto write = start_write(0, {{1, 1, 0}, 0, "abc", 1});
+  simulator_.run_for(10ms);
+  place_replica(1, std::nullopt);
+  place_replica(2, pb::REPLICA_SYNCING);
+  ASSERT_TRUE(wait_until_complete(2));
+  get_value(simulator_.run_task(std::move(write)));
+  cut_power(0);
+  get_value(confirm_batches(2, {1, 1, 0}, 1));
+}
+
+TEST_F(CopyTest, HungPeerDoesNotDelayCopy) {
+  commit_bytes(0, kMiB);
+  trim_records();
+  hosts_[0].node.set_paused(true);
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_TRUE(wait_until_complete(2, 500ms));
+}
+
+TEST_F(CopyTest, RateLimitedCopyResumesFromAnotherPeer) {
+  metadata_.copy_bytes_per_second = kMiB;
+  commit_bytes(0, 8 * kMiB);
+  trim_records();
+  hosts_[1].node.set_paused(true);
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_FALSE(wait_until_complete(2, 4s));
+  EXPECT_NEAR(get_state(2).heartbeat.copied_bytes(), 4 * kMiB, kMiB / 2);
+  cut_power(0);
+  hosts_[1].node.set_paused(false);
+  ASSERT_TRUE(wait_until_complete(2));
+  EXPECT_EQ(get_copied_bytes(2), 8 * kMiB);
+  expect_complete_copy(2, 1);
+}
+
+TEST_F(CopyTest, ReplicasRepairDifferentChunksFromEachOther) {
+  commit_bytes(0, kMiB);
+  trim_records();
+  for (const size_t host : {0, 1}) {
+    hosts_[host].disk.flip_bit(kLogName, kFirstPayloadPosition + host * 10000);
+  }
+  for (const size_t host : {0, 1}) {
+    EXPECT_EQ(get_error_code(read_content(host)), ErrorCode::kCorrupt);
+    EXPECT_EQ(get_copied_bytes(host), kChecksumChunkSize);
+    EXPECT_TRUE(has_bytes(read_content(host), content_));
+  }
+  expect_complete_copy(0, 1);
+}
+
+TEST_F(CopyTest, ScrubRepairsPayloadsAndDescriptors) {
+  commit_bytes(0, kMiB);
+  commit_bytes(kMiB, kMiB);
+  trim_records();
+  hosts_[0].disk.flip_bit(kLogName, kFirstPayloadPosition + 5);
+  EXPECT_EQ(run_scrub(0).repaired_count(), 1);
+  hosts_[1].disk.flip_bit(kLogName, kBlockSize + 80);
+  EXPECT_EQ(run_scrub(1).repaired_count(), 1);
+  for (const size_t host : {0, 1}) {
+    const pb::ScrubProgress progress = run_scrub(host);
+    EXPECT_EQ(progress.corrupt_count(), 0);
+    EXPECT_GE(progress.checked_bytes(), 2 * kMiB);
+  }
+  EXPECT_TRUE(has_bytes(read_content(0), content_));
+  expect_complete_copy(1, 0);
+}
+
+TEST_F(CopyTest, ScrubReportsCorruptionThatNoPeerCanRepair) {
+  commit_bytes(0, kMiB);
+  for (const size_t host : {0, 1}) hosts_[host].disk.flip_bit(kLogName, kFirstPayloadPosition);
+  const pb::ScrubProgress progress = run_scrub(0);
+  EXPECT_EQ(progress.corrupt_count(), 1);
+  EXPECT_EQ(progress.repaired_count(), 0);
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kCorrupt);
+}
+
+}  // namespace
+}  // namespace leasefs::data
