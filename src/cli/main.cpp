@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   leasefs::cli::add_inspection_commands(app);
   leasefs::cli::add_operator_commands(app);
   leasefs::cli::add_bench_commands(app);
+  leasefs::cli::add_mount_command(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
   leasefs::cli::add_data_server_command(app);

@@ -1,0 +1,83 @@
+// `leasefs mount`.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include "cli/commands.h"
+#include "fuse/descriptor.h"
+#include "fuse/mount.h"
+
+namespace leasefs::cli {
+namespace {
+
+struct MountArguments {
+  std::string config_path;
+  std::string mount_point;
+  std::string log_path = "/dev/null";
+  bool allow_other_users = false;
+  bool is_foreground = false;
+};
+
+// Releases the caller's terminal, pipes and working directory.
+void detach_from_caller(const fuse::Descriptor& log) {
+  const fuse::Descriptor input(open("/dev/null", O_RDONLY));
+  dup2(input.get_number(), STDIN_FILENO);
+  dup2(log.get_number(), STDOUT_FILENO);
+  dup2(log.get_number(), STDERR_FILENO);
+  setsid();
+  std::filesystem::current_path("/");
+}
+
+// Returns in both processes: in the parent once the child has mounted, and in the child once it has
+// unmounted. If the child fails to mount, it prints the error and the parent exits silently.
+Status run_daemon(const fuse::MountOptions& options, const std::string& log_path) {
+  const fuse::Descriptor log(
+      open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log.is_open()) return make_system_error(errno, log_path);
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe");
+  const fuse::Descriptor reader(pipe_ends[0]);
+  fuse::Descriptor writer(pipe_ends[1]);
+  const pid_t child_id = fork();
+  if (child_id < 0) return make_system_error(errno, "fork");
+  char ready_byte = 0;
+  if (child_id == 0) {
+    return fuse::run_mount(options, [&] {
+      detach_from_caller(log);
+      std::ignore = write(writer.get_number(), &ready_byte, 1);
+    });
+  }
+  writer = fuse::Descriptor();
+  if (read(reader.get_number(), &ready_byte, 1) == 1) return {};
+  int wait_status = 0;
+  waitpid(child_id, &wait_status, 0);
+  if (WIFEXITED(wait_status)) std::_Exit(EXIT_FAILURE);
+  return make_error(ErrorCode::kIo, "the mount process received signal {}", WTERMSIG(wait_status));
+}
+
+Status run_mount_command(const MountArguments& arguments) {
+  const fuse::MountOptions options{arguments.config_path, arguments.mount_point,
+                                   arguments.allow_other_users || geteuid() == 0};
+  if (!arguments.is_foreground) return run_daemon(options, arguments.log_path);
+  return fuse::run_mount(options, [&] { spdlog::info("mounted {}", arguments.mount_point); });
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "mount", "Mount the file system with FUSE; unmount it with `fusermount3 -u MOUNTPOINT`");
+  add_config_option(command, arguments->config_path);
+  command.add_option("MOUNTPOINT", arguments->mount_point, "An existing directory")->required();
+  CLI::Option* foreground = command.add_flag("--foreground", arguments->is_foreground,
+                                             "Stay attached and log to standard error");
+  command.add_option("--log-file", arguments->log_path, "Append the daemon's log to this file")
+      ->excludes(foreground);
+  command.add_flag("--allow-other", arguments->allow_other_users,
+                   "Admit other users, as a mount by root always does; needs user_allow_other in "
+                   "/etc/fuse.conf");
+  set_action(command, [arguments] { return run_mount_command(*arguments); });
+}
+
+}  // namespace leasefs::cli

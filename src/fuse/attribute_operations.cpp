@@ -1,0 +1,202 @@
+// Requests for attributes, extended attributes and file system statistics.
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// The number of inodes has no fixed limit, but statfs must report one.
+constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 31;
+
+Result<pb::Attributes> call_stat(const Request& request, const pb::Location& location) {
+  pb::Stat::Request message;
+  *message.mutable_location() = location;
+  ASSIGN_OR_RETURN(auto reply, request.call(std::move(message)));
+  return std::move(*reply.mutable_attributes());
+}
+
+Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode) {
+  const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
+  if (cached && cached->file_id() == inode) return *cached;
+  return mark_missing_as_stale(fetch_attributes(request, make_location(inode)));
+}
+
+Status reply_attributes(const Request& request, const pb::Attributes& attributes) {
+  const fuse_entry_param entry = make_entry(attributes);
+  fuse_reply_attr(request.get_raw(), &entry.attr, entry.attr_timeout);
+  return {};
+}
+
+Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* /*info*/) {
+  ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode));
+  return reply_attributes(request, attributes);
+}
+
+Status read_symlink(const Request& request, fuse_ino_t inode) {
+  ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode));
+  fuse_reply_readlink(request.get_raw(), attributes.symlink_target().c_str());
+  return {};
+}
+
+// Saturates outside the years 1678 to 2262.
+int64_t convert_to_nanoseconds(timespec time) {
+  constexpr int64_t kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
+  return Duration(std::chrono::seconds(std::clamp(time.tv_sec, -kLimit, kLimit))).count() +
+         time.tv_nsec;
+}
+
+pb::SetAttributes::Request encode_changes(fuse_ino_t inode, const struct stat& values, int fields) {
+  const auto has_field = [fields](int field) { return (fields & field) != 0; };
+  pb::SetAttributes::Request message;
+  *message.mutable_location() = make_location(inode);
+  if (has_field(FUSE_SET_ATTR_MODE)) message.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) message.set_user_id(values.st_uid);
+  if (has_field(FUSE_SET_ATTR_GID)) message.set_group_id(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_SIZE)) message.set_size(values.st_size);
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) {
+    message.set_set_access_time_to_now(true);
+  } else if (has_field(FUSE_SET_ATTR_ATIME)) {
+    message.set_access_time_ns(convert_to_nanoseconds(values.st_atim));
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) {
+    message.set_set_modify_time_to_now(true);
+  } else if (has_field(FUSE_SET_ATTR_MTIME)) {
+    message.set_modify_time_ns(convert_to_nanoseconds(values.st_mtim));
+  }
+  return message;
+}
+
+Status truncate_handle(const Request& request, Handle& handle, uint64_t size) {
+  // After a failed asynchronous write the kernel truncates to the size that it has cached, which
+  // would remove what other clients have written. That request looks like any ftruncate().
+  if (handle.has_failed_write.exchange(false)) {
+    return make_error(ErrorCode::kIo, "truncate to {} bytes follows a failed write", size);
+  }
+  RETURN_IF_ERROR(request.run_task(handle.file->truncate(size, /*grow_only=*/false)));
+  ASSIGN_OR_RETURN(const auto attributes, call_stat(request, make_location(handle.file_id)));
+  return reply_attributes(request, attributes);
+}
+
+Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* values, int fields,
+                      fuse_file_info* info) {
+  const bool sets_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  if (const auto open_inode = request.get_file_system().open_files.find_inode(inode)) {
+    // A later commit would undo the new size or time. A failure belongs to the writer's handle.
+    std::ignore = sets_size ? open_inode->delegations.recall(select_all)
+                            : open_inode->delegations.sync(select_writable);
+  }
+  if (sets_size && info != nullptr) {
+    return truncate_handle(request, get_handle(info), values->st_size);
+  }
+  ASSIGN_OR_RETURN(const auto reply,
+                   mark_missing_as_stale(request.call(encode_changes(inode, *values, fields))));
+  return reply_attributes(request, reply.attributes());
+}
+
+// The kernel and `ls` ask for security labels and ACLs all the time; refusing them needs no
+// request.
+Status check_attribute_name(std::string_view name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
+}
+
+// A `capacity` of 0 asks for the size of `bytes`.
+Status reply_sized_bytes(const Request& request, std::string_view bytes, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.get_raw(), bytes.size());
+  } else if (bytes.size() > capacity) {
+    fuse_reply_err(request.get_raw(), ERANGE);
+  } else {
+    fuse_reply_buf(request.get_raw(), bytes.data(), bytes.size());
+  }
+  return {};
+}
+
+Status get_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,
+                              size_t capacity) {
+  RETURN_IF_ERROR(check_attribute_name(name));
+  pb::GetExtendedAttributes::Request message;
+  *message.mutable_location() = make_location(inode);
+  message.set_name(name);
+  ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  return reply_sized_bytes(request, reply.value(), capacity);
+}
+
+Status list_extended_attributes(const Request& request, fuse_ino_t inode, size_t capacity) {
+  pb::GetExtendedAttributes::Request message;
+  *message.mutable_location() = make_location(inode);
+  ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  std::string names;
+  for (const std::string& name : reply.names()) names.append(name).push_back('\0');
+  return reply_sized_bytes(request, names, capacity);
+}
+
+Status change_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,
+                                 pb::SetExtendedAttribute::Request message) {
+  RETURN_IF_ERROR(check_attribute_name(name));
+  *message.mutable_location() = make_location(inode);
+  message.set_name(name);
+  return request.reply_status(request.call(std::move(message)));
+}
+
+Status set_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,
+                              const char* value, size_t size, int flags) {
+  pb::SetExtendedAttribute::Request message;
+  message.set_value(value, size);
+  message.set_must_create((flags & XATTR_CREATE) != 0);
+  message.set_must_replace((flags & XATTR_REPLACE) != 0);
+  return change_extended_attribute(request, inode, name, std::move(message));
+}
+
+Status remove_extended_attribute(const Request& request, fuse_ino_t inode, const char* name) {
+  return change_extended_attribute(request, inode, name, {});
+}
+
+Status get_statistics(const Request& request, fuse_ino_t /*inode*/) {
+  client::Session& session = request.get_file_system().session;
+  ASSIGN_OR_RETURN(const auto reply, request.run_task(session.call(pb::StatFileSystem::Request())));
+  const struct statvfs statistics = {.f_bsize = kBlockSize,
+                                     .f_frsize = kBlockSize,
+                                     .f_blocks = reply.capacity_bytes() / kBlockSize,
+                                     .f_bfree = reply.free_bytes() / kBlockSize,
+                                     .f_bavail = reply.free_bytes() / kBlockSize,
+                                     .f_files = reply.inode_count() + kReportedFreeInodeCount,
+                                     .f_ffree = kReportedFreeInodeCount,
+                                     .f_namemax = kMaxNameLength};
+  fuse_reply_statfs(request.get_raw(), &statistics);
+  return {};
+}
+
+}  // namespace
+
+Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location) {
+  ASSIGN_OR_RETURN(pb::Attributes attributes, call_stat(request, location));
+  const auto inode = request.get_file_system().open_files.find_inode(attributes.file_id());
+  if (!inode) return attributes;
+  if (inode->reported_change_count.exchange(attributes.change_count()) !=
+      attributes.change_count()) {
+    std::ignore = inode->delegations.sync(std::not_fn(select_writable));
+  }
+  const std::optional<uint64_t> end = inode->delegations.get_uncommitted_end();
+  if (!end) return attributes;
+  // A delegation may have committed between the first reply and its own.
+  attributes = call_stat(request, make_location(attributes.file_id())).value_or(attributes);
+  attributes.set_size(std::max(attributes.size(), *end));
+  return attributes;
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = dispatch_request<get_attributes>;
+  operations.readlink = dispatch_request<read_symlink>;
+  operations.setattr = dispatch_request<set_attributes>;
+  operations.getxattr = dispatch_request<get_extended_attribute>;
+  operations.listxattr = dispatch_request<list_extended_attributes>;
+  operations.setxattr = dispatch_request<set_extended_attribute>;
+  operations.removexattr = dispatch_request<remove_extended_attribute>;
+  operations.statfs = dispatch_request<get_statistics>;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,67 @@
+// The interface between a mount and libleasefs_preload.so.
+//
+// A process obtains a *delegation* for one file and access mode with an ioctl, and then reads and
+// writes through its own client. Every other system call still reaches the mount, which first
+// sends a command to each delegation that the call depends on. Each command is one connection to
+// the process's SOCK_SEQPACKET socket.
+#pragma once
+
+#include <fmt/core.h>
+#include <linux/ioctl.h>
+#include <linux/limits.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+namespace leasefs::fuse {
+
+struct DelegationId {
+  uint64_t socket_token = 0;  // Random; names the process's socket.
+  uint64_t sequence = 0;      // Unique within the process.
+
+  bool operator==(const DelegationId&) const = default;
+};
+
+struct DelegationRequest {
+  DelegationId id;
+  int32_t process_id = 0;
+  uint32_t mount_user_id = 0;                // Output: the sender of the commands.
+  std::array<char, PATH_MAX> config_path{};  // Output: the mount's client configuration.
+};
+
+inline constexpr unsigned kDelegateIoctl = _IOWR('L', 0xf5, DelegationRequest);
+
+enum class DelegationAction : uint64_t {
+  kGetUncommittedEnd,
+  kSync,    // Commits, and refreshes the size and versions.
+  kRecall,  // Commits and ends the delegation.
+};
+
+struct DelegationCommand {
+  uint64_t sequence = 0;
+  DelegationAction action = DelegationAction::kSync;
+};
+
+struct DelegationReply {
+  uint64_t uncommitted_end = 0;
+  uint64_t has_lost_writes = 0;
+};
+
+// Returns an address in the abstract namespace.
+inline sockaddr_un make_delegation_address(uint64_t socket_token) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "leasefs-preload-{:016x}", socket_token);
+  return address;
+}
+
+inline std::optional<ucred> get_peer_credentials(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return std::nullopt;
+  return credentials;
+}
+
+}  // namespace leasefs::fuse

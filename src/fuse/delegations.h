@@ -1,0 +1,70 @@
+// The mount's record of the delegations on one file. See delegation_protocol.h.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "common/units.h"
+#include "fuse/delegation_protocol.h"
+
+namespace leasefs::fuse {
+
+struct Handle;
+
+struct Delegation {
+  DelegationId id;
+  pid_t process_id = 0;
+  bool is_writable = false;
+  std::shared_ptr<Handle> handle;  // The handle on which it was requested.
+
+  [[nodiscard]] bool is_held_by(pid_t thread_id) const;
+};
+
+// Thread-safe.
+class Delegations {
+ public:
+  using Filter = std::function<bool(const Delegation&)>;
+
+  // Fails while the page cache holds the file, and for a read-only delegation while the mount has
+  // a writable handle, because the delegation's reads would miss that handle's writes.
+  Status grant(Delegation delegation);
+  void add_writer() { ++writer_count_; }
+  void remove_writer() { --writer_count_; }
+  // Recalls every delegation and refuses new ones.
+  void disable();
+
+  // These methods act on the selected delegations in parallel. If one has lost writes, its handle
+  // fails from then on, and the result is kDataLost.
+  Status sync(const Filter& filter);
+  Status recall(const Filter& filter);
+  // Returns one past the highest offset of the uncommitted writes, or 0. Returns nothing if no
+  // writable delegation exists or has existed.
+  std::optional<uint64_t> get_uncommitted_end();
+
+  // Starts at 0. Two calls return the same value only if no delegation could write in between.
+  uint64_t get_writer_generation();
+
+ private:
+  std::vector<Delegation> select(const Filter& filter);
+
+  std::mutex mutex_;
+  std::vector<Delegation> delegations_;
+  std::atomic<size_t> writer_count_ = 0;
+  uint64_t generation_ = 0;
+  bool is_disabled_ = false;
+};
+
+inline bool select_all(const Delegation& /*delegation*/) {
+  return true;
+}
+inline bool select_writable(const Delegation& delegation) {
+  return delegation.is_writable;
+}
+inline Delegations::Filter select_process(pid_t thread_id) {
+  return [thread_id](const Delegation& delegation) { return delegation.is_held_by(thread_id); };
+}
+
+}  // namespace leasefs::fuse

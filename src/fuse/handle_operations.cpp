@@ -1,0 +1,166 @@
+// Requests that open, delegate, commit and close regular files.
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "fuse/kernel_flags.h"
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
+pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
+  pb::Open::Request message;
+  request.fill_credentials(*message.mutable_context());
+  *message.mutable_location() = std::move(location);
+  message.set_read((flags & O_ACCMODE) != O_WRONLY);
+  message.set_write((flags & O_ACCMODE) != O_RDONLY);
+  message.set_truncate((flags & O_TRUNC) != 0);
+  message.set_execute((flags & kOpenForExecution) != 0);
+  return message;
+}
+
+Task<Result<std::shared_ptr<client::File>>> open_with_attributes(client::Session& session,
+                                                                 pb::Open::Request message,
+                                                                 pb::Attributes& attributes) {
+  auto file = co_await session.open(std::move(message));
+  if (file) attributes = (*file)->get_attributes();
+  co_return file;
+}
+
+// Opens the file and stores its new handle in `info`.
+Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Request& message,
+                                   fuse_file_info& info) {
+  FileSystem& file_system = request.get_file_system();
+  pb::Attributes attributes;
+  ASSIGN_OR_RETURN(
+      auto file, request.run_task(open_with_attributes(file_system.session, message, attributes)));
+  Handle& handle =
+      file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
+  handle.change_count = attributes.change_count();
+  if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
+  // A read-only delegation sees neither a new writer's data nor what a new open must see.
+  std::ignore = handle.inode->delegations.recall([&](const Delegation& delegation) {
+    return !delegation.is_writable &&
+           (handle.is_writable || delegation.is_held_by(request.get_thread_id()));
+  });
+  info.fh = reinterpret_cast<uintptr_t>(&handle);
+  info.direct_io = 1;
+  return attributes;
+}
+
+Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  FileSystem& file_system = request.get_file_system();
+  const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
+  const auto open_inode = message.truncate() ? file_system.open_files.find_inode(inode) : nullptr;
+  if (open_inode) std::ignore = open_inode->delegations.recall(select_all);
+  RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
+  extend_next_open_reply();
+  if (fuse_reply_open(request.get_raw(), info) != 0) close_handle(file_system, get_handle(info));
+  return {};
+}
+
+Status create_file(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
+                   fuse_file_info* info) {
+  pb::Open::Request message = encode_open(request, make_location(parent, name), info->flags);
+  message.set_create(true);
+  message.set_must_create((info->flags & O_EXCL) != 0);
+  message.set_mode(mode & ALLPERMS);
+  ASSIGN_OR_RETURN(const auto attributes, open_handle(request, message, *info));
+  const fuse_entry_param entry = make_entry(attributes);
+  extend_next_open_reply();
+  if (fuse_reply_create(request.get_raw(), &entry, info) != 0) {
+    close_handle(request.get_file_system(), get_handle(info));
+  }
+  return {};
+}
+
+// The kernel sends this request for each close(), and waits for the reply.
+Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+  Handle& handle = get_handle(info);
+  // Every step runs, so that a failed commit still releases the locks.
+  const std::array statuses = {
+      handle.inode->delegations.recall(select_process(request.get_thread_id())),
+      check_delegated_writes(handle), request.run_task(handle.file->flush()),
+      release_descriptor_locks(request.get_file_system(), handle, info->lock_owner)};
+  for (const Status& status : statuses) RETURN_IF_ERROR(status);
+  return request.reply_status();
+}
+
+Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
+                 fuse_file_info* info) {
+  Handle& handle = get_handle(info);
+  RETURN_IF_ERROR(handle.inode->delegations.sync([&](const Delegation& delegation) {
+    return delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id());
+  }));
+  RETURN_IF_ERROR(check_delegated_writes(handle));
+  return request.reply_status(request.run_task(handle.file->sync()));
+}
+
+// The kernel sends this request after the last close(), and does not wait for the reply.
+Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+  close_handle(request.get_file_system(), get_handle(info));
+  return request.reply_status();
+}
+
+Status delegate_file(const Request& request, Handle& handle, const void* input) {
+  DelegationRequest message;
+  std::memcpy(&message, input, sizeof(message));
+  Delegation delegation{message.id, message.process_id, handle.is_writable,
+                        handle.shared_from_this()};
+  if (!delegation.is_held_by(request.get_thread_id())) {
+    return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
+  }
+  RETURN_IF_ERROR(check_delegated_writes(handle));
+  RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
+  message.mount_user_id = geteuid();
+  message.config_path = {};
+  request.get_file_system().config_path.native().copy(message.config_path.data(), PATH_MAX - 1);
+  fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
+  return {};
+}
+
+Status control_file(const Request& request, fuse_ino_t /*inode*/, unsigned command,
+                    void* /*argument*/, fuse_file_info* info, unsigned flags, const void* input,
+                    size_t input_size, size_t /*output_size*/) {
+  if (command == kDelegateIoctl && (flags & FUSE_IOCTL_DIR) == 0 &&
+      input_size == sizeof(DelegationRequest)) {
+    return delegate_file(request, get_handle(info), input);
+  }
+  fuse_reply_err(request.get_raw(), ENOTTY);
+  return {};
+}
+
+}  // namespace
+
+Status check_delegated_writes(const Handle& handle) {
+  if (!handle.has_lost_writes) return {};
+  return make_error(ErrorCode::kDataLost, "a preloaded process lost writes to file {}",
+                    handle.file_id);
+}
+
+void close_handle(FileSystem& file_system, Handle& handle) {
+  const std::array statuses = {handle.inode->delegations.recall([&](const Delegation& delegation) {
+                                 return delegation.handle.get() == &handle;
+                               }),
+                               release_handle_locks(file_system, handle),
+                               file_system.context.run_task(handle.file->close())};
+  for (const Status& status : statuses) {
+    if (!status) spdlog::warn("close of file {}: {}", handle.file_id, status.error().message);
+  }
+  file_system.context.release(handle.file);
+  file_system.open_files.remove_handle(handle);
+}
+
+void add_handle_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch_request<open_file>;
+  operations.create = dispatch_request<create_file>;
+  operations.flush = dispatch_request<flush_file>;
+  operations.fsync = dispatch_request<sync_file>;
+  operations.release = dispatch_request<release_file>;
+  operations.ioctl = dispatch_request<control_file>;
+}
+
+}  // namespace leasefs::fuse

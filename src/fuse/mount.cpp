@@ -1,0 +1,109 @@
+#include "fuse/mount.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/kernel_flags.h"
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// Each request in progress has its own thread, so this limit exceeds any machine's process count.
+constexpr unsigned kMaxThreadCount = 100'000;
+constexpr unsigned kMaxIdleThreadCount = 64;
+// Asynchronous I/O, read-ahead, write-back and releases in progress.
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+
+void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->max_background = kMaxBackgroundRequestCount;
+  extend_next_init_reply();
+}
+
+fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions& options) {
+  fuse_lowlevel_ops operations{.init = negotiate_features};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_handle_operations(operations);
+  add_transfer_operations(operations);
+  add_lock_operations(operations);
+
+  // The metadata server checks permissions too, but never sees the open of a FIFO or socket.
+  std::string option_text = "-ofsname=leasefs,subtype=leasefs,noatime,default_permissions";
+  if (options.allow_other_users) option_text += ",allow_other";
+  std::string program_name = "leasefs";
+  std::array words = {program_name.data(), option_text.data()};
+  fuse_args arguments{.argc = words.size(), .argv = words.data()};
+  fuse_session* session =
+      fuse_session_new(&arguments, &operations, sizeof(operations), &file_system);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
+Status run_workers(fuse_session* session) {
+  fuse_loop_config* config = fuse_loop_cfg_create();
+  fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
+  fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
+  const int result = fuse_session_loop_mt(session, config);
+  fuse_loop_cfg_destroy(config);
+  if (result < 0) return make_system_error(-result, "read from /dev/fuse");
+  return {};
+}
+
+Status serve_kernel(FileSystem& file_system, const MountOptions& options,
+                    const std::function<void()>& on_mounted) {
+  fuse_session* session = create_kernel_session(file_system, options);
+  if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
+  file_system.kernel_session = session;
+  const absl::Cleanup destroy_session = [session] {
+    fuse_session_unmount(session);
+    fuse_remove_signal_handlers(session);
+    fuse_session_destroy(session);
+  };
+  if (fuse_set_signal_handlers(session) != 0 ||
+      fuse_session_mount(session, options.mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIo,
+                      "cannot mount {}: it needs write access to the directory and to /dev/fuse, "
+                      "and without root, fusermount3",
+                      options.mount_point.native());
+  }
+  RETURN_IF_ERROR(install_reply_hook(session));
+  on_mounted();
+  return run_workers(session);
+}
+
+// The daemon leaves its working directory, and preloaded processes never shared it.
+Result<MountOptions> resolve_paths(MountOptions options) {
+  for (std::filesystem::path* path : {&options.config_path, &options.mount_point}) {
+    std::error_code error;
+    if (!std::filesystem::exists(*path, error)) {
+      return make_system_error(error ? error.value() : ENOENT, path->native());
+    }
+    *path = std::filesystem::absolute(*path);
+  }
+  if (!std::filesystem::is_directory(options.mount_point)) {
+    return make_system_error(ENOTDIR, options.mount_point.native());
+  }
+  return options;
+}
+
+}  // namespace
+
+Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
+  ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
+  ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_paths(options));
+  client::Context context(std::move(config));
+  ASSIGN_OR_RETURN(auto session, context.connect_session());
+  context.run_task(session->connect_to_data_servers());
+
+  FileSystem file_system{context, *session, resolved_options.config_path};
+  const Status status = serve_kernel(file_system, resolved_options, on_mounted);
+  for (const auto& handle : file_system.open_files.list_handles()) {
+    close_handle(file_system, *handle);
+  }
+  const Status disconnect_status = context.run_task(session->disconnect());
+  context.release(session);
+  return status ? disconnect_status : status;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,90 @@
+// Requests that resolve, create and remove names.
+#include <cstdio>
+
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+Status reply_entry(const Request& request, const pb::Attributes& attributes) {
+  const fuse_entry_param entry = make_entry(attributes);
+  fuse_reply_entry(request.get_raw(), &entry);
+  return {};
+}
+
+Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(parent, name)));
+  if (!S_ISDIR(attributes.mode())) {
+    request.get_file_system().lookup_cache.store_attributes(request.get_thread_id(), attributes);
+  }
+  return reply_entry(request, attributes);
+}
+
+Status create_inode(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
+                    pb::MakeNode::Request message = {}) {
+  *message.mutable_location() = make_location(parent, name);
+  message.set_mode(mode);
+  ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  return reply_entry(request, reply.attributes());
+}
+
+Status make_node(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
+                 dev_t device) {
+  pb::MakeNode::Request message;
+  message.set_device(device);
+  return create_inode(request, parent, name, mode, std::move(message));
+}
+
+Status make_directory(const Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
+  return create_inode(request, parent, name, S_IFDIR | mode);
+}
+
+Status make_symlink(const Request& request, const char* target, fuse_ino_t parent,
+                    const char* name) {
+  pb::MakeNode::Request message;
+  message.set_symlink_target(target);
+  return create_inode(request, parent, name, S_IFLNK | ACCESSPERMS, std::move(message));
+}
+
+Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+  pb::Link::Request message;
+  *message.mutable_source() = make_location(inode);
+  *message.mutable_target() = make_location(parent, name);
+  ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  return reply_entry(request, reply.attributes());
+}
+
+template <bool is_directory>
+Status remove_name(const Request& request, fuse_ino_t parent, const char* name) {
+  pb::Remove::Request message;
+  *message.mutable_location() = make_location(parent, name);
+  message.set_is_directory(is_directory);
+  return request.reply_status(request.call(std::move(message)));
+}
+
+Status rename_entry(const Request& request, fuse_ino_t source_parent, const char* source_name,
+                    fuse_ino_t target_parent, const char* target_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "unsupported rename flags {:#x}", flags);
+  }
+  pb::Rename::Request message;
+  *message.mutable_source() = make_location(source_parent, source_name);
+  *message.mutable_target() = make_location(target_parent, target_name);
+  message.set_no_replace(flags == RENAME_NOREPLACE);
+  return request.reply_status(request.call(std::move(message)));
+}
+
+}  // namespace
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = dispatch_request<look_up_name>;
+  operations.mknod = dispatch_request<make_node>;
+  operations.mkdir = dispatch_request<make_directory>;
+  operations.symlink = dispatch_request<make_symlink>;
+  operations.link = dispatch_request<make_link>;
+  operations.unlink = dispatch_request<remove_name<false>>;
+  operations.rmdir = dispatch_request<remove_name<true>>;
+  operations.rename = dispatch_request<rename_entry>;
+}
+
+}  // namespace leasefs::fuse

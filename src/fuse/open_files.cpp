@@ -1,0 +1,42 @@
+#include "fuse/open_files.h"
+
+namespace leasefs::fuse {
+
+Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
+                              bool is_writable) {
+  const auto handle = std::make_shared<Handle>();
+  handle->file_id = file_id;
+  handle->file = std::move(file);
+  handle->is_writable = is_writable;
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_[file_id];
+  entry.handles.insert(handle);
+  handle->inode = entry.inode;
+  if (is_writable) entry.inode->delegations.add_writer();
+  return *handle;
+}
+
+void OpenFiles::remove_handle(Handle& handle) {
+  if (handle.is_writable) handle.inode->delegations.remove_writer();
+  const std::scoped_lock lock(mutex_);
+  const auto position = entries_.find(handle.file_id);
+  position->second.handles.erase(handle.shared_from_this());
+  if (position->second.handles.empty()) entries_.erase(position);
+}
+
+std::shared_ptr<OpenInode> OpenFiles::find_inode(FileId file_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = entries_.find(file_id);
+  return position == entries_.end() ? nullptr : position->second.inode;
+}
+
+std::vector<std::shared_ptr<Handle>> OpenFiles::list_handles() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::shared_ptr<Handle>> handles;
+  for (const auto& [file_id, entry] : entries_) {
+    handles.insert(handles.end(), entry.handles.begin(), entry.handles.end());
+  }
+  return handles;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,64 @@
+// The state of a mount's open regular files.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "client/session.h"
+#include "fuse/delegations.h"
+#include "fuse/page_baseline.h"
+
+namespace leasefs::fuse {
+
+// What the handles of one file share.
+struct OpenInode {
+  Delegations delegations;
+  PageBaseline page_baseline;
+  // Set once a handle that allows a writable shared mapping has been opened.
+  std::atomic<bool> needs_page_baseline = false;
+  // Set once the kernel has read pages into its cache, for a mapping or for splice.
+  std::atomic<bool> has_cached_pages = false;
+  // Of the attributes that the kernel received last.
+  std::atomic<uint64_t> reported_change_count = 0;
+};
+
+// One open file description.
+struct Handle : std::enable_shared_from_this<Handle> {
+  FileId file_id = 0;
+  std::shared_ptr<client::File> file;
+  std::shared_ptr<OpenInode> inode;
+  bool is_writable = false;
+
+  std::atomic<bool> has_lost_writes = false;  // Those of a delegation; `file` tracks its own.
+  std::atomic<bool> has_failed_write = false;
+  // A read-only handle's view is at least as new as these values of its inode.
+  std::atomic<uint64_t> change_count = 0;
+  std::atomic<uint64_t> delegation_generation = 0;
+
+  std::mutex lock_mutex;  // Guards the following members.
+  std::set<uint64_t> record_lock_owners;
+  std::optional<pb::FileLock> whole_file_lock;  // From flock().
+};
+
+// Thread-safe.
+class OpenFiles {
+ public:
+  // The handle is valid until remove_handle().
+  Handle& add_handle(std::shared_ptr<client::File> file, FileId file_id, bool is_writable);
+  void remove_handle(Handle& handle);
+  // Returns null if the file is not open.
+  std::shared_ptr<OpenInode> find_inode(FileId file_id);
+  std::vector<std::shared_ptr<Handle>> list_handles();
+
+ private:
+  struct Entry {
+    std::shared_ptr<OpenInode> inode = std::make_shared<OpenInode>();
+    std::set<std::shared_ptr<Handle>> handles;
+  };
+
+  std::mutex mutex_;
+  absl::flat_hash_map<FileId, Entry> entries_;
+};
+
+}  // namespace leasefs::fuse

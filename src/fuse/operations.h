@@ -1,0 +1,29 @@
+// The groups of request handlers, and the steps that one group needs from another.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace leasefs::fuse {
+
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_handle_operations(fuse_lowlevel_ops& operations);
+void add_transfer_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+// Returns current attributes, whose size includes the uncommitted writes of this mount and of its
+// delegations.
+Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location);
+
+// Commits and releases `handle`, with its locks and delegations. Errors are logged.
+void close_handle(FileSystem& file_system, Handle& handle);
+// Fails if a delegation of `handle` has lost writes.
+Status check_delegated_writes(const Handle& handle);
+
+// Does what the close of one descriptor means for locks. `owner` identifies the closing process.
+Status release_descriptor_locks(FileSystem& file_system, Handle& handle, uint64_t owner);
+// Releases the locks that belong to the open file description.
+Status release_handle_locks(FileSystem& file_system, Handle& handle);
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,78 @@
+#include "fuse/request.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::fuse {
+namespace {
+
+// The kernel checks search permission on every directory of a path. Each path walk looks up, and so
+// refreshes, all of them but its starting point, for which this timeout saves a round trip.
+constexpr double kDirectoryAttributeTimeoutSeconds = 1;
+
+timespec convert_to_timespec(int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
+  return {.tv_sec = seconds.count(), .tv_nsec = (Duration(time_ns) - seconds).count()};
+}
+
+// Returns no groups if the caller has exited or is in another PID namespace.
+std::vector<gid_t> read_supplementary_groups(fuse_req_t raw) {
+  std::vector<gid_t> groups(64);
+  while (true) {
+    const size_t capacity = groups.size();
+    groups.resize(std::max(fuse_req_getgroups(raw, capacity, groups.data()), 0));
+    if (groups.size() <= capacity) return groups;
+  }
+}
+
+}  // namespace
+
+Request::Request(fuse_req_t raw)
+    : raw_(raw),
+      file_system_(*static_cast<FileSystem*>(fuse_req_userdata(raw))),
+      preceding_lookup_(file_system_.lookup_cache.take_attributes(get_thread_id())) {}
+
+void Request::fill_credentials(pb::RequestContext& context) const {
+  const fuse_ctx& caller = *fuse_req_ctx(raw_);
+  pb::Credentials& credentials = *context.mutable_credentials();
+  credentials.set_user_id(caller.uid);
+  credentials.add_group_ids(caller.gid);
+  if (caller.uid == 0) return;
+  for (const gid_t group : read_supplementary_groups(raw_)) credentials.add_group_ids(group);
+}
+
+void Request::reply_error(const Error& error) const {
+  const int error_number = convert_to_errno(error.code);
+  const bool is_fault = error_number == EIO || error_number == ENOSPC || error_number == ETIMEDOUT;
+  spdlog::log(is_fault ? spdlog::level::warn : spdlog::level::debug,
+              "request of thread {} failed: {}", get_thread_id(), error.message);
+  fuse_reply_err(raw_, error_number);
+}
+
+pb::Location make_location(fuse_ino_t inode, std::string_view name) {
+  pb::Location location;
+  location.set_base_id(inode);
+  location.set_path(std::string(name));
+  return location;
+}
+
+fuse_entry_param make_entry(const pb::Attributes& attributes) {
+  static_assert(kRootId == FUSE_ROOT_ID);
+  fuse_entry_param entry{.ino = attributes.file_id()};
+  entry.attr_timeout = S_ISDIR(attributes.mode()) ? kDirectoryAttributeTimeoutSeconds : 0;
+  struct stat& status = entry.attr;
+  status.st_ino = attributes.file_id();
+  status.st_mode = attributes.mode();
+  status.st_nlink = attributes.link_count();
+  status.st_uid = attributes.user_id();
+  status.st_gid = attributes.group_id();
+  status.st_rdev = attributes.device();
+  status.st_size = attributes.size();
+  status.st_blksize = kDefaultStripeUnit;
+  status.st_blocks = round_up(attributes.size(), S_BLKSIZE) / S_BLKSIZE;
+  status.st_atim = convert_to_timespec(attributes.access_time_ns());
+  status.st_mtim = convert_to_timespec(attributes.modify_time_ns());
+  status.st_ctim = convert_to_timespec(attributes.change_time_ns());
+  return entry;
+}
+
+}  // namespace leasefs::fuse

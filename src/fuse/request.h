@@ -1,0 +1,89 @@
+// One kernel request, and what its handlers share. Inode numbers are file ids.
+//
+// A handler blocks its worker thread. It either sends a reply and returns success, or returns an
+// error, which becomes the reply.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "client/context.h"
+#include "fuse/lookup_cache.h"
+#include "fuse/open_files.h"
+
+namespace leasefs::fuse {
+
+struct FileSystem {
+  client::Context& context;
+  client::Session& session;
+  std::filesystem::path config_path;  // Absolute.
+  fuse_session* kernel_session = nullptr;
+  OpenFiles open_files;
+  LookupCache lookup_cache;
+};
+
+class Request {
+ public:
+  explicit Request(fuse_req_t raw);
+
+  [[nodiscard]] fuse_req_t get_raw() const { return raw_; }
+  [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
+  [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(raw_)->pid; }
+  // The result of the lookup that directly preceded this request in the same thread, if any.
+  [[nodiscard]] const std::optional<pb::Attributes>& get_preceding_lookup() const {
+    return preceding_lookup_;
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) const {
+    return file_system_.context.run_task(std::move(task));
+  }
+  // Sends `message` to the metadata server with the caller's credentials.
+  template <typename Message>
+  auto call(Message message) const {
+    fill_credentials(*message.mutable_context());
+    return run_task(file_system_.session.call(std::move(message)));
+  }
+  void fill_credentials(pb::RequestContext& context) const;
+
+  // Replies without a body if `result` is a success.
+  template <typename T = void>
+  [[nodiscard]] Status reply_status(const Result<T>& result = {}) const {
+    if (!result) return tl::unexpected(result.error());
+    fuse_reply_err(raw_, 0);
+    return {};
+  }
+  void reply_error(const Error& error) const;
+
+ private:
+  fuse_req_t raw_;
+  FileSystem& file_system_;
+  std::optional<pb::Attributes> preceding_lookup_;
+};
+
+// The libfuse callback for `handler`.
+template <auto handler, typename... Arguments>
+void dispatch_request(fuse_req_t raw, Arguments... arguments) {
+  const Request request(raw);
+  const Status status = handler(request, arguments...);
+  if (!status) request.reply_error(status.error());
+}
+
+// An empty `name` selects the inode itself.
+pb::Location make_location(fuse_ino_t inode, std::string_view name = {});
+fuse_entry_param make_entry(const pb::Attributes& attributes);
+
+// For a request that names an inode: if another client has removed it since the lookup, ESTALE
+// makes the kernel resolve the path again.
+template <typename T>
+Result<T> mark_missing_as_stale(Result<T> result) {
+  if (has_error(result, ErrorCode::kNotFound)) result.error().code = ErrorCode::kStaleFile;
+  return result;
+}
+
+// Returns the object whose address an open or opendir reply stored in `info`.
+template <typename T = Handle>
+T& get_handle(const fuse_file_info* info) {
+  return *reinterpret_cast<T*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,100 @@
+// Requests that read and write file data. read() and write() bypass the page cache; only mappings
+// and splice use it.
+#include <linux/falloc.h>
+
+#include <cstring>
+
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
+// delegations. The protocol already guarantees both for a writable handle.
+Status refresh_stale_view(const Request& request, Handle& handle) {
+  if (handle.is_writable) return {};
+  Delegations& delegations = handle.inode->delegations;
+  const uint64_t change_count = handle.inode->reported_change_count;
+  const uint64_t generation = delegations.get_writer_generation();
+  if (change_count <= handle.change_count && generation == handle.delegation_generation) return {};
+  std::ignore = delegations.sync(select_writable);
+  RETURN_IF_ERROR(request.run_task(handle.file->sync()));
+  handle.change_count = change_count;
+  handle.delegation_generation = generation;
+  return {};
+}
+
+Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_t offset,
+                 fuse_file_info* info) {
+  Handle& handle = get_handle(info);
+  OpenInode& inode = *handle.inode;
+  const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
+  if (fills_page_cache) {
+    inode.has_cached_pages = true;
+    inode.delegations.disable();  // A delegation's writes would not invalidate these pages.
+  }
+  RETURN_IF_ERROR(refresh_stale_view(request, handle));
+  const Buffer buffer = Buffer::allocate(size);
+  const client::ReadPiece piece{static_cast<uint64_t>(offset), {buffer.data(), size}};
+  ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(handle.file->read({&piece, 1})));
+  if (fills_page_cache && inode.needs_page_baseline) {
+    std::memset(buffer.data() + byte_count, 0, size - byte_count);
+    RETURN_IF_ERROR(inode.page_baseline.store_pages(offset, buffer.get_view()));
+  }
+  fuse_reply_buf(request.get_raw(), buffer.data(), byte_count);
+  return {};
+}
+
+// Commits at once: the kernel picks any writable handle, and no close() follows a munmap().
+Status write_back_pages(const Request& request, Handle& handle, client::WritePiece pages) {
+  PageBaseline& baseline = handle.inode->page_baseline;
+  ASSIGN_OR_RETURN(const auto changes, baseline.find_changes(pages.offset, pages.bytes));
+  if (changes.empty()) return {};
+  RETURN_IF_ERROR(request.run_task(handle.file->write(changes)));
+  RETURN_IF_ERROR(request.run_task(handle.file->flush()));
+  return baseline.store_pages(pages.offset, pages.bytes);
+}
+
+// `flags` are the descriptor's current status flags.
+Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags) {
+  RETURN_IF_ERROR(check_delegated_writes(handle));
+  if ((flags & O_APPEND) != 0) {
+    RETURN_IF_ERROR(request.run_task(handle.file->append(piece.bytes)));
+  } else {
+    RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
+  }
+  return (flags & O_DSYNC) != 0 ? request.run_task(handle.file->flush()) : Status();
+}
+
+Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
+                  off_t offset, fuse_file_info* info) {
+  Handle& handle = get_handle(info);
+  const client::WritePiece piece{static_cast<uint64_t>(offset), {data, size}};
+  const Status status = info->writepage != 0 ? write_back_pages(request, handle, piece)
+                                             : write_directly(request, handle, piece, info->flags);
+  if (status) {
+    fuse_reply_write(request.get_raw(), size);
+  } else {
+    handle.has_failed_write = true;
+  }
+  return status;
+}
+
+// Data servers append to logs, so no space can be reserved for an offset; only the size changes.
+Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
+                      off_t length, fuse_file_info* info) {
+  if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
+  if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
+  return request.reply_status(
+      request.run_task(get_handle(info).file->truncate(offset + length, /*grow_only=*/true)));
+}
+
+}  // namespace
+
+void add_transfer_operations(fuse_lowlevel_ops& operations) {
+  operations.read = dispatch_request<read_file>;
+  operations.write = dispatch_request<write_file>;
+  operations.fallocate = dispatch_request<allocate_range>;
+}
+
+}  // namespace leasefs::fuse
