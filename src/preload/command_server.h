@@ -1,0 +1,33 @@
+// Receives the commands that mounts send to this process's delegations.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "common/result.h"
+#include "fuse/delegation_protocol.h"
+#include "fuse/descriptor.h"
+
+namespace leasefs::preload {
+
+class CommandServer {
+ public:
+  // Runs on its own thread for each command, and may outlive the server.
+  using Handler = std::function<fuse::DelegationReply(fuse::DelegationCommand, uid_t sender)>;
+
+  static Result<std::unique_ptr<CommandServer>> start(Handler handler);
+  CommandServer(fuse::Descriptor listener, uint64_t socket_token, Handler handler);
+  ~CommandServer();
+
+  [[nodiscard]] uint64_t get_socket_token() const { return socket_token_; }
+
+ private:
+  void accept_connections() const;
+
+  fuse::Descriptor listener_;
+  uint64_t socket_token_;
+  Handler handler_;
+  std::thread thread_;
+};
+
+}  // namespace leasefs::preload

@@ -1,0 +1,88 @@
+#include "preload/delegated_file.h"
+
+#include <absl/container/inlined_vector.h>
+#include <unistd.h>
+
+#include <mutex>
+
+namespace leasefs::preload {
+namespace {
+
+template <typename Piece>
+absl::InlinedVector<Piece, 1> make_pieces(std::span<const iovec> buffers, uint64_t offset) {
+  absl::InlinedVector<Piece, 1> pieces;
+  for (const iovec& buffer : buffers) {
+    pieces.push_back({offset, {static_cast<char*>(buffer.iov_base), buffer.iov_len}});
+    offset += buffer.iov_len;
+  }
+  return pieces;
+}
+
+}  // namespace
+
+void DelegatedFile::set_handle(Handle handle) {
+  const std::unique_lock lock(mutex_, std::adopt_lock);
+  handle_ = std::move(handle);
+}
+
+bool DelegatedFile::is_mounted_by(uid_t user_id) {
+  const std::shared_lock lock(mutex_);
+  return user_id == handle_.mount_user_id;
+}
+
+std::optional<Result<size_t>> DelegatedFile::run_transfer(const Transfer& transfer) {
+  const std::shared_lock lock(mutex_);
+  if (!close_status_) return Result<size_t>(tl::unexpected(close_status_.error()));
+  if (!handle_.file) return std::nullopt;
+  if (transfer.offset) return transfer_at(transfer, *transfer.offset);
+  // The offset stays in the kernel, where dup() and fork() share it. The seek reserves the range.
+  const auto byte_count = static_cast<off_t>(transfer.byte_count);
+  const off_t end = lseek(transfer.descriptor, byte_count, SEEK_CUR);
+  if (end < 0) return std::nullopt;
+  Result<size_t> result = transfer_at(transfer, end - byte_count);
+  const auto unused_count = byte_count - static_cast<off_t>(result.value_or(0));
+  if (unused_count > 0) lseek(transfer.descriptor, -unused_count, SEEK_CUR);
+  return result;
+}
+
+Result<size_t> DelegatedFile::transfer_at(const Transfer& transfer, uint64_t offset) {
+  if (!transfer.is_write) {
+    const auto pieces = make_pieces<client::ReadPiece>(transfer.buffers, offset);
+    return handle_.context->run_task(handle_.file->read(pieces));
+  }
+  const auto pieces = make_pieces<client::WritePiece>(transfer.buffers, offset);
+  RETURN_IF_ERROR(handle_.context->run_task(handle_.file->write(pieces)));
+  return transfer.byte_count;
+}
+
+uint64_t DelegatedFile::get_uncommitted_end() {
+  const std::shared_lock lock(mutex_);
+  uint64_t end = 0;
+  if (handle_.file) {
+    handle_.context->get_runtime().run_locked([&] { end = handle_.file->get_uncommitted_end(); });
+  }
+  return end;
+}
+
+Status DelegatedFile::flush() {
+  const std::shared_lock lock(mutex_);
+  return handle_.file ? handle_.context->run_task(handle_.file->flush()) : close_status_;
+}
+
+Status DelegatedFile::sync() {
+  const std::shared_lock lock(mutex_);
+  return handle_.file ? handle_.context->run_task(handle_.file->sync()) : close_status_;
+}
+
+Status DelegatedFile::close() {
+  // The commit happens first, under the shared lock, so that it does not delay size queries.
+  std::ignore = flush();
+  const std::unique_lock lock(mutex_);
+  if (handle_.file) {
+    close_status_ = handle_.context->run_task(handle_.file->close());
+    handle_.context->release(handle_.file);
+  }
+  return close_status_;
+}
+
+}  // namespace leasefs::preload

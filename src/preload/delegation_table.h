@@ -1,0 +1,55 @@
+// The delegations of this process.
+#pragma once
+
+#include "preload/command_server.h"
+#include "preload/connections.h"
+
+namespace leasefs::preload {
+
+struct InodeKey {
+  dev_t device = 0;
+  ino_t inode = 0;
+
+  auto operator<=>(const InodeKey&) const = default;
+};
+
+// Descriptors with equal keys share a delegation, so dup() and inheritance need no tracking.
+struct FileKey {
+  InodeKey inode;
+  int access_mode = 0;
+
+  auto operator<=>(const FileKey&) const = default;
+};
+
+// Thread-safe. It is never destroyed, because the program's threads may run during exit().
+class DelegationTable {
+ public:
+  // Returns null if there is no delegation.
+  std::shared_ptr<DelegatedFile> find_file(const FileKey& key);
+  // Asks the mount of `descriptor` for a delegation. Returns null if it is refused.
+  std::shared_ptr<DelegatedFile> acquire_file(int descriptor, const FileKey& key);
+  // Returns the inode's I/O to the mount, which reports a failed commit when it next asks.
+  void close_inode(InodeKey inode);
+  // Commits and closes every file, and refuses new delegations. Fails if writes were lost; the
+  // command server then keeps running, so that the mount can learn of the loss.
+  Status stop();
+
+ private:
+  using Files = std::map<FileKey, std::shared_ptr<DelegatedFile>>;
+
+  Result<fuse::DelegationId> allocate_id();
+  fuse::DelegationReply execute_command(fuse::DelegationCommand command, uid_t sender);
+  std::shared_ptr<DelegatedFile> find_by_sequence(uint64_t sequence);
+  void remove_file(const std::shared_ptr<DelegatedFile>& file);
+  Files copy_files();
+
+  Connections connections_;
+  std::mutex stop_mutex_;
+  std::mutex mutex_;  // Guards the following members.
+  std::unique_ptr<CommandServer> command_server_;
+  Files files_;
+  uint64_t last_sequence_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace leasefs::preload
