@@ -1,0 +1,40 @@
+"""Runs programs on the mounts of one cluster. Each mount stands for a machine."""
+
+import subprocess
+import sys
+
+from support.build import PRELOAD_LIBRARY, REPOSITORY
+
+COMMAND_TIMEOUT_SECONDS = 600
+
+
+class Machines:
+    """`paths` are the mount points. With `is_preloaded`, every file bypasses FUSE at once."""
+
+    def __init__(self, cluster, mount_count, is_preloaded):
+        self.cluster = cluster
+        self.mounts = [cluster.mount() for _ in range(mount_count)]
+        self.paths = [mount.path for mount in self.mounts]
+        self.preload_variables = {}
+        if is_preloaded:
+            self.preload_variables = {"LD_PRELOAD": str(PRELOAD_LIBRARY),
+                                      "LEASEFS_PRELOAD_THRESHOLD": "0"}
+        self.environment = {**cluster.environment, **self.preload_variables,
+                            "PYTHONPATH": str(REPOSITORY / "tests")}
+        # The preload library must find the configuration through the mount.
+        del self.environment["LEASEFS_CONFIG"]
+
+    def run_command(self, *command, mount_index=0, check=True):
+        """Runs `command` in a mount point and returns the CompletedProcess."""
+        result = subprocess.run([*map(str, command)], cwd=self.paths[mount_index],
+                                env=self.environment, capture_output=True, text=True,
+                                timeout=COMMAND_TIMEOUT_SECONDS)
+        assert not check or result.returncode == 0, (
+            f"{command} exited with {result.returncode}:\n{result.stdout[-4000:]}\n"
+            f"{result.stderr[-8000:]}")
+        return result
+
+    def run_scenarios(self, module):
+        """Runs the check_* functions of `module` in a process of their own."""
+        self.run_command(sys.executable, "-m", "applications.scenario_runner", module.__name__,
+                         *self.paths)

@@ -1,0 +1,148 @@
+"""File contents. `first`, `second` and `third` are one directory on three mounts."""
+
+import errno
+import mmap
+import os
+import random
+import shutil
+import subprocess
+
+from applications.system_calls import (expect_error, open_descriptor, start_script,
+                                       wait_for_scripts)
+
+
+def check_interleaved_bytes(first, second, third):
+    data = os.urandom(6 * 47 * 300)
+    (first / "source").write_bytes(data)
+    wait_for_scripts(*[start_script("""
+        data = open(sys.argv[1] + "/source", "rb").read()
+        descriptor = os.open(sys.argv[1] + "/file", os.O_WRONLY | os.O_CREAT)
+        for offset in range(47 * int(sys.argv[2]), len(data), 6 * 47):
+            os.pwrite(descriptor, data[offset:offset + 47], offset)
+        os.close(descriptor)
+        """, directory, rank) for rank, directory in enumerate([first, second, third] * 2)])
+    assert (third / "file").read_bytes() == data
+
+
+def check_writable_handles_see_each_other(first, second):
+    """Alternating operations on two mounts, with no lock or fsync, behave as on a local file."""
+    generator = random.Random(5)
+    expected = bytearray()
+    with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:
+        for _ in range(300):
+            descriptor = generator.choice([left, right])
+            offset, size = generator.randrange(3 << 20), generator.randrange(1, 300_000)
+            action = generator.random()
+            if action < 0.6:
+                data = generator.randbytes(size)
+                assert os.pwrite(descriptor, data, offset) == size
+                expected = expected.ljust(offset, b"\0")
+                expected[offset:offset + size] = data
+            else:
+                assert os.pread(descriptor, size, offset) == expected[offset:offset + size]
+    assert (first / "file").read_bytes() == expected
+
+
+def check_later_write_wins_over_later_commit(first, second):
+    with open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT) as filler:
+        os.write(filler, b"fill values")
+        with open_descriptor(second / "file", os.O_WRONLY) as writer:
+            os.write(writer, b"real")
+    assert (second / "file").read_bytes() == b"real values"
+
+
+def check_uncommitted_writes_are_visible_on_their_mount(first):
+    with open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT) as writer:
+        with open_descriptor(first / "file", os.O_RDONLY) as reader:
+            for size in range(3, 30, 3):
+                os.write(writer, b"abc")
+                assert os.fstat(writer).st_size == (first / "file").stat().st_size == size
+                assert os.lseek(writer, 0, os.SEEK_END) == size
+                assert os.read(reader, 100) == b"abc"
+        os.write(writer, b"end")
+        assert subprocess.check_output(["tail", "-c", "5", first / "file"]) == b"bcend"
+
+
+def check_truncate_and_holes(first, second):
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"0123456789")
+        os.ftruncate(descriptor, 4)
+        os.pwrite(descriptor, b"end", 5 << 20)
+    assert (second / "file").read_bytes() == b"0123".ljust(5 << 20, b"\0") + b"end"
+    os.truncate(second / "file", 2)
+    os.truncate(second / "file", 6)
+    assert (first / "file").read_bytes() == b"01\0\0\0\0"
+
+
+def check_truncating_open_discards_uncommitted_writes(first, second):
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"a long first version")
+        (first / "file").write_bytes(b"second")
+    assert (second / "file").read_bytes() == b"second"
+
+
+def check_very_large_offset(first, second):
+    with open_descriptor(first / "file") as descriptor:
+        os.pwrite(descriptor, b"data", 1 << 50)
+        with expect_error(errno.EFBIG):
+            os.pwrite(descriptor, b"data", 1 << 62)
+    with open_descriptor(second / "file", os.O_RDONLY) as descriptor:
+        assert os.pread(descriptor, 100, (1 << 50) - 2) == b"\0\0data"
+
+
+def check_fallocate(first, second):
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"data")
+        os.posix_fallocate(descriptor, 0, 100)
+        os.posix_fallocate(descriptor, 0, 2)
+    assert (second / "file").read_bytes() == b"data".ljust(100, b"\0")
+
+
+def check_append_from_several_mounts(first, second, third):
+    wait_for_scripts(*[start_script("""
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        for index in range(30):
+            os.write(descriptor, f"{sys.argv[2]} {index}\\n".encode())
+        os.close(descriptor)
+        """, directory / "log", rank) for rank, directory in enumerate([first, second, third] * 2)])
+    records = [tuple(map(int, line.split())) for line in (first / "log").read_text().splitlines()]
+    assert sorted(records, key=lambda record: record[0]) == [
+        (rank, index) for rank in range(6) for index in range(30)]
+
+
+def check_synchronous_write_commits(first, second):
+    with open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as descriptor:
+        os.write(descriptor, b"data")
+        assert (second / "file").read_bytes() == b"data"
+
+
+def check_shared_mappings_of_one_page(first, second, third):
+    (first / "file").write_bytes(b"." * 12)
+    with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:
+        with mmap.mmap(left, 12) as left_page, mmap.mmap(right, 12) as right_page:
+            left_page[0:3] = b"abc"
+            right_page[3:6] = b"def"
+            with open_descriptor(third / "file") as descriptor:
+                os.pwrite(descriptor, b"ghi", 6)
+            left_page.flush()
+            right_page.flush()
+            assert (third / "file").read_bytes() == b"abcdefghi..."
+            left_page[0:1] = b"."
+    assert (third / "file").read_bytes() == b".bcdefghi..."
+
+
+def check_mapping_and_system_calls_agree(first):
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"a" * 10_000)
+        with mmap.mmap(descriptor, 10_000) as mapping:
+            os.pwrite(descriptor, memoryview(mapping)[:10], 5000)
+            os.pwrite(descriptor, b"bb", 1)
+            assert mapping[:4] == b"abba"
+            mapping[2:3] = b"c"
+            assert os.pread(descriptor, 4, 0) == b"abca"
+
+
+def check_sendfile_and_execution(first, second):
+    shutil.copy("/bin/echo", first / "program")
+    shutil.copy(first / "program", first / "copy")
+    assert subprocess.check_output([second / "copy", "text"]) == b"text\n"

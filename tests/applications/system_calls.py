@@ -1,0 +1,56 @@
+"""Utilities for scenarios."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import textwrap
+import traceback
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags=os.O_RDWR | os.O_CREAT):
+    descriptor = os.open(path, flags, 0o644)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def expect_error(*error_numbers):
+    try:
+        yield
+    except OSError as error:
+        assert error.errno in error_numbers, f"expected errno in {error_numbers}, got {error}"
+    else:
+        raise AssertionError(f"expected errno in {error_numbers}, got success")
+
+
+def fork_function(function, *arguments):
+    """Runs `function` in a child, which ends with _exit(). Returns its process id."""
+    if process_id := os.fork():
+        return process_id
+    try:
+        function(*arguments)
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)
+
+
+def wait_for_children(*process_ids):
+    statuses = [os.waitpid(process_id, 0)[1] for process_id in process_ids]
+    assert not any(statuses), f"wait statuses of the children: {statuses}"
+
+
+def start_script(source, *arguments, **options):
+    """Starts a new interpreter, which unlike a forked child can obtain delegations."""
+    prologue = "import ctypes, fcntl, os, signal, sys\n"
+    return subprocess.Popen([sys.executable, "-c", prologue + textwrap.dedent(source),
+                             *map(str, arguments)], **options)
+
+
+def wait_for_scripts(*processes):
+    statuses = [process.wait() for process in processes]
+    assert not any(statuses), f"exit statuses of the scripts: {statuses}"

@@ -1,0 +1,80 @@
+"""The life cycle of a mount, and its handles and locks under faults."""
+
+import errno
+import fcntl
+import os
+import subprocess
+
+import pytest
+
+from applications.system_calls import expect_error, open_descriptor
+from support.processes import pause_process
+
+TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
+
+
+def test_daemon_returns_when_mounted(cluster, work_directory):
+    (work_directory / "mount").mkdir()
+    cluster.run_command("mount", "mount", cwd=work_directory)
+    try:
+        (work_directory / "mount/file").write_bytes(b"data")
+    finally:
+        subprocess.run(["fusermount3", "-u", work_directory / "mount"], check=True)
+    cluster.wait_for_status(lambda status: status["client_count"] == 0, "the daemon disconnects")
+    assert (cluster.mount().path / "file").read_bytes() == b"data"
+
+
+def test_errors_name_the_cause(cluster, work_directory):
+    for arguments in [[work_directory / "missing"], [cluster.config_path],
+                      [work_directory, "--config", work_directory / "missing.toml"]]:
+        result = cluster.run_command("mount", *arguments, check=False)
+        assert result.returncode != 0 and str(arguments[-1]) in result.stderr
+
+
+def test_termination_commits_open_files(cluster):
+    mount = cluster.mount()
+    descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"data")
+    mount.process.terminate()
+    assert mount.process.wait(120) == 0
+    with expect_error(errno.ENOTCONN):
+        os.close(descriptor)
+    assert not os.path.ismount(mount.path)
+    assert (cluster.mount().path / "file").read_bytes() == b"data"
+
+
+def test_locks_survive_failover(cluster):
+    first, second = cluster.mount().path, cluster.mount().path
+    active_server = cluster.get_active_metadata_server()
+    with open_descriptor(first / "file") as holder, open_descriptor(second / "file") as contender:
+        for set_lock in [fcntl.lockf, fcntl.flock]:
+            set_lock(holder, TRY_EXCLUSIVE)
+        cluster.kill_nodes(active_server)
+        for set_lock in [fcntl.lockf, fcntl.flock]:
+            with expect_error(errno.EAGAIN):
+                set_lock(contender, TRY_EXCLUSIVE)
+            set_lock(holder, fcntl.LOCK_UN)
+            set_lock(contender, TRY_EXCLUSIVE)
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.lockf, fcntl.flock])
+def test_expired_mount_fails_its_handles_and_continues(start_cluster, set_lock):
+    cluster = start_cluster(lease="3s")
+    mount, other_path = cluster.mount(), cluster.mount().path
+    (mount.path / "other").write_bytes(b"other")
+    reader = os.open(mount.path / "other", os.O_RDONLY)
+    writer = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(writer, b"saved")
+    os.fsync(writer)
+    set_lock(writer, TRY_EXCLUSIVE)
+    os.write(writer, b" lost")
+    with pause_process(mount.process.pid), open_descriptor(other_path / "file") as contender:
+        set_lock(contender, fcntl.LOCK_EX)
+    for function, arguments in [(os.fsync, ()), (os.write, (b"more",)), (os.close, ())]:
+        with expect_error(errno.EIO):
+            function(writer, *arguments)
+    assert os.read(reader, 10) == b"other"
+    os.close(reader)
+    assert (mount.path / "file").read_bytes() == b"saved"
+    (mount.path / "file").write_bytes(b"new lease")
+    assert (other_path / "file").read_bytes() == b"new lease"

@@ -1,0 +1,93 @@
+"""What is particular to libleasefs_preload.so."""
+
+import os
+import subprocess
+
+import pytest
+
+from applications.system_calls import start_script
+from support.build import BINARY, PRELOAD_LIBRARY, REPOSITORY
+from support.processes import pause_process
+
+# Executes each input line, and answers with "ok" or the name of the errno.
+INTERPRETER = """
+import errno
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+for line in sys.stdin:
+    try:
+        exec(line)
+        print("ok", flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+
+
+def start_interpreter(path, **variables):
+    return start_script(INTERPRETER, path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                        env={**os.environ, "LD_PRELOAD": str(PRELOAD_LIBRARY), **variables})
+
+
+def execute_line(interpreter, line):
+    print(line, file=interpreter.stdin, flush=True)
+    return interpreter.stdout.readline().strip()
+
+
+def test_exports_only_libc_functions():
+    def list_symbols(path):
+        output = subprocess.check_output(["nm", "--dynamic", "--defined-only", path], text=True)
+        return {line.split()[-1].split("@")[0] for line in output.splitlines()}
+
+    libc_path = subprocess.check_output(["cc", "-print-file-name=libc.so.6"], text=True).strip()
+    symbols = list_symbols(PRELOAD_LIBRARY)
+    assert symbols <= list_symbols(libc_path)
+    export_list = (REPOSITORY / "src/preload/exports.map").read_text()
+    assert symbols == set(export_list.split("global:")[1].split("local:")[0].replace(";", " ").split())
+
+
+def test_busy_file_bypasses_the_mount(cluster):
+    mount = cluster.mount()
+    with start_interpreter(mount.path / "file") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'small')") == "ok"
+        assert cluster.get_status()["client_count"] == 1
+        assert execute_line(interpreter, "os.write(descriptor, bytes(4 << 20))") == "ok"
+        assert cluster.get_status()["client_count"] == 2
+        with pause_process(mount.process.pid):
+            assert execute_line(interpreter, "os.write(descriptor, b'direct')") == "ok"
+    assert cluster.get_status()["client_count"] == 1
+    assert (mount.path / "file").read_bytes() == b"small" + bytes(4 << 20) + b"direct"
+
+
+def test_leasefs_program_runs_preloaded(cluster):
+    mount = cluster.mount()
+    data = os.urandom(5 << 20)
+    (mount.path / "source").write_bytes(data)
+    subprocess.run([BINARY, "put", mount.path / "source", "/copy"], check=True,
+                   env={**cluster.environment, "LD_PRELOAD": str(PRELOAD_LIBRARY)})
+    assert (mount.path / "copy").read_bytes() == data
+
+
+@pytest.mark.parametrize("first_call", ["os.fsync(descriptor)", "os.close(os.dup(descriptor))"])
+def test_expired_process_gets_errors_and_continues(start_cluster, first_call):
+    cluster = start_cluster(lease="3s")
+    path = cluster.mount().path / "file"
+    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'a'); os.fsync(descriptor)") == "ok"
+        assert execute_line(interpreter, "os.write(descriptor, b'lost')") == "ok"
+        with pause_process(interpreter.pid):
+            cluster.wait_for_status(lambda status: status["client_count"] == 1, "the lease expires")
+        for call in [first_call, "os.write(descriptor, b'more')", "os.close(descriptor)"]:
+            assert execute_line(interpreter, call) == "EIO", call
+        assert path.read_bytes() == b"a"
+        assert execute_line(interpreter, "open(sys.argv[1], 'w').write('new lease')") == "ok"
+    assert path.read_bytes() == b"new lease"
+
+
+def test_killed_process_does_not_block_the_mount(start_cluster):
+    path = start_cluster(lease="3s").mount().path / "file"
+    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'a'); os.fsync(descriptor)") == "ok"
+        assert execute_line(interpreter, "os.write(descriptor, b'lost')") == "ok"
+        interpreter.kill()
+    assert path.read_bytes() == b"a"
+    path.write_bytes(b"next")
+    assert path.read_bytes() == b"next"
