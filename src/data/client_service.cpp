@@ -51,9 +51,8 @@ Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
     return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
                       batch.layout_id(), ticket.layout_id());
   }
-  if (batch.transaction() == 0 || extents.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "a batch has transaction {} and {} extents",
-                      batch.transaction(), extents.size());
+  if (batch.transaction() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "a batch has transaction 0; expected 1 or more");
   }
   const RangeChecker checker(ticket, call.request.stripe(), pb::IOMODE_WRITE);
   for (const Extent& extent : extents) {

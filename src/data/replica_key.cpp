@@ -13,7 +13,7 @@ std::optional<ReplicaKey> ReplicaKey::parse_log_name(std::string_view name) {
   const char* end = name.data() + name.size();
   const char* separator = std::from_chars(name.data(), end, key.file_id).ptr;
   if (separator != end) std::from_chars(separator + 1, end, key.stripe);
-  if (key.get_log_name() != name) return std::nullopt;
+  if (key.stripe >= kMaxStripeCount || key.get_log_name() != name) return std::nullopt;
   return key;
 }
 

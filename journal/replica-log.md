@@ -1,0 +1,49 @@
+# The replica log and its index
+
+## Problem
+
+A restart must not read the stored bytes, a crash can keep any subset of the unsynced blocks, and a
+flipped bit anywhere must never turn into zeros or old data. The machine gives about 10,000
+`fdatasync` calls per second to 200 servers, so every extra sync per replica counts.
+
+## Where the index lives
+
+| Option | Syncs per save | Drawback |
+| --- | --- | --- |
+| A sidecar file, replaced by rename | 2 (file, directory) | Two files must agree after compaction, deletion and a restored disk. |
+| A trailer at the end of an idle log | 1 | After a crash in a preallocated log the end is unknown, so the scan starts at the beginning. |
+| A snapshot entry in the log, and a pointer in block 0 | 1 | Old snapshots are garbage. |
+
+Chosen: the third; the first two were reasoned about, not built. The pointer needs no sync, because a
+stale or corrupt one only lengthens the scan. A snapshot is written only when the replay that it saves
+is at least half its size, which bounds the garbage. With 200 commits in the log, loading a sealed
+replica takes at most 6 disk operations (`RecoveryTimeDoesNotGrowWithEntriesBeforeSnapshot`).
+
+## Torn tail or corruption
+
+Each group stores how far the log was durable when it was formed. Damage before the highest such
+position is corruption; damage after it is a torn tail. Only the tail's payloads are read.
+
+- First idea: stop at the first invalid group, as most logs do. One flipped bit would then destroy all
+  later data of the replica before a replacement exists. Recovery now skips to the next group, and
+  later batches stay available as uncommitted, so the repair fetches only the lost group.
+- Second idea: keep intact groups beyond a torn one, since batches are independent. Wrong: a later
+  append would vouch for the torn group's position, and the next recovery would accept its payload
+  unverified. The tail is cut off and synced before the first append.
+- A flipped bit in the last group of an unsealed log looks like a torn tail. That is safe: the
+  incarnation changes, so the batch is confirmed again, or the version is short and the replica copies.
+
+## A failed sync
+
+The writer cuts the log back to its durable size instead of reloading it, because a reload would read
+pages that the failed sync marked clean. The store stays in memory and readable, which matters when it
+is the last copy. One gap remains: if the process is killed between the failed sync and the truncation,
+recovery can accept blocks that only the page cache has; after a later power loss they show up as
+corruption and are repaired from a peer. Rewriting the tail at recovery would close the gap but would
+rewrite acknowledged blocks after every crash, which is the more common risk.
+
+## Checksums in memory
+
+Chunk checksums (0.1% of the data) stay in memory while a replica is loaded. Reading them from the
+group descriptors would double the disk reads of a strided file, where a 1 MiB unit comes from 22
+batches. At 20 GB per server they take 20 MB.
