@@ -1,3 +1,6 @@
+add_executable(library_checkpoint library_checkpoint.c)
+target_link_libraries(library_checkpoint PRIVATE leasefs_api)
+
 # The MPI example is built if Open MPI, PnetCDF and parallel HDF5 are installed.
 pkg_check_modules(mpi_libraries QUIET IMPORTED_TARGET ompi-c pnetcdf hdf5-openmpi)
 if(mpi_libraries_FOUND)

@@ -1,6 +1,7 @@
 """What is particular to libleasefs_preload.so."""
 
 import os
+import re
 import subprocess
 
 import pytest
@@ -41,7 +42,7 @@ def test_exports_only_libc_functions():
     symbols = list_symbols(PRELOAD_LIBRARY)
     assert symbols <= list_symbols(libc_path)
     export_list = (REPOSITORY / "src/preload/exports.map").read_text()
-    assert symbols == set(export_list.split("global:")[1].split("local:")[0].replace(";", " ").split())
+    assert symbols == set(re.findall(r"(\w+);", export_list))
 
 
 def test_busy_file_bypasses_the_mount(cluster):
