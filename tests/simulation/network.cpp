@@ -115,6 +115,10 @@ void SimulatedNetwork::break_connections(const Node& node, double probability) {
   }
 }
 
+void SimulatedNetwork::close_connections(const Node& node) {
+  for (const Socket& socket : find_sockets(node)) close_socket(socket);
+}
+
 void SimulatedNetwork::abandon_connections(const Node& node) {
   for (const Socket& socket : find_sockets(node)) socket.get_state().is_open = false;
 }

@@ -52,7 +52,10 @@ class SimulatedNetwork {
   void heal_partitions();
   // Resets each connection of `node` with `probability`. Frames in flight may still arrive.
   void break_connections(const Node& node, double probability = 1);
-  // As a power loss: peers are reset only when they send. Call it before destroying the process.
+  // Call one of the following before destroying a process, so that its destructors send nothing.
+  // As SIGKILL: peers see each connection close.
+  void close_connections(const Node& node);
+  // As a power loss: peers are reset only when they send.
   void abandon_connections(const Node& node);
 
   // `filter` decides on each frame as it is sent. Later frames overtake a held one.

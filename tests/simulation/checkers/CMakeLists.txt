@@ -1,0 +1,1 @@
+leasefs_add_component(simulation_checkers leasefs_simulation)

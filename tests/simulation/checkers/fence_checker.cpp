@@ -1,0 +1,197 @@
+#include "simulation/checkers/fence_checker.h"
+
+#include <numeric>
+
+#include "common/checksum.h"
+#include "protocol/placement.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr double kExpiredReplayProbability = 0.02;
+
+ByteRange get_range(const Extent& extent) {
+  return {extent.offset, extent.offset + extent.length};
+}
+
+std::vector<Extent> decode_extents(const pb::Batch& batch) {
+  const auto size = std::accumulate(batch.lengths().begin(), batch.lengths().end(), size_t{0});
+  return decode_batch(batch, size).value();
+}
+
+}  // namespace
+
+FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& monitor, Report& report,
+                           Options options)
+    : node_(node),
+      simulator_(node.get_simulator()),
+      network_(network),
+      report_(report),
+      options_(std::move(options)) {
+  monitor.observe_layouts([this](const pb::Layout& layout) { record_layout(layout); });
+  monitor.observe_replies<pb::Recall>([this](auto& call, const auto& request, const auto&, auto&) {
+    record_recall(call, request);
+  });
+  monitor.observe_replies<pb::Evict>([this](auto&, const auto& request, const auto&, auto&) {
+    for (IssuedTicket* ticket : unexpired_tickets_) {
+      if (ticket->fields.client_id() != request.client_id()) continue;
+      revoke_ticket(*ticket, kWholeFile, pb::IOMODE_READ, "eviction");
+    }
+  });
+  monitor.observe_requests<pb::Write>([this](const auto& request, auto&) {
+    if (request.batch().transaction() != kReplayTransaction) check_new_batch(request);
+  });
+  monitor.observe_replies<pb::Write>([this](auto& call, const auto& request, const auto&, auto&) {
+    for (const Extent& extent : decode_extents(request.batch())) {
+      check_admission(call, request.ticket(), get_range(extent), pb::IOMODE_WRITE);
+    }
+  });
+  monitor.observe_replies<pb::Read>([this](auto& call, const auto& request, const auto&, auto&) {
+    for (int index = 0; index < request.offsets_size(); ++index) {
+      const Extent extent{request.offsets(index), request.lengths(index)};
+      check_admission(call, request.ticket(), get_range(extent), pb::IOMODE_READ);
+    }
+  });
+}
+
+void FenceChecker::record_layout(const pb::Layout& layout) {
+  LayoutState& state = layouts_[layout.layout_id()];
+  const std::pair version{layout.term(), layout.seqid()};
+  if (version >= state.version) state = {version, SegmentSet::decode_segments(layout.segments())};
+  if (layout.ticket().empty() || tickets_.contains(layout.ticket())) return;
+
+  const pb::Ticket fields = verify_ticket(layout.ticket(), options_.ticket_key).value();
+  IssuedTicket& ticket = tickets_[layout.ticket()];
+  ticket = {layout.ticket(), fields, SegmentSet::decode_segments(fields.segments()),
+            simulator_.get_time()};
+  revoke_conflicting_tickets(ticket);
+  unexpired_tickets_.push_back(&ticket);
+  simulator_.schedule_event(options_.lease + get_max_drift(options_.lease),
+                            [this, &ticket] { expire_ticket(ticket); });
+}
+
+void FenceChecker::revoke_conflicting_tickets(const IssuedTicket& granted) {
+  for (IssuedTicket* ticket : unexpired_tickets_) {
+    // A paused server may send a reply of its own term after its successor's.
+    if (ticket->fields.file_id() != granted.fields.file_id() ||
+        ticket->fields.layout_id() == granted.fields.layout_id() ||
+        ticket->fields.term() > granted.fields.term()) {
+      continue;
+    }
+    for (const auto& segment : granted.segments.get_segments()) {
+      for (const auto& held : ticket->segments.get_segments()) {
+        if (std::min(segment.iomode, held.iomode) < pb::IOMODE_WRITE ||
+            std::max(segment.iomode, held.iomode) < pb::IOMODE_EXCLUSIVE) {
+          continue;
+        }
+        revoke_ticket(*ticket, segment.range.intersect(held.range), pb::IOMODE_WRITE,
+                      "a conflicting grant");
+      }
+    }
+  }
+}
+
+void FenceChecker::record_recall(const ObservedCall& call, const pb::Recall::Request& request) {
+  const FileId file_id = request.location().path().empty() ? request.location().base_id() : 0;
+  const ByteRange range = request.has_range() ? decode_range(request.range()) : kWholeFile;
+  for (IssuedTicket* ticket : unexpired_tickets_) {
+    const bool is_covered = request.client_id() != 0
+                                ? ticket->fields.client_id() == request.client_id()
+                                : ticket->fields.file_id() == file_id;
+    if (is_covered && ticket->issue_time < call.send_time) {
+      revoke_ticket(*ticket, range, pb::IOMODE_READ, "a completed recall");
+    }
+  }
+}
+
+void FenceChecker::revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomode iomode,
+                                 const char* cause) {
+  const auto is_same = [&](const Revocation& earlier) {
+    return earlier.range == range && earlier.iomode <= iomode;
+  };
+  if (range.is_empty() || std::ranges::any_of(ticket.revocations, is_same)) return;
+  ticket.revocations.push_back({range, iomode, simulator_.get_time(), cause});
+  for (const auto& segment : ticket.segments.get_segments()) {
+    const ByteRange overlap = segment.range.intersect(range);
+    if (overlap.is_empty() || segment.iomode < iomode) continue;
+    node_.post([=, this, &ticket] { replay_ticket(ticket, overlap.offset, segment.iomode); });
+    return;
+  }
+}
+
+void FenceChecker::expire_ticket(IssuedTicket& ticket) {
+  unexpired_tickets_.pop_front();
+  if (simulator_.get_random().draw_boolean(kExpiredReplayProbability)) {
+    revoke_ticket(ticket, kWholeFile, pb::IOMODE_READ, "expiry");
+  } else {
+    ticket.revocations.push_back({kWholeFile, pb::IOMODE_READ, simulator_.get_time(), "expiry"});
+  }
+}
+
+void FenceChecker::replay_ticket(const IssuedTicket& ticket, uint64_t offset, pb::Iomode iomode) {
+  report_.increment_counter("void tickets replayed");
+  const Striping striping{ticket.fields.stripe_unit(), ticket.fields.stripe_count()};
+  const auto send_to_all = [&]<typename M>(M, typename M::Request request, BufferList payload) {
+    request.set_ticket(ticket.bytes);
+    request.set_stripe(striping.get_stripe(offset));
+    for (const std::string& address : options_.data_server_addresses) {
+      std::ignore = get_channel(address).call<M>(request, 10s, payload);
+    }
+  };
+  if (iomode >= pb::IOMODE_WRITE) {
+    const BufferList payload{Buffer::copy_from("x")};
+    pb::Write::Request request;
+    *request.mutable_batch() =
+        encode_batch({ticket.fields.layout_id(), kReplayTransaction, replay_count_++},
+                     std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(payload));
+    send_to_all(pb::Write(), request, payload);
+  } else {
+    pb::Read::Request request;
+    request.add_offsets(offset);
+    request.add_lengths(1);
+    send_to_all(pb::Read(), request, {});
+  }
+}
+
+rpc::Channel& FenceChecker::get_channel(const std::string& address) {
+  rpc::ChannelPointer& channel = channels_[address];
+  if (channel == nullptr || !channel->is_open()) {
+    channel = rpc::Channel::create(node_, network_.connect(address), nullptr);
+  }
+  return *channel;
+}
+
+void FenceChecker::check_admission(const ObservedCall& call, const std::string& ticket,
+                                   ByteRange range, pb::Iomode iomode) {
+  const IssuedTicket& issued = tickets_.at(ticket);
+  const char* operation = iomode == pb::IOMODE_READ ? "READ" : "WRITE";
+  if (!issued.segments.covers(range, iomode)) {
+    report_.add_violation("I6: {} accepted a {} of [{}, {}) outside its ticket {}",
+                          call.callee->get_name(), operation, range.offset, range.end,
+                          issued.fields.ShortDebugString());
+  }
+  for (const Revocation& revocation : issued.revocations) {
+    if (iomode < revocation.iomode || !range.overlaps(revocation.range) ||
+        *call.receive_time <= revocation.time) {
+      continue;
+    }
+    report_.add_violation(
+        "P2: {} accepted a {} of [{}, {}) from {} after {} at {:.6f} s; ticket {}",
+        call.callee->get_name(), operation, range.offset, range.end, call.caller->get_name(),
+        revocation.cause, convert_to_seconds(revocation.time), issued.fields.ShortDebugString());
+    return;
+  }
+}
+
+// A client commits before it returns a range, so every new batch lies in the server's latest state.
+void FenceChecker::check_new_batch(const pb::Write::Request& request) {
+  const BatchId id = get_batch_id(request.batch());
+  if (!sent_batches_.emplace(id, request.stripe()).second) return;
+  for (const Extent& extent : decode_extents(request.batch())) {
+    if (layouts_[id.layout_id].segments.covers(get_range(extent), pb::IOMODE_WRITE)) continue;
+    report_.add_violation("stale grant: layout {} wrote {} bytes at {}, a range it had returned",
+                          id.layout_id, extent.length, extent.offset);
+  }
+}
+
+}  // namespace leasefs::simulation

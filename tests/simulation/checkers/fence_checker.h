@@ -1,0 +1,77 @@
+// Checks P2, I6 and I7 on the frames of a run, and that clients write only under a current grant.
+//
+// A ticket is void once a conflicting ticket was issued, an operator's recall or eviction that
+// covers it completed, or one lease has passed. No data server may accept I/O that it receives
+// later. (A recall counts only if it names a file id.) The checker also sends such I/O itself, as a
+// client that ignores the protocol would.
+#pragma once
+
+#include "protocol/admin.pb.h"
+#include "protocol/batch.h"
+#include "protocol/segments.h"
+#include "protocol/ticket.h"
+#include "rpc/channel.h"
+#include "simulation/checkers/frame_monitor.h"
+#include "simulation/checkers/report.h"
+
+namespace leasefs::simulation {
+
+// Marks the batches that the FenceChecker sends. No client commits this transaction.
+inline constexpr uint64_t kReplayTransaction = 1'000'000'000;
+
+class FenceChecker {
+ public:
+  struct Options {
+    TicketKey ticket_key{};
+    Duration lease{};
+    std::vector<std::string> data_server_addresses;
+  };
+
+  FenceChecker(Node& node, rpc::Network& network, FrameMonitor& monitor, Report& report,
+               Options options);
+
+ private:
+  // From `time` on, I/O on `range` that needs `iomode` or more must be refused.
+  struct Revocation {
+    ByteRange range;
+    pb::Iomode iomode;
+    SimulatedTime time;
+    const char* cause;
+  };
+  struct IssuedTicket {
+    std::string bytes;
+    pb::Ticket fields;
+    SegmentSet segments;
+    SimulatedTime issue_time;
+    std::vector<Revocation> revocations;
+  };
+  struct LayoutState {
+    std::pair<uint64_t, uint64_t> version;  // (term, seqid).
+    SegmentSet segments;
+  };
+
+  void record_layout(const pb::Layout& layout);
+  void revoke_conflicting_tickets(const IssuedTicket& granted);
+  void record_recall(const ObservedCall& call, const pb::Recall::Request& request);
+  void revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomode iomode, const char* cause);
+  void expire_ticket(IssuedTicket& ticket);
+  void replay_ticket(const IssuedTicket& ticket, uint64_t offset, pb::Iomode iomode);
+  rpc::Channel& get_channel(const std::string& address);
+  void check_admission(const ObservedCall& call, const std::string& ticket, ByteRange range,
+                       pb::Iomode iomode);
+  void check_new_batch(const pb::Write::Request& request);
+
+  Node& node_;
+  Simulator& simulator_;
+  rpc::Network& network_;
+  Report& report_;
+  Options options_;
+  std::map<std::string, IssuedTicket> tickets_;
+  std::deque<IssuedTicket*> unexpired_tickets_;  // In issue order.
+  std::map<LayoutId, LayoutState> layouts_;
+  std::set<std::pair<BatchId, uint32_t>> sent_batches_;
+  std::map<std::string, rpc::ChannelPointer> channels_;
+  uint32_t replay_count_ = 0;
+};
+
+}  // namespace leasefs::simulation

@@ -1,0 +1,225 @@
+#include "simulation/checkers/replica_checker.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "protocol/segments.h"
+
+namespace leasefs::simulation {
+
+ReplicaChecker::ReplicaChecker(FrameMonitor& monitor, Report& report, TicketKey ticket_key,
+                               uint32_t mirror_count)
+    : report_(report), ticket_key_(ticket_key), mirror_count_(mirror_count) {
+  observe_data_calls(monitor);
+  observe_metadata_calls(monitor);
+}
+
+void ReplicaChecker::observe_data_calls(FrameMonitor& monitor) {
+  monitor.observe_requests<pb::Write>(std::bind_front(&ReplicaChecker::record_batch, this));
+  monitor.observe_replies<pb::Read>(std::bind_front(&ReplicaChecker::check_read, this));
+  monitor.observe_replies<pb::Write>([this](auto& call, const auto& request, const auto&, auto&) {
+    Stripe& stripe = files_[get_file_id(request.ticket())].stripes[request.stripe()];
+    stripe.batches[get_batch_id(request.batch())].acknowledging_servers.insert(call.callee);
+  });
+  monitor.observe_replies<pb::Confirm>([this](auto& call, const auto& request, const auto&, auto&) {
+    const pb::Ticket ticket = verify_ticket(request.ticket(), ticket_key_).value();
+    Stripe& stripe = files_[ticket.file_id()].stripes[request.stripe()];
+    for (uint32_t sequence = 0; sequence < request.batch_count(); ++sequence) {
+      stripe.batches[{ticket.layout_id(), request.transaction(), sequence}]
+          .acknowledging_servers.insert(call.callee);
+    }
+  });
+}
+
+void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
+  monitor.observe_requests<pb::UpdateReplicas>([this](const auto& request, auto&) {
+    for (const pb::FileUpdate& file : request.files()) {
+      for (const auto& replica : file.replicas()) record_update(file.file_id(), replica);
+    }
+  });
+  monitor.observe_layouts([this](const pb::Layout& layout) {
+    if (!layout.has_view()) return;
+    const auto& versions = layout.view().stripe_versions();
+    files_[layout.file_id()].views.insert(
+        {layout.view().change_count(), layout.view().size(), {versions.begin(), versions.end()}});
+  });
+  monitor.observe_requests<pb::SetAttributes>(
+      [this](const auto& request, auto&) { requested_sizes_.insert(request.size()); });
+  monitor.observe_replies<pb::LayoutCommit>(
+      [this](auto&, const auto& request, const auto& reply, auto&) {
+        if (!reply.is_applied()) return;
+        applied_transactions_.emplace(request.layout_id(), request.transaction());
+      });
+  monitor.observe_errors<pb::LayoutCommit>([this](const auto& request, ErrorCode code) {
+    if (code != ErrorCode::kExpired && code != ErrorCode::kBadStateid) return;
+    report_.increment_counter("late commits refused");
+    refused_transactions_.emplace(request.layout_id(), request.transaction());
+  });
+}
+
+FileId ReplicaChecker::get_file_id(const std::string& ticket) const {
+  return verify_ticket(ticket, ticket_key_).value().file_id();
+}
+
+void ReplicaChecker::record_batch(const pb::Write::Request& request, const BufferList& payload) {
+  const BatchId id = get_batch_id(request.batch());
+  Batch& batch = files_[get_file_id(request.ticket())].stripes[request.stripe()].batches[id];
+  std::string bytes(concatenate_buffers(payload).get_view());
+  std::vector<Extent> extents = decode_batch(request.batch(), bytes.size()).value();
+  if (!batch.extents.empty() && (batch.extents != extents || batch.bytes != bytes)) {
+    report_.add_violation("I2: batch {}/{}/{} was resent with other content", id.layout_id,
+                          id.transaction, id.sequence);
+  }
+  batch.extents = std::move(extents);
+  batch.bytes = std::move(bytes);
+}
+
+void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& update) {
+  Stripe& stripe = files_[file_id].stripes[update.stripe()];
+  uint64_t version = update.records().first_version();
+  const std::vector<StripeRecord> records = decode_stripe_records(update.records()).value();
+  for (const StripeRecord& record : records) {
+    const auto [position, is_new] = stripe.records.emplace(version, record);
+    if (position->second != record) {
+      report_.add_violation("I10: file {} stripe {} has two different records for version {}",
+                            file_id, update.stripe(), version);
+    } else if (is_new && record.kind == pb::RECORD_ABORT) {
+      stripe.aborted_layouts.insert(record.subject);
+    } else if (is_new && record.kind == pb::RECORD_COMMIT) {
+      auto& versions = files_[file_id].commits[{record.subject, record.argument}];
+      if (!versions.emplace(update.stripe(), version).second) {
+        report_.add_violation("I1: transaction {}/{} was committed twice", record.subject,
+                              record.argument);
+      }
+      check_commit_record(file_id, update.stripe(), record);
+    }
+    ++version;
+  }
+}
+
+void ReplicaChecker::check_commit_record(FileId file_id, uint32_t stripe_index,
+                                         const StripeRecord& record) {
+  Stripe& stripe = files_[file_id].stripes[stripe_index];
+  const std::string name = fmt::format("transaction {}/{} of file {} stripe {}", record.subject,
+                                       record.argument, file_id, stripe_index);
+  if (stripe.aborted_layouts.contains(record.subject)) {
+    report_.add_violation("I1: {} was committed after its layout was aborted", name);
+  }
+  if (stripe.batches.contains({record.subject, record.argument, record.batch_count})) {
+    report_.add_violation("I1: {} was committed without batch {}", name, record.batch_count);
+  }
+  for (uint32_t sequence = 0; sequence < record.batch_count; ++sequence) {
+    const Batch& batch = stripe.batches[{record.subject, record.argument, sequence}];
+    if (batch.acknowledging_servers.size() >= mirror_count_) continue;
+    report_.add_violation("I1: {} was committed with batch {} on {} servers", name, sequence,
+                          batch.acknowledging_servers.size());
+  }
+}
+
+std::optional<std::vector<ReplicaChecker::VisibleExtent>> ReplicaChecker::list_visible_extents(
+    Stripe& stripe, uint64_t version) {
+  std::vector<VisibleExtent> extents;
+  for (uint64_t index = 1; index <= version; ++index) {
+    const auto position = stripe.records.find(index);
+    if (position == stripe.records.end()) return std::nullopt;
+    const StripeRecord& record = position->second;
+    if (record.kind == pb::RECORD_TRUNCATE) {
+      std::erase_if(extents, [&](auto& entry) { return entry.extent.offset >= record.subject; });
+      for (auto& [extent, layout_id, bytes] : extents) {
+        extent.length = std::min<uint64_t>(extent.length, record.subject - extent.offset);
+      }
+    }
+    if (record.kind != pb::RECORD_COMMIT) continue;
+    for (uint32_t sequence = 0; sequence < record.batch_count; ++sequence) {
+      const Batch& batch = stripe.batches[{record.subject, record.argument, sequence}];
+      const char* bytes = batch.bytes.data();
+      for (const Extent& extent : batch.extents) {
+        extents.push_back({extent, record.subject, bytes});
+        bytes += extent.length;
+      }
+    }
+  }
+  std::ranges::sort(extents, {}, [](const auto& entry) {
+    return std::pair{entry.extent.stamp, entry.layout_id};
+  });
+  return extents;
+}
+
+void ReplicaChecker::check_read(const ObservedCall& call, const pb::Read::Request& request,
+                                const pb::Read::Reply& reply, const BufferList& payload) {
+  const FileId file_id = get_file_id(request.ticket());
+  const auto report_read = [&](std::string_view problem) {
+    report_.add_violation("I5: {} read version {} of file {} stripe {} (min_version {}): {}",
+                          call.callee->get_name(), reply.version(), file_id, request.stripe(),
+                          request.min_version(), problem);
+  };
+  const auto extents =
+      list_visible_extents(files_[file_id].stripes[request.stripe()], reply.version());
+  if (!extents || reply.version() < request.min_version()) return report_read("invalid version");
+
+  std::string expected;
+  for (int index = 0; index < request.offsets_size(); ++index) {
+    const ByteRange range{request.offsets(index), request.offsets(index) + request.lengths(index)};
+    std::string piece(request.lengths(index), '\0');
+    for (const auto& [extent, layout_id, bytes] : *extents) {
+      const ByteRange overlap = range.intersect({extent.offset, extent.offset + extent.length});
+      if (overlap.is_empty()) continue;
+      std::copy_n(bytes + (overlap.offset - extent.offset), overlap.end - overlap.offset,
+                  piece.data() + (overlap.offset - range.offset));
+    }
+    expected += piece;
+  }
+  report_.increment_counter("replica reads checked");
+  const Buffer actual = concatenate_buffers(payload);
+  if (actual.get_view() == expected) return;
+  report_read(fmt::format("payload byte {} of offsets {} lengths {} is wrong",
+                          std::ranges::mismatch(expected, actual.get_view()).in1 - expected.begin(),
+                          request.offsets(), request.lengths()));
+}
+
+void ReplicaChecker::check_views_and_outcomes() {
+  for (auto& [file_id, file] : files_) {
+    const View* previous = nullptr;
+    for (const View& view : file.views) {
+      if (previous != nullptr &&
+          !std::ranges::equal(previous->versions, view.versions, std::less_equal())) {
+        report_.add_violation("P3: the stripe versions of file {} went from {} to {}", file_id,
+                              previous->versions, view.versions);
+      }
+      check_view(file_id, view);
+      previous = &view;
+    }
+    for (const auto& [id, versions] : file.commits) {
+      if (!refused_transactions_.contains(id) || applied_transactions_.contains(id)) continue;
+      report_.add_violation("I1: transaction {}/{} was both refused and committed", id.first,
+                            id.second);
+    }
+  }
+}
+
+void ReplicaChecker::check_view(FileId file_id, const View& view) {
+  File& file = files_[file_id];
+  for (const auto& [id, versions] : file.commits) {
+    const size_t included_count = std::ranges::count_if(
+        versions, [&](const auto& entry) { return entry.second <= view.versions.at(entry.first); });
+    if (included_count == 0 || included_count == versions.size()) continue;
+    report_.add_violation("I1: view {} of file {} includes a part of transaction {}/{}",
+                          view.change_count, file_id, id.first, id.second);
+  }
+  uint64_t data_end = 0;
+  for (uint32_t index = 0; index < view.versions.size(); ++index) {
+    const auto extents = list_visible_extents(file.stripes[index], view.versions[index]);
+    if (!extents) return;  // The file was deleted before its records were sent.
+    for (const auto& [extent, layout_id, bytes] : *extents) {
+      data_end = std::max(data_end, extent.offset + extent.length);
+    }
+  }
+  if (view.size == data_end || (view.size > data_end && requested_sizes_.contains(view.size))) {
+    return;
+  }
+  report_.add_violation("I4: view {} of file {} has size {}, but its data ends at {}",
+                        view.change_count, file_id, view.size, data_end);
+}
+
+}  // namespace leasefs::simulation
