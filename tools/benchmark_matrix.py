@@ -1,0 +1,212 @@
+#!/usr/bin/env python3
+"""Runs every access pattern through the library, the preload library and FUSE.
+
+Starts its own cluster. Each round measures the disk limit with fio and then every cell once, so
+that all cells see the same conditions. Prints a table, and the JSON result as the last line.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+MIRROR_COUNT = 2
+DISK_LIMIT = "disk limit"
+# Each mode writes new files and ends with them durable. Direct I/O from huge pages needs fewer
+# memory segments per request, which doubles the rate of some disks.
+FIO_MODES = {
+    "buffered": ["--bs=1M", "--fallocate=none"],
+    "buffered, periodic fdatasync": ["--bs=1M", "--fallocate=native", "--fdatasync=16"],
+    "direct": ["--bs=4M", "--fallocate=native", "--direct=1"],
+}
+FIO_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+
+
+class CommandError(Exception):
+    """A child process exited with an error."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Workload:
+    arguments: str  # Of `leasefs bench`.
+    fields: tuple[str, ...]  # The figures of its result that the table shows.
+
+
+@dataclasses.dataclass(frozen=True)
+class Interface:
+    name: str
+    arguments: list[str]
+    environment: dict[str, str] = dataclasses.field(default_factory=dict)
+
+
+def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
+    rates = ("write_mib_s", "read_mib_s")
+    checkpoint = f"checkpoint --size {size_mib}M"
+    return {
+        "segmented": Workload(checkpoint, rates),
+        "strided": Workload(f"{checkpoint} --pattern strided --read-pattern strided", rates),
+        "grid": Workload(f"{checkpoint} --pattern grid", rates),
+        "small-records": Workload(
+            f"checkpoint --size {size_mib * 4}K --pattern strided --record-size 48 "
+            "--records-per-call 1024", rates),
+        "rotation": Workload(f"{checkpoint} --repeat 3 --skew 0.5 --readers 4",
+                             ("write_mib_s", "reader_p99_s")),
+        "file-per-rank": Workload(
+            f"metadata --files-per-client 1 --file-size {size_mib * 1024 // client_count}K", rates),
+        "history": Workload("history --readers 4", ("records_per_s",)),
+        "small-files": Workload("metadata",
+                                ("create_per_s", "stat_per_s", "read_per_s", "remove_per_s")),
+    }
+
+
+def run_command(command: Sequence[object], environment: dict[str, str] | None = None) -> str:
+    """Returns the standard output of `command`, which runs with `environment` added."""
+    arguments = [str(argument) for argument in command]
+    process = subprocess.run(arguments, env={**os.environ, **(environment or {})}, text=True,
+                             capture_output=True, check=False)
+    if process.returncode != 0:
+        raise CommandError(f"{' '.join(arguments)} exited with {process.returncode}:\n"
+                           f"{process.stderr[-2000:]}{process.stdout[-2000:]}")
+    return process.stdout
+
+
+def measure_disk_limit(parent: Path, size_mib: int, job_count: int) -> dict[str, float]:
+    """Returns the MiB/s of user data that each fio mode would allow with mirroring."""
+    job_size_mib = max(4, MIRROR_COUNT * size_mib // job_count)
+    limits = {}
+    for mode, arguments in FIO_MODES.items():
+        with tempfile.TemporaryDirectory(dir=parent) as directory:
+            output = run_command(
+                ["fio", "--name=limit", f"--directory={directory}", "--rw=write", "--end_fsync=1",
+                 f"--numjobs={job_count}", f"--size={job_size_mib}M",
+                 "--group_reporting", "--output-format=json", *arguments], FIO_ENVIRONMENT)
+        limits[mode] = json.loads(output)["jobs"][0]["write"]["bw"] / 1024 / MIRROR_COUNT
+    return limits
+
+
+@contextlib.contextmanager
+def start_interfaces(options: argparse.Namespace, directory: Path) -> Iterator[list[Interface]]:
+    """Starts a cluster and its mounts in `directory`, and stops them on exit."""
+    cluster = directory / "cluster"
+    config = ["--config", str(cluster / "client.toml")]
+    with contextlib.ExitStack() as cleanups:
+        run_command([options.binary, "cluster", "up", "--dir", cluster,
+                     "--data-servers", options.data_servers])
+        cleanups.callback(run_command, [options.binary, "cluster", "down", "--dir", cluster])
+        mount_count = 0 if options.interfaces == ["library"] else options.mounts
+        mount_points = [directory / f"mount{index}" for index in range(mount_count)]
+        for mount_point in mount_points:
+            mount_point.mkdir()
+            run_command([options.binary, "mount", *config, mount_point])
+            cleanups.callback(run_command, ["fusermount3", "-u", "-z", mount_point])
+        mounts = ["--mount", ",".join(map(str, mount_points))]
+        preload = {"LD_PRELOAD": str(options.binary.parents[1] / "lib/libleasefs_preload.so"),
+                   "LEASEFS_CONFIG": config[1]}
+        if "preload" in options.interfaces and not Path(preload["LD_PRELOAD"]).exists():
+            raise CommandError(f"{preload['LD_PRELOAD']} does not exist")
+        interfaces = [Interface("library", config), Interface("preload", mounts, preload),
+                      Interface("fuse", mounts)]
+        yield [interface for interface in interfaces if interface.name in options.interfaces] + [
+            Interface(name, ["--mount", directories]) for name, directories in options.peer]
+
+
+def run_matrix(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
+    workloads = define_workloads(options.size_mib, options.clients)
+    limits = []
+    figures: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    with start_interfaces(options, directory) as interfaces:
+        for round_index in range(options.runs):
+            limits.append(measure_disk_limit(directory, options.size_mib, options.data_servers))
+            figures[f"{DISK_LIMIT}: write_mib_s"]["fio"].append(max(limits[-1].values()))
+            for name in options.workloads:
+                for interface in interfaces:
+                    print(f"round {round_index + 1}: {name}, {interface.name}", file=sys.stderr)
+                    result = json.loads(run_command(
+                        [options.binary, "bench", *workloads[name].arguments.split(), "--json",
+                         "--clients", options.clients, *interface.arguments],
+                        interface.environment))
+                    for field in workloads[name].fields:
+                        figures[f"{name}: {field}"][interface.name].append(result[field])
+    return {"clients": options.clients, "data_servers": options.data_servers,
+            "size_mib": options.size_mib, "fio_modes_mib_s": limits, "figures": figures}
+
+
+def format_cell(row_name: str, values: list[float], limits: list[float]) -> str:
+    """Returns the median and range, and for write rates the median share of the round's limit."""
+    precision = ".3g" if max(values) < 100 else ".0f"
+    text = (f"{statistics.median(values):{precision}} "
+            f"({min(values):{precision}}-{max(values):{precision}})")
+    if row_name.endswith("write_mib_s") and not row_name.startswith(DISK_LIMIT):
+        text += f" {statistics.median(value / limit for value, limit in zip(values, limits)):.0%}"
+    return text
+
+
+def format_table(figures: dict[str, dict[str, list[float]]]) -> str:
+    limits = figures[f"{DISK_LIMIT}: write_mib_s"]["fio"]
+    columns = list(dict.fromkeys(column for cells in figures.values() for column in cells))
+    rows = [["median (range), share of the limit", *columns], ["---"] * (len(columns) + 1)]
+    rows += [[name, *(format_cell(name, cells[column], limits) if column in cells else ""
+                      for column in columns)] for name, cells in figures.items()]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)
+
+
+def parse_peer(text: str) -> tuple[str, str]:
+    name, _, directories = text.partition("=")
+    if not directories:
+        raise argparse.ArgumentTypeError(f"'{text}' is not NAME=DIR[,DIR...]")
+    return name, directories
+
+
+def parse_count(text: str) -> int:
+    if not text.isdigit() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"'{text}' is not a positive integer")
+    return int(text)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("directory", type=Path, help="an existing directory on the disk to measure")
+    parser.add_argument("--binary", type=lambda text: Path(text).resolve(), help="leasefs program",
+                        default=REPOSITORY / "build/release/bin/leasefs")
+    for flag, default, description in [("--clients", 32, "writing clients"),
+                                       ("--data-servers", 8, "data servers, and fio jobs"),
+                                       ("--mounts", 8, "FUSE mounts"),
+                                       ("--size-mib", 2048, "size of a checkpoint"),
+                                       ("--runs", 3, "rounds")]:
+        parser.add_argument(flag, type=parse_count, default=default, help=description)
+    for flag, choices in [("--workloads", list(define_workloads(1, 1))),
+                          ("--interfaces", ["library", "preload", "fuse"])]:
+        parser.add_argument(flag, nargs="+", choices=choices, default=choices, help="cells to run")
+    parser.add_argument("--peer", type=parse_peer, action="append", default=[],
+                        metavar="NAME=DIR[,DIR...]", help="also measure this mounted file system")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_arguments()
+    try:
+        directory = Path(tempfile.mkdtemp(prefix="matrix-", dir=options.directory)).resolve()
+        print(f"working in {directory}, which is kept after an error", file=sys.stderr)
+        result = run_matrix(options, directory)
+    except (CommandError, OSError) as error:
+        sys.exit(f"benchmark_matrix: {error}")
+    shutil.rmtree(directory)
+    print(format_table(result["figures"]))
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
