@@ -1,0 +1,1 @@
+leasefs_add_test(client leasefs_client leasefs_simulation)

@@ -1,0 +1,166 @@
+// Batching, memory bounds, flow control and ordering of writes, without faults.
+#include "client_fixture.h"
+
+namespace leasefs::client {
+namespace {
+
+using WriteTest = ClientTest;
+
+TEST_F(WriteTest, RandomOverlappingWritesMatchAByteArray) {
+  for (const bool is_only_writer : {false, true}) {
+    metadata.grants_only_writer = is_only_writer;
+    std::string expected = load_contents();
+    const Handle handle = open_file(connect_session({.write_buffer_bytes = kMiB}), true);
+    uint64_t offset = 0;
+    for (int call = 0; call < 400; ++call) {
+      std::deque<std::string> buffers;
+      std::vector<WritePiece> pieces;
+      for (uint64_t count = 1 + metadata.node.generate_random() % 4; count > 0; --count) {
+        if (metadata.node.generate_random() % 3 == 0)
+          offset = metadata.node.generate_random() % kMiB;
+        const size_t max_length = size_t{1} << metadata.node.generate_random() % 18;
+        buffers.push_back(generate_bytes(1 + metadata.node.generate_random() % max_length));
+        pieces.push_back({offset, buffers.back()});
+        expected.resize(std::max(expected.size(), offset + buffers.back().size()));
+        expected.replace(offset, buffers.back().size(), buffers.back());
+        offset += buffers.back().size();
+      }
+      ASSERT_THAT(run_task(handle->write(pieces)), IsOk());
+      if (call % 97 == 0) ASSERT_THAT(run_task(handle->sync()), IsOk());
+    }
+    EXPECT_EQ(handle->get_attributes().size(), expected.size());
+    ASSERT_THAT(run_task(handle->close()), IsOk());
+    EXPECT_TRUE(load_contents() == expected);
+  }
+}
+
+TEST_F(WriteTest, CloseCommitsInOneRequest) {
+  store_bytes(10, "data");
+  const auto commits = metadata.get_requests<pb::LayoutCommit>();
+  ASSERT_EQ(commits.size(), 1);
+  EXPECT_TRUE(commits[0].close());
+  EXPECT_EQ(commits[0].end_offset(), 14);
+  EXPECT_THAT(commits[0].stripes(), testing::ElementsAre(0));
+  EXPECT_EQ(count_data_requests<pb::Confirm>(), 0);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutGet>(), 0);
+}
+
+TEST_F(WriteTest, SmallWritesShareABatchThatIsSentWithoutACommit) {
+  metadata.grants_only_writer = true;
+  const Handle handle = open_file(connect_session(), true);
+  for (uint64_t offset = 0; offset < 1000; offset += 10) {
+    auto write = start_task(write_bytes(handle, offset, "0123456789"));
+    EXPECT_TRUE(write.is_ready()) << "the only writer's small write suspended";
+  }
+  simulator.run_for(1s);
+  ASSERT_EQ(get_server(1).batches.size(), 1);
+  EXPECT_EQ(get_server(1).batches.begin()->second.extents.size(), 1);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 0);
+}
+
+TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
+  const Handle handle = open_file(connect_session({.write_buffer_bytes = kMiB}), true);
+  size_t sent_bytes = 0;
+  network.add_send_observer([&](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node)
+      sent_bytes += get_total_size(event.frame.payload);
+  });
+  get_server(1).node.set_paused(true);
+  const std::string bytes = generate_bytes(8 * kMiB);
+  auto write = start_task(write_bytes(handle, 0, bytes));
+  simulator.run_for(500ms);
+  auto sync = start_task(handle->sync());
+  simulator.run_for(500ms);
+  EXPECT_FALSE(write.is_ready());
+  EXPECT_LE(sent_bytes, kMiB + kStripeUnit);
+
+  get_server(1).node.set_paused(false);
+  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  ASSERT_THAT(run_task(std::move(sync)), IsOk());
+  std::set<ClusterTime> stamps;
+  for (const auto& [key, batch] : get_server(1).batches) {
+    for (const Extent& extent : batch.extents) stamps.insert(extent.stamp);
+  }
+  EXPECT_EQ(stamps.size(), 1);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 1);
+  EXPECT_TRUE(load_contents() == bytes);
+}
+
+TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
+  get_server(1).credit_bytes = kMiB;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), IsOk());
+  ASSERT_THAT(run_task(handle->sync()), IsOk());
+  size_t sent_count = 0;
+  network.add_send_observer([&](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) ++sent_count;
+  });
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), IsOk());
+  simulator.run_for(500ms);
+  EXPECT_EQ(sent_count, 1);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
+}
+
+TEST_F(WriteTest, WriteReturnsOnlyAfterClusterTimeHasPassedItsStamp) {
+  network.set_options({.delay = {2ms, 3ms}});
+  const std::array handles = {open_file(connect_session(), true),
+                              open_file(connect_session(), true)};
+  std::vector<ClusterTime> start_times;
+  for (int index = 0; index < 20; ++index) {
+    start_times.push_back(metadata.get_cluster_time());
+    ASSERT_THAT(run_task(write_bytes(handles[index % 2], index, std::string(2, 'a' + index))),
+                IsOk());
+  }
+  start_times.push_back(metadata.get_cluster_time());
+  for (const Handle& handle : handles) ASSERT_THAT(run_task(handle->close()), IsOk());
+  for (const auto& [key, batch] : get_server(1).batches) {
+    for (const Extent& extent : batch.extents) {
+      EXPECT_GE(extent.stamp, start_times.at(extent.offset));
+      EXPECT_LT(extent.stamp, start_times.at(extent.offset + 1));
+    }
+  }
+  EXPECT_EQ(load_contents(), "abcdefghijklmnopqrstt");
+}
+
+TEST_F(WriteTest, RelaxedWriteReturnsAtOnceAndItsCommitWaitsForTheStamp) {
+  network.set_options({.delay = {50ms, 50ms}});
+  const Handle handle = open_file(connect_session(), true, {.relaxed_ordering = true});
+  // Later probes are lost, so the clock interval stays wide while everything else is fast.
+  network.set_options({});
+  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
+  EXPECT_TRUE(start_task(write_bytes(handle, 0, "data")).is_ready());
+  ASSERT_THAT(run_task(handle->flush()), IsOk());
+  EXPECT_GT(metadata.get_cluster_time(), get_server(1).batches.begin()->second.extents[0].stamp);
+}
+
+TEST_F(WriteTest, ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout) {
+  const Handle handle = open_file(connect_session(), true);
+  store_bytes(0, "head");
+  auto first = start_task(handle->append("one"));
+  auto second = start_task(handle->append("two"));
+  EXPECT_EQ(run_task(std::move(first)).value(), 4);
+  EXPECT_EQ(run_task(std::move(second)).value(), 7);
+  ASSERT_THAT(run_task(handle->close()), IsOk());
+  ASSERT_EQ(metadata.count_requests<pb::LayoutGet>(), 1);
+  EXPECT_EQ(metadata.get_requests<pb::LayoutGet>()[0].iomode(), pb::IOMODE_EXCLUSIVE);
+  EXPECT_EQ(load_contents(), "headonetwo");
+}
+
+TEST_F(WriteTest, InvalidCallsFailAndLeaveTheHandleUsable) {
+  Session& session = connect_session();
+  const Handle handle = open_file(session, true);
+  EXPECT_THAT(run_task(write_bytes(open_file(session, false), 0, "x")),
+              HasErrorCode(ErrorCode::kBadHandle));
+  EXPECT_THAT(run_task(write_bytes(handle, kMaxFileSize, "x")),
+              HasErrorCode(ErrorCode::kFileTooLarge));
+  EXPECT_THAT(run_task(write_bytes(handle, UINT64_MAX, "xx")),
+              HasErrorCode(ErrorCode::kFileTooLarge));
+  EXPECT_THAT(run_task(write_bytes(handle, 100, "")), IsOk());
+  EXPECT_THAT(run_task(handle->close()), IsOk());
+  EXPECT_EQ(file.view.size(), 0);
+  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), HasErrorCode(ErrorCode::kBadHandle));
+}
+
+}  // namespace
+}  // namespace leasefs::client
