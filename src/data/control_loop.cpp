@@ -159,7 +159,9 @@ Task<> ControlLoop::run_housekeeping() {
 
 Task<> ControlLoop::send_heartbeat(rpc::ChannelPointer channel) {
   const pb::Heartbeat::Request request = make_heartbeat();
+  unacknowledged_report_count_ += request.reports_size();
   const auto response = co_await channel->call<pb::Heartbeat>(request, kCallTimeout);
+  unacknowledged_report_count_ -= request.reports_size();
   if (!response) {
     for (const pb::ReplicaReport& report : request.reports()) {
       server_.replicas.get_context().unreported.insert({report.file_id(), report.stripe()});
@@ -179,7 +181,8 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   add_reports(request);
   add_stored_files(request);
   request.set_is_ready(is_ready_ || (has_listing_ && server_.replicas.is_settled() &&
-                                     server_.replicas.get_context().unreported.empty()));
+                                     server_.replicas.get_context().unreported.empty() &&
+                                     unacknowledged_report_count_ == 0));
   const Storage& storage = server_.storage;
   request.set_capacity_bytes(storage.get_capacity_bytes());
   request.set_used_bytes(storage.get_used_bytes());

@@ -50,6 +50,7 @@ class ControlLoop {
   std::weak_ptr<rpc::Channel> channel_;  // The latest channel to the metadata server.
   uint64_t last_update_number_ = 0;      // On that channel.
   uint64_t last_report_number_ = 0;
+  size_t unacknowledged_report_count_ = 0;
   FileId last_listed_file_id_ = 0;
   LocalTime next_listing_time_;
   bool is_first_listing_ = true;
