@@ -8,6 +8,8 @@
 namespace leasefs::simulation {
 namespace {
 
+// No client reaches this transaction number.
+constexpr uint64_t kFirstReplayTransaction = 1'000'000'000;
 constexpr double kExpiredReplayProbability = 0.02;
 
 ByteRange get_range(const Extent& extent) {
@@ -20,6 +22,18 @@ std::vector<Extent> decode_extents(const pb::Batch& batch) {
 }
 
 }  // namespace
+
+ReplayedWrite make_replayed_write(const std::string& ticket, const pb::Ticket& fields,
+                                  uint64_t offset) {
+  ReplayedWrite write{.payload = {Buffer::copy_from("x")}};
+  write.request.set_ticket(ticket);
+  write.request.set_stripe(
+      Striping{fields.stripe_unit(), fields.stripe_count()}.get_stripe(offset));
+  *write.request.mutable_batch() =
+      encode_batch({fields.layout_id(), kFirstReplayTransaction + offset, 0},
+                   std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(write.payload));
+  return write;
+}
 
 FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& monitor, Report& report,
                            Options options)
@@ -39,7 +53,7 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
     }
   });
   monitor.observe_requests<pb::Write>([this](const auto& request, auto&) {
-    if (request.batch().transaction() != kReplayTransaction) check_new_batch(request);
+    if (request.batch().transaction() < kFirstReplayTransaction) check_new_batch(request);
   });
   monitor.observe_replies<pb::Write>([this](auto& call, const auto& request, const auto&, auto&) {
     for (const Extent& extent : decode_extents(request.batch())) {
@@ -130,26 +144,18 @@ void FenceChecker::expire_ticket(IssuedTicket& ticket) {
 
 void FenceChecker::replay_ticket(const IssuedTicket& ticket, uint64_t offset, pb::Iomode iomode) {
   report_.increment_counter("void tickets replayed");
-  const Striping striping{ticket.fields.stripe_unit(), ticket.fields.stripe_count()};
-  const auto send_to_all = [&]<typename M>(M, typename M::Request request, BufferList payload) {
-    request.set_ticket(ticket.bytes);
-    request.set_stripe(striping.get_stripe(offset));
-    for (const std::string& address : options_.data_server_addresses) {
-      std::ignore = get_channel(address).call<M>(request, 10s, payload);
+  const auto [write, payload] = make_replayed_write(ticket.bytes, ticket.fields, offset);
+  pb::Read::Request read;
+  read.set_ticket(ticket.bytes);
+  read.set_stripe(write.stripe());
+  read.add_offsets(offset);
+  read.add_lengths(1);
+  for (const std::string& address : options_.data_server_addresses) {
+    if (iomode >= pb::IOMODE_WRITE) {
+      std::ignore = get_channel(address).call<pb::Write>(write, 10s, payload);
+    } else {
+      std::ignore = get_channel(address).call<pb::Read>(read, 10s);
     }
-  };
-  if (iomode >= pb::IOMODE_WRITE) {
-    const BufferList payload{Buffer::copy_from("x")};
-    pb::Write::Request request;
-    *request.mutable_batch() =
-        encode_batch({ticket.fields.layout_id(), kReplayTransaction, replay_count_++},
-                     std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(payload));
-    send_to_all(pb::Write(), request, payload);
-  } else {
-    pb::Read::Request request;
-    request.add_offsets(offset);
-    request.add_lengths(1);
-    send_to_all(pb::Read(), request, {});
   }
 }
 

@@ -16,8 +16,14 @@
 
 namespace leasefs::simulation {
 
-// Marks the batches that the FenceChecker sends. No client commits this transaction.
-inline constexpr uint64_t kReplayTransaction = 1'000'000'000;
+struct ReplayedWrite {
+  pb::Write::Request request;
+  BufferList payload;
+};
+
+// Returns a WRITE of one byte at `offset` under `ticket`, in a transaction that is never committed.
+ReplayedWrite make_replayed_write(const std::string& ticket, const pb::Ticket& fields,
+                                  uint64_t offset);
 
 class FenceChecker {
  public:
@@ -71,7 +77,6 @@ class FenceChecker {
   std::map<LayoutId, LayoutState> layouts_;
   std::set<std::pair<BatchId, uint32_t>> sent_batches_;
   std::map<std::string, rpc::ChannelPointer> channels_;
-  uint32_t replay_count_ = 0;
 };
 
 }  // namespace leasefs::simulation
