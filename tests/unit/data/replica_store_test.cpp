@@ -239,6 +239,15 @@ TEST(ReplicaStoreCorruptionTest, NoFlippedBitGivesWrongBytes) {
   EXPECT_EQ(outcome_counts.size(), 3);
 }
 
+TEST(ReplicaStoreCrashTest, FirstAcknowledgementMakesLogNameDurable) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    StoreFixture fixture(seed);
+    get_value(fixture.simulator.run_task(fixture.start_write(1, 0, "abc")));
+    fixture.restart_after_power_loss();
+    ASSERT_TRUE(fixture.store->has_batch({1, 1, 0})) << "seed " << seed;
+  }
+}
+
 // Runs random writes, commits, snapshots and seals up to a random instant, then crashes.
 class CrashScenario : public StoreFixture {
  public:
