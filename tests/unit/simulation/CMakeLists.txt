@@ -1,1 +1,1 @@
-leasefs_add_test(simulator leasefs_simulation)
+leasefs_add_test(simulator leasefs_simulation_checkers)
