@@ -23,6 +23,17 @@ class FileView {
     ++generation_;
   }
 
+  // The reply to a closing commit has no view, so this one stays outdated until a later request
+  // brings one: pass the value of get_unseen_mark() from before that request to clear_unseen().
+  void add_unseen_commit(uint64_t end_offset) {
+    ++unseen_mark_;
+    unseen_end_ = std::max(unseen_end_, end_offset);
+  }
+  [[nodiscard]] uint64_t get_unseen_mark() const { return unseen_mark_; }
+  void clear_unseen(uint64_t mark) { unseen_end_ = mark == unseen_mark_ ? 0 : unseen_end_; }
+  // The end of the writes of such commits; 0 if the view includes all of them.
+  [[nodiscard]] uint64_t get_unseen_end() const { return unseen_end_; }
+
   // Returns the lowest version of `stripe` that a read may accept.
   [[nodiscard]] Result<uint64_t> get_min_version(uint32_t stripe) const {
     if (stripe >= static_cast<uint32_t>(view_.stripe_versions_size())) {
@@ -45,6 +56,8 @@ class FileView {
   pb::FileView view_;
   absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;  // Those ahead of view_.
   uint64_t generation_ = 0;
+  uint64_t unseen_mark_ = 0;
+  uint64_t unseen_end_ = 0;
 };
 
 }  // namespace leasefs::client

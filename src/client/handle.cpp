@@ -11,7 +11,7 @@ constexpr uint64_t kMaxReadBudget = 48 * kMiB;
 }  // namespace
 
 uint64_t SharedFile::get_size() const {
-  return std::max(view.get_size(), get_uncommitted_end());
+  return std::max({view.get_size(), view.get_unseen_end(), get_uncommitted_end()});
 }
 
 uint64_t SharedFile::get_uncommitted_end() const {
@@ -74,6 +74,7 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
                              range.end > file_->view.get_size() ? kMaxFileSize : range.end};
   if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
   CO_RETURN_IF_ERROR(layout_.get_status());
+  if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   if (!is_writable_) {
     if (pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize) {
       co_return co_await read_ahead_.read(pieces.front());
@@ -97,17 +98,11 @@ Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await layout_.call<pb::SetAttributes>(std::move(request)));
   if (reply.attributes().change_count() > file_->view.get_change_count() ||
-      reply.attributes().size() != file_->view.get_size()) {
+      reply.attributes().size() != file_->get_size()) {
     // The truncate has happened. If the layout has ended, the next one brings the new view.
     if (Status status = co_await layout_.refresh(); !status) layout_.end(std::move(status.error()));
   }
   co_return Status();
-}
-
-Task<Status> Handle::close() {
-  // The reply to a closing commit has no view, which the Session's other handles would need.
-  if (file_->handles.size() > 1) CO_RETURN_IF_ERROR(co_await writer_.commit());
-  co_return co_await writer_.commit(Writer::CommitMode::kClose);
 }
 
 Task<Status> Handle::return_range(ByteRange range) {

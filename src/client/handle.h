@@ -59,7 +59,6 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces, ByteRange range);
   Task<Status> sync();
   Task<Status> truncate(pb::SetAttributes::Request request);
-  Task<Status> close();
   Task<Status> return_range(ByteRange range);
 
   // Returns once the recall may be acknowledged; the commit and the return follow.

@@ -95,9 +95,11 @@ class Layout {
   Task<Result<typename M::Reply>> call(typename M::Request request) {
     if (!status_) co_return tl::unexpected(status_.error());
     request.set_layout_id(layout_id_);
+    const uint64_t unseen_mark = view_.get_unseen_mark();
     auto reply = co_await lease_->call<M>(std::move(request));
     if (!reply && is_revocation(reply.error())) end(reply.error());
     if constexpr (requires { reply->layout(); }) {
+      if (reply && reply->layout().has_view()) view_.clear_unseen(unseen_mark);
       if (reply && reply->has_layout()) apply_state(*reply->mutable_layout());
     }
     co_return reply;

@@ -118,7 +118,7 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_open());
     is_closed_ = true;
     const auto permit = co_await reopen_mutex_.acquire();
-    CO_RETURN_IF_ERROR(co_await handle_->close());
+    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit(Writer::CommitMode::kClose));
     co_return check_locks();
   }
 

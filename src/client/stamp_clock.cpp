@@ -3,10 +3,11 @@
 namespace leasefs::client {
 namespace {
 
-// A probe is requested once drift has added this much to the waits, so that the probe rate grows
-// only with the square root of the write rate.
-constexpr Duration kDriftCostPerProbe = 1ms;
-constexpr Duration kMinProbeInterval = 20ms;
+// A probe is requested once it might have saved this much waiting.
+constexpr Duration kAvoidableWaitPerProbe = 1ms;
+// The first probes of a writer follow each other quickly, to find a short round trip. After that,
+// this interval keeps 4,000 busy clients at 20,000 probes per second, for 20 us of drift per wait.
+constexpr Duration kMaxProbeInterval = 200ms;
 
 }  // namespace
 
@@ -34,8 +35,8 @@ Duration StampClock::get_ordering_delay(Stamp stamp) {
   // The stamp's own term decides: other clients may not have heard of a later one.
   const auto interval = link_.get_clock().get_interval(stamp.term, now);
   if (!interval || interval->earliest > stamp.time) return 0s;
-  account_for_drift(now);
   const Duration distance(stamp.time - interval->earliest + 1);
+  account_for_wait(now, distance);
   return distance + 2 * get_max_drift(distance);
 }
 
@@ -45,12 +46,15 @@ Task<> StampClock::wait_until_passed(Stamp stamp) {
   }
 }
 
-void StampClock::account_for_drift(LocalTime now) {
-  drift_cost_ += 2 * get_max_drift(now - probe_request_time_);
-  if (drift_cost_ < kDriftCostPerProbe) return;
-  link_.request_probe(kMinProbeInterval);
+void StampClock::account_for_wait(LocalTime now, Duration delay) {
+  const Duration age = now - probe_request_time_;
+  // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.
+  avoidable_wait_ += std::min(delay, 2 * get_max_drift(age) + delay / 8);
+  if (avoidable_wait_ < kAvoidableWaitPerProbe || age < probe_interval_) return;
+  link_.request_probe(probe_interval_ / 2);
   probe_request_time_ = now;
-  drift_cost_ = 0s;
+  avoidable_wait_ = 0s;
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
 }
 
 }  // namespace leasefs::client

@@ -29,14 +29,15 @@ class StampClock {
 
  private:
   [[nodiscard]] std::optional<ClusterTime> get_latest_time(uint64_t term) const;
-  void account_for_drift(LocalTime now);
+  void account_for_wait(LocalTime now, Duration delay);
 
   Runtime& runtime_;
   rpc::MetadataLink& link_;
   uint64_t term_ = 0;
   ClusterTime last_stamp_ = 0;
   LocalTime probe_request_time_ = runtime_.get_time();
-  Duration drift_cost_{};  // The part of the waits since then that a new probe could have saved.
+  Duration avoidable_wait_{};  // The part of the waits since then that a probe might have saved.
+  Duration probe_interval_ = 1ms;
 };
 
 }  // namespace leasefs::client

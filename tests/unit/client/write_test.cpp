@@ -123,6 +123,18 @@ TEST_F(WriteTest, WriteReturnsOnlyAfterClusterTimeHasPassedItsStamp) {
   EXPECT_EQ(load_contents(), "abcdefghijklmnopqrstt");
 }
 
+TEST_F(WriteTest, BusyWriterKeepsItsClockTightWithFewProbes) {
+  network.set_options({.delay = {5ms, 5ms}});
+  const Handle handle = open_file(connect_session(), true);
+  network.set_options({.delay = {25us, 25us}});
+  uint64_t write_count = 0;
+  for (const auto end = simulator.get_time() + 4s; simulator.get_time() < end; ++write_count) {
+    ASSERT_THAT(run_task(write_bytes(handle, write_count, "x")), IsOk());
+  }
+  EXPECT_GT(write_count, 4s / 80us);
+  EXPECT_LE(metadata.count_requests<pb::Probe>(), 30);
+}
+
 TEST_F(WriteTest, RelaxedWriteReturnsAtOnceAndItsCommitWaitsForTheStamp) {
   network.set_options({.delay = {50ms, 50ms}});
   const Handle handle = open_file(connect_session(), true, {.relaxed_ordering = true});
