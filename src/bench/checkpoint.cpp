@@ -142,13 +142,14 @@ Json summarize_run(const RunRecord& record, const CheckpointOptions& options) {
   }
   Json summary;
   if (!options.verify_only) {
-    std::vector<Json> repeats;
+    Json repeats = Json::array();
     for (size_t index = 0; index < options.repeat_count; ++index) {
       repeats.push_back(summarize_repeat(record, index, options));
     }
     summary["repeats"] = repeats;
-    const Json& worst = *std::ranges::max_element(
-        repeats, {}, [](const Json& repeat) { return repeat["stall_s"].get<double>(); });
+    const Json& worst = *std::max_element(
+        repeats.begin(), repeats.end(),
+        [](const Json& left, const Json& right) { return left["stall_s"] < right["stall_s"]; });
     for (const char* field : {"stall_s", "write_mib_s", "client_p50_s", "client_p99_s"}) {
       summary[field] = worst[field];
     }
