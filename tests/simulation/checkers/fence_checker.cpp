@@ -52,6 +52,11 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
       revoke_ticket(*ticket, kWholeFile, pb::IOMODE_READ, "eviction");
     }
   });
+  monitor.observe_requests<pb::LayoutReturn>([this](const auto& request, auto&) {
+    if (request.retained_iomode() != pb::IOMODE_WRITE) return;
+    layouts_[request.layout_id()].downgraded.raise_iomode(decode_range(request.range()),
+                                                          pb::IOMODE_WRITE);
+  });
   monitor.observe_requests<pb::Write>([this](const auto& request, auto&) {
     if (request.batch().transaction() < kFirstReplayTransaction) check_new_batch(request);
   });
@@ -71,7 +76,10 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
 void FenceChecker::record_layout(const pb::Layout& layout) {
   LayoutState& state = layouts_[layout.layout_id()];
   const std::pair version{layout.term(), layout.seqid()};
-  if (version >= state.version) state = {version, SegmentSet::decode_segments(layout.segments())};
+  if (version >= state.version) {
+    state.version = version;
+    state.segments = SegmentSet::decode_segments(layout.segments());
+  }
   if (layout.ticket().empty() || tickets_.contains(layout.ticket())) return;
 
   const pb::Ticket fields = verify_ticket(layout.ticket(), options_.ticket_key).value();
@@ -92,14 +100,17 @@ void FenceChecker::revoke_conflicting_tickets(const IssuedTicket& granted) {
         ticket->fields.term() > granted.fields.term()) {
       continue;
     }
+    const SegmentSet& downgraded = layouts_[ticket->fields.layout_id()].downgraded;
     for (const auto& segment : granted.segments.get_segments()) {
       for (const auto& held : ticket->segments.get_segments()) {
-        if (std::min(segment.iomode, held.iomode) < pb::IOMODE_WRITE ||
-            std::max(segment.iomode, held.iomode) < pb::IOMODE_EXCLUSIVE) {
-          continue;
+        const ByteRange overlap = segment.range.intersect(held.range);
+        // After a downgrade the old ticket permits no more than its holder has retained.
+        const bool is_held_exclusively =
+            held.iomode == pb::IOMODE_EXCLUSIVE && !downgraded.overlaps(overlap, pb::IOMODE_WRITE);
+        if (std::min(segment.iomode, held.iomode) >= pb::IOMODE_WRITE &&
+            (segment.iomode == pb::IOMODE_EXCLUSIVE || is_held_exclusively)) {
+          revoke_ticket(*ticket, overlap, pb::IOMODE_WRITE, "a conflicting grant");
         }
-        revoke_ticket(*ticket, segment.range.intersect(held.range), pb::IOMODE_WRITE,
-                      "a conflicting grant");
       }
     }
   }

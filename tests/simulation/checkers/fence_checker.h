@@ -54,6 +54,8 @@ class FenceChecker {
   struct LayoutState {
     std::pair<uint64_t, uint64_t> version;  // (term, seqid).
     SegmentSet segments;
+    // The ranges that it has ever lowered from IOMODE_EXCLUSIVE to IOMODE_WRITE.
+    SegmentSet downgraded;
   };
 
   void record_layout(const pb::Layout& layout);
