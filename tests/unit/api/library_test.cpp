@@ -187,7 +187,8 @@ TEST_F(LibraryTest, BadArgumentsGetAnErrorThatNamesTheCause) {
   EXPECT_EQ(leasefs_readlink(client.get_handle(), path.c_str(), &byte, 1), -EINVAL);
   EXPECT_EQ(leasefs_disconnect(client.get_handle()), -EBUSY);
   EXPECT_EQ(catch_errno([&] { std::ignore = client.open(path, O_WRONLY | O_APPEND); }), EINVAL);
-  EXPECT_EQ(catch_errno([&] { std::ignore = client.open(path, O_RDWR | O_CREAT | O_EXCL); }), EEXIST);
+  EXPECT_EQ(catch_errno([&] { std::ignore = client.open(path, O_RDWR | O_CREAT | O_EXCL); }),
+            EEXIST);
   EXPECT_NE(catch_errno([] { const leasefs::Client missing("missing.toml"); }), 0);
   EXPECT_THAT(leasefs_get_error_message(), HasSubstr("missing.toml"));
   file.close();

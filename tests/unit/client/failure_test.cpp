@@ -46,7 +46,7 @@ TEST_F(FailureTest, BatchesUnderTwoIncarnationsAreConfirmedBeforeTheCommit) {
   simulator.run_for(1s);
   get_server(1).batches.clear();
   ++get_server(1).incarnation;
-  ASSERT_THAT(run_task(write_bytes(handle, 0, bytes.substr(0, 10))), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), IsOk());
   expect_close_to_save_bytes();
 }
 
