@@ -1,0 +1,131 @@
+#include "metadata/active_service.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 500ms;
+// Beyond either limit the server refuses new work.
+constexpr uint64_t kMaxPendingJournalBytes = 32 * kMiB;
+constexpr size_t kMaxRunningRequestCount = 131'072;
+
+template <typename Request>
+const pb::RequestContext& get_context(const Request& request) {
+  if constexpr (requires { request.context(); }) {
+    return request.context();
+  } else {
+    return pb::RequestContext::default_instance();
+  }
+}
+
+}  // namespace
+
+ActiveService::ActiveService(Runtime& runtime, journal::Journal& journal, State& state,
+                             const MetadataServerOptions& options, Metrics& metrics, uint64_t term,
+                             rpc::Dispatcher& dispatcher)
+    : dispatcher_(dispatcher), term_(runtime, journal, state, options, metrics, term) {
+  add_handlers();
+  scope_.spawn(run_maintenance());
+}
+
+template <typename M, typename Service, typename Function>
+void ActiveService::add_handler(Policy policy, Service& service, Function function) {
+  prometheus::Histogram& durations = term_.metrics.get_request_histogram(M::descriptor()->name());
+  dispatcher_.add_handler<M>(policy.role, [=, this, &service, &durations](rpc::Call<M> call) {
+    return serve_call<M>(std::move(call), policy, service, function, durations);
+  });
+}
+
+template <typename M, typename Service, typename Function>
+Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Policy policy,
+                                                         Service& service, Function function,
+                                                         prometheus::Histogram& durations) {
+  const LocalTime start_time = term_.runtime.get_time();
+  const Result<Caller> caller =
+      admit_request(std::move(call.channel), get_context(call.request), policy);
+  Result<typename M::Reply> reply;
+  if (!caller) {
+    reply = tl::unexpected(caller.error());
+  } else {
+    auto result = (service.*function)(*caller, call.request);
+    if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
+      reply = std::move(result);
+    } else {
+      reply = co_await result;
+    }
+    sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
+  }
+  // Errors reveal state too.
+  co_await term_.wait_until_durable();
+  durations.Observe(convert_to_seconds(term_.runtime.get_time() - start_time));
+  if (!reply) co_return tl::unexpected(std::move(reply.error()));
+  co_return rpc::Response<M>(std::move(*reply));
+}
+
+Result<Caller> ActiveService::admit_request(rpc::ChannelPointer channel,
+                                            const pb::RequestContext& context, Policy policy) {
+  if (policy.is_refused_under_overload &&
+      (term_.get_pending_bytes() > kMaxPendingJournalBytes ||
+       dispatcher_.get_running_count() > kMaxRunningRequestCount)) {
+    term_.metrics.overload_refusals.Increment();
+    return make_error(ErrorCode::kRetryLater, "metadata server {} is overloaded",
+                      term_.options.name);
+  }
+  ASSIGN_OR_RETURN(Caller caller, identify_caller(std::move(channel), context));
+  if (policy.needs_lease) RETURN_IF_ERROR(sessions_.start_request(caller, context));
+  return caller;
+}
+
+void ActiveService::add_handlers() {
+  constexpr Policy kAnyPeer;
+  constexpr Policy kEssential{.needs_lease = true};
+  constexpr Policy kNewWork{.needs_lease = true, .is_refused_under_overload = true};
+  constexpr Policy kOperator{.role = rpc::Role::kOperator};
+  constexpr Policy kServer{.role = rpc::Role::kServer};
+
+  add_handler<pb::Stat>(kNewWork, attributes_, &AttributeService::stat_inode);
+  add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
+  add_handler<pb::GetExtendedAttributes>(kNewWork, attributes_,
+                                         &AttributeService::get_extended_attributes);
+  add_handler<pb::SetExtendedAttribute>(kNewWork, attributes_,
+                                        &AttributeService::set_extended_attribute);
+  add_handler<pb::MakeNode>(kNewWork, names_, &NamespaceService::make_node);
+  add_handler<pb::Link>(kNewWork, names_, &NamespaceService::link_inode);
+  add_handler<pb::Remove>(kNewWork, names_, &NamespaceService::remove_name);
+  add_handler<pb::Rename>(kNewWork, names_, &NamespaceService::rename_entry);
+  add_handler<pb::ReadDirectory>(kNewWork, names_, &NamespaceService::read_directory);
+  add_handler<pb::StatFileSystem>(kAnyPeer, names_, &NamespaceService::stat_file_system);
+  add_handler<pb::SetLock>(kNewWork, locks_, &LockService::set_lock);
+  add_handler<pb::TestLock>(kNewWork, locks_, &LockService::test_lock);
+
+  add_handler<pb::Connect>(kAnyPeer, leases_, &LeaseService::connect_client);
+  add_handler<pb::Renew>(kEssential, leases_, &LeaseService::renew_lease);
+  add_handler<pb::Disconnect>(kEssential, leases_, &LeaseService::disconnect_client);
+  add_handler<pb::Open>(kNewWork, layouts_, &LayoutService::open_file);
+  add_handler<pb::LayoutGet>(kNewWork, layouts_, &LayoutService::get_layout);
+  add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
+  add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
+  add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);
+  add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
+
+  add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
+  add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
+
+  add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);
+  add_handler<pb::GetStatus>(kAnyPeer, status_, &StatusService::get_status);
+  add_handler<pb::DescribeLayout>(kAnyPeer, status_, &StatusService::describe_layout);
+  add_handler<pb::Recall>(kOperator, operations_, &OperatorService::recall_layouts);
+  add_handler<pb::Evict>(kOperator, operations_, &OperatorService::evict_client);
+  add_handler<pb::SetDraining>(kOperator, operations_, &OperatorService::set_draining);
+  add_handler<pb::Rebalance>(kOperator, operations_, &OperatorService::start_rebalance);
+  add_handler<pb::StartScrub>(kOperator, operations_, &OperatorService::start_scrub);
+}
+
+Task<> ActiveService::run_maintenance() {
+  while (true) {
+    status_.update_gauges();
+    co_await sleep_for(term_.runtime, kMaintenanceInterval);
+    term_.maintain_settings();
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,74 @@
+// Everything that exists only while this server is active. One instance serves one term.
+#pragma once
+
+#include "metadata/attribute_service.h"
+#include "metadata/commit_service.h"
+#include "metadata/control_service.h"
+#include "metadata/layout_service.h"
+#include "metadata/lock_service.h"
+#include "metadata/namespace_service.h"
+#include "metadata/operator_service.h"
+#include "metadata/status_service.h"
+#include "metadata/sync_read_service.h"
+
+namespace leasefs::metadata {
+
+class ActiveService {
+ public:
+  // Adds its handlers to `dispatcher`, which must be destroyed before this object.
+  ActiveService(Runtime& runtime, journal::Journal& journal, State& state,
+                const MetadataServerOptions& options, Metrics& metrics, uint64_t term,
+                rpc::Dispatcher& dispatcher);
+
+  Term& get_term() { return term_; }
+  void handle_closed_channel(const rpc::Channel& channel) {
+    servers_.handle_closed_channel(channel);
+  }
+
+ private:
+  struct Policy {
+    rpc::Role role = rpc::Role::kClient;
+    bool needs_lease = false;
+    bool is_refused_under_overload = false;
+  };
+
+  void add_handlers();
+  // `function` takes the Caller and M::Request, and returns Result<M::Reply> or a Task of it.
+  template <typename M, typename Service, typename Function>
+  void add_handler(Policy policy, Service& service, Function function);
+  template <typename M, typename Service, typename Function>
+  Task<Result<rpc::Response<M>>> serve_call(rpc::Call<M> call, Policy policy, Service& service,
+                                            Function function, prometheus::Histogram& durations);
+  Result<Caller> admit_request(rpc::ChannelPointer channel, const pb::RequestContext& context,
+                               Policy policy);
+  Task<> run_maintenance();
+
+  rpc::Dispatcher& dispatcher_;
+  Term term_;
+  Sessions sessions_{term_};
+  DataServers servers_{term_};
+  Grace grace_{term_};
+  Fences fences_{term_, servers_};
+  Recalls recalls_{term_, sessions_};
+  Arbiter arbiter_{term_, recalls_, fences_};
+  LayoutEncoder encoder_{term_, sessions_, recalls_, grace_};
+  ReplicaTracker tracker_{term_};
+  UpdateStream updates_{term_, servers_, tracker_};
+  Census census_{term_, servers_};
+  Repair repair_{term_, servers_, tracker_, census_};
+  Rebalancer rebalancer_{term_, servers_, census_, repair_};
+
+  LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
+  NamespaceService names_{term_, sessions_, servers_};
+  AttributeService attributes_{term_, sessions_, arbiter_};
+  LockService locks_{term_, sessions_};
+  LayoutService layouts_{term_, sessions_, servers_, grace_, arbiter_, encoder_, repair_};
+  CommitService commits_{term_, sessions_, servers_, encoder_};
+  SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
+  ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
+  StatusService status_{term_, sessions_, servers_, grace_, leases_, census_, repair_, rebalancer_};
+  OperatorService operations_{term_, servers_, fences_, arbiter_, leases_, repair_};
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

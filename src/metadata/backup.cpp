@@ -1,0 +1,42 @@
+#include "metadata/backup.h"
+
+#include "metadata/snapshot.h"
+#include "metadata/state.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
+constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
+constexpr Duration kRestoreTimeGap = std::chrono::years(2);
+
+Status remove_all_clients(State& state) {
+  stored::Record record;
+  record.set_format_version(kFormatVersion);
+  for (const auto& [client_id, client] : state.clients) {
+    record.add_mutations()->mutable_end_lease()->set_client_id(client_id);
+    record.add_mutations()->set_remove_client(client_id);
+  }
+  RETURN_IF_ERROR(apply_record(state, record));
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> prepare_restored_state(std::string_view snapshot,
+                                           std::span<const std::string> records) {
+  State state;
+  RETURN_IF_ERROR(restore_snapshot(snapshot, state));
+  for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
+  RETURN_IF_ERROR(remove_all_clients(state));
+  state.next_id += kRestoreIdGap;
+  for (stored::Server& server : state.servers) {
+    server.set_boot_id(0);
+    server.set_incarnation(state.next_id++);
+  }
+  for (auto& [file_id, file] : state.files) file.placement.epoch += kRestoreEpochGap;
+  state.settings.set_time_ceiling(state.settings.time_ceiling() + kRestoreTimeGap.count());
+  return serialize_snapshot(state);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,17 @@
+// Turns a backup of the journal into a state that can replace a journal which had advanced further.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/result.h"
+
+namespace leasefs::metadata {
+
+// Applies `records` to `snapshot`, drops every client, and advances the id counter, the
+// incarnations, the epochs and the cluster time beyond any value that the lost part of the journal
+// can have used. Returns the new snapshot.
+Result<std::string> prepare_restored_state(std::string_view snapshot,
+                                           std::span<const std::string> records);
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,62 @@
+// A rate-limited scan of every placement, for status, repair and rebalance.
+#pragma once
+
+#include "metadata/data_servers.h"
+
+namespace leasefs::metadata {
+
+// Returns the pause after a scan of `stripe_count` stripes that keeps scans below a few percent of
+// the server's time.
+constexpr Duration get_scan_interval(size_t stripe_count) {
+  return Duration(200 * stripe_count);
+}
+
+// Estimates the size of one replica from the size of its file; 0 for a stripe without data.
+uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
+
+struct CensusResult {
+  struct ServerLoad {
+    uint64_t placed_count = 0;
+    uint64_t replica_count = 0;  // With data.
+    double estimated_bytes = 0;
+  };
+
+  // Returns a zero load for a server that has registered since the scan.
+  [[nodiscard]] ServerLoad get_load(ServerId id) const {
+    return id <= loads.size() ? loads[id - 1] : ServerLoad();
+  }
+
+  std::vector<ServerLoad> loads;
+  uint64_t degraded_stripe_count = 0;
+  uint64_t syncing_replica_count = 0;
+  // Files whose placement may have to change, the most urgent first: those with missing or extra
+  // replicas, then idle files on draining servers, then written ones.
+  std::vector<FileId> irregular_file_ids;
+};
+
+class Census {
+ public:
+  Census(const Term& term, const DataServers& servers) : term_(term), servers_(servers) {}
+
+  [[nodiscard]] bool may_scan() const { return term_.runtime.get_time() >= next_scan_time_; }
+  // Scans, unless the last scan was too recent.
+  const CensusResult& refresh_result();
+  [[nodiscard]] const CensusResult& get_last_result() const { return result_; }
+  // Lets the next refresh_result() scan in any case.
+  void discard_result() { next_scan_time_ = LocalTime::min(); }
+
+ private:
+  struct FileCondition {
+    bool needs_repair = false;
+    bool needs_drain = false;
+  };
+
+  FileCondition count_file(const File& file);
+
+  const Term& term_;
+  const DataServers& servers_;
+  CensusResult result_;
+  LocalTime next_scan_time_ = LocalTime::min();
+};
+
+}  // namespace leasefs::metadata

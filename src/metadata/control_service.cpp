@@ -1,0 +1,43 @@
+#include "metadata/control_service.h"
+
+namespace leasefs::metadata {
+
+Result<pb::Register::Reply> ControlService::register_server(const Caller& caller,
+                                                            const pb::Register::Request& request) {
+  Result<ServerId> server_id = servers_.identify_server(*caller.channel);
+  // A repeated REGISTER on one channel changes nothing.
+  if (!server_id) {
+    server_id = servers_.register_server(caller.channel, request);
+    RETURN_IF_ERROR(server_id);
+    fences_.restart_delivery(*server_id);
+    updates_.restart_stream(*server_id, request.needs_listing());
+  }
+  pb::Register::Reply reply;
+  reply.set_server_id(*server_id);
+  reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
+  reply.set_cluster_id(term_.state.settings.cluster_id());
+  return reply;
+}
+
+Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
+    const Caller& caller, const pb::Heartbeat::Request& request) {
+  ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
+  // The reports come first: once the server is up, its in-sync replicas are relied on.
+  for (const pb::ReplicaReport& report : request.reports()) {
+    tracker_.process_report(server_id, report);
+    if (report.has_failed()) repair_.schedule_file(report.file_id());
+  }
+  for (FileId file_id : request.stored_file_ids()) {
+    // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
+    if (file_id < term_.state.next_id) updates_.queue_file(server_id, file_id);
+  }
+  pb::Heartbeat::Reply reply;
+  reply.set_term(term_.number);
+  reply.set_serve_until(servers_.record_heartbeat(server_id, request));
+  fences_.encode_pending_fences(server_id, *reply.mutable_fences());
+  reply.set_scrub_id(term_.state.settings.scrub_id());
+  reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());
+  return reply;
+}
+
+}  // namespace leasefs::metadata

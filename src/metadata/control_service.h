@@ -1,0 +1,36 @@
+// The methods of data servers: REGISTER and HEARTBEAT.
+#pragma once
+
+#include "metadata/fences.h"
+#include "metadata/repair.h"
+#include "metadata/sessions.h"
+#include "metadata/update_stream.h"
+
+namespace leasefs::metadata {
+
+class ControlService {
+ public:
+  ControlService(Term& term, DataServers& servers, Fences& fences, ReplicaTracker& tracker,
+                 UpdateStream& updates, Repair& repair)
+      : term_(term),
+        servers_(servers),
+        fences_(fences),
+        tracker_(tracker),
+        updates_(updates),
+        repair_(repair) {}
+
+  Result<pb::Register::Reply> register_server(const Caller& caller,
+                                              const pb::Register::Request& request);
+  Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
+                                                 const pb::Heartbeat::Request& request);
+
+ private:
+  Term& term_;
+  DataServers& servers_;
+  Fences& fences_;
+  ReplicaTracker& tracker_;
+  UpdateStream& updates_;
+  Repair& repair_;
+};
+
+}  // namespace leasefs::metadata

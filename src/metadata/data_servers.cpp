@@ -1,0 +1,246 @@
+#include "metadata/data_servers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+// A server whose connection has closed is down unless it registers again within this time.
+constexpr Duration kReconnectTimeout = 300ms;
+// A data server needs up to two seconds to notice that the previous term's server is silent.
+constexpr Duration kMinRegistrationTimeout = 4s;
+// New files wait at most this long for a minority of servers to register in a new term.
+constexpr Duration kMinorityRegistrationWait = 1s;
+// Multiplies failure_timeout while more than a quarter of the servers are slow together.
+constexpr int kOverloadTimeoutFactor = 10;
+constexpr size_t kMaxLabelLength = 255;
+
+Status check_registration(const pb::Register::Request& request, uint64_t cluster_id) {
+  if (request.name().empty() || request.address().empty() ||
+      std::max({request.name().size(), request.address().size(), request.failure_domain().size()}) >
+          kMaxLabelLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name and address must have 1 to {0} bytes, failure_domain at most {0}",
+                      kMaxLabelLength);
+  }
+  if (request.cluster_id() != 0 && request.cluster_id() != cluster_id) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "the disk of data server {} belongs to cluster {:016x}, not to {:016x}",
+                      request.name(), request.cluster_id(), cluster_id);
+  }
+  return {};
+}
+
+Duration get_registration_timeout(const MetadataServerOptions& options) {
+  return std::max(kMinRegistrationTimeout, 2 * options.failure_timeout);
+}
+
+}  // namespace
+
+DataServers::DataServers(Term& term) : term_(term), map_version_(term.number << 32) {
+  for (const stored::Server& stored : term.state.servers) {
+    track_server(stored.server_id());
+    servers_.back().serve_until = term.get_inherited_expiry();
+  }
+  scope_.spawn(run_failure_detector());
+}
+
+void DataServers::track_server(ServerId id) {
+  const LocalTime now = term_.runtime.get_time();
+  if (id > servers_.size()) {
+    servers_.push_back({.id = id,
+                        .health_change_time = now,
+                        .connect_deadline = now + get_registration_timeout(term_.options)});
+  }
+  const stored::Server& stored = term_.state.get_server(id);
+  ids_by_name_[stored.name()] = id;
+  servers_[id - 1].domain_index =
+      domain_indexes_.try_emplace(stored.failure_domain(), domain_indexes_.size()).first->second;
+  ++map_version_;
+}
+
+Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel,
+                                              const pb::Register::Request& request) {
+  RETURN_IF_ERROR(check_registration(request, term_.state.settings.cluster_id()));
+  const ServerId id = find_server_id(request.name()).value_or(servers_.size() + 1);
+  if (id > kMaxServerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} data servers",
+                      kMaxServerCount);
+  }
+  const stored::Server previous =
+      term_.state.has_server(id) ? term_.state.get_server(id) : stored::Server();
+  stored::Record record;
+  stored::Server& stored = *record.add_mutations()->mutable_put_server() = previous;
+  stored.set_server_id(id);
+  stored.set_name(request.name());
+  stored.set_address(request.address());
+  stored.set_failure_domain(request.failure_domain().empty() ? request.name()
+                                                             : request.failure_domain());
+  if (previous.incarnation() == 0 || previous.boot_id() != request.boot_id()) {
+    stored.set_boot_id(request.boot_id());
+    stored.set_incarnation(term_.allocate_id(record));
+    spdlog::info("data server {} has started at {}", request.name(), request.address());
+  }
+  if (stored.SerializeAsString() != previous.SerializeAsString()) {
+    term_.write_record(std::move(record));
+    track_server(id);
+  }
+
+  DataServer& server = servers_[id - 1];
+  if (server.channel && server.channel != channel) server.channel->close();
+  server.channel = channel;
+  channel->set_owner_id(id);
+  if (server.is_up()) set_health(server, Health::kConnecting);
+  server.connect_deadline =
+      std::max(server.connect_deadline, server.health_change_time + term_.options.failure_timeout);
+  return id;
+}
+
+Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const {
+  const uint64_t id = channel.get_owner_id();
+  if (id == 0 || id > servers_.size() || servers_[id - 1].channel.get() != &channel) {
+    return make_error(ErrorCode::kInvalidArgument, "the request needs a preceding REGISTER");
+  }
+  return static_cast<ServerId>(id);
+}
+
+ClusterTime DataServers::record_heartbeat(ServerId id, const pb::Heartbeat::Request& request) {
+  DataServer& server = servers_[id - 1];
+  const bool was_full = server.report.is_full();
+  server.report = request;
+  server.report.mutable_reports()->DeleteSubrange(0, request.reports_size());
+  server.report.clear_stored_file_ids();
+
+  const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
+  const bool is_stalled = stall >= term_.options.failure_timeout / 2;
+  if (request.is_ready()) {
+    server.last_progress_time =
+        std::max(server.last_progress_time, term_.runtime.get_time() - stall);
+    if (server.health == Health::kConnecting || !is_stalled) set_health(server, Health::kUp);
+  }
+  if (request.is_full() != was_full) notify_observers();
+  // A server with a hung disk cannot acknowledge fences, so its serve_until must be able to pass.
+  if (server.health != Health::kDown || !is_stalled) {
+    server.serve_until = std::max(server.serve_until, term_.issue_expiry());
+  }
+  return server.serve_until;
+}
+
+void DataServers::handle_closed_channel(const rpc::Channel& channel) {
+  const Result<ServerId> id = identify_server(channel);
+  if (!id) return;
+  DataServer& server = servers_[*id - 1];
+  const LocalTime deadline = term_.runtime.get_time() + kReconnectTimeout;
+  server.connect_deadline = server.is_up() ? deadline : std::min(server.connect_deadline, deadline);
+  if (server.is_up()) set_health(server, Health::kConnecting);
+}
+
+void DataServers::suspect_server(ServerId id, Duration duration) {
+  servers_[id - 1].suspected_until = term_.runtime.get_time() + duration;
+}
+
+void DataServers::set_health(DataServer& server, Health health, std::string reason) {
+  if (server.health == health) return;
+  const std::string& name = term_.state.get_server(server.id).name();
+  if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
+  if (server.health == Health::kDown) spdlog::info("data server {} is up again", name);
+  if (health == Health::kDown || server.health == Health::kDown) ++map_version_;
+  server.health = health;
+  server.health_change_time = term_.runtime.get_time();
+  server.down_reason = std::move(reason);
+  notify_observers();
+}
+
+void DataServers::notify_observers() {
+  for (const auto& observer : observers_) observer();
+}
+
+Task<> DataServers::run_failure_detector() {
+  while (true) {
+    const LocalTime due_time = term_.runtime.get_time() + kCheckInterval;
+    co_await sleep_for(term_.runtime, kCheckInterval);
+    // Heartbeats that arrived while this process was paused or busy may still be unread.
+    const LocalTime now = term_.runtime.get_time();
+    const Duration lateness = std::max<Duration>(now - due_time, 0s);
+    for (DataServer& server : servers_) {
+      server.connect_deadline += lateness;
+      server.last_progress_time = std::min(now, server.last_progress_time + lateness);
+    }
+    detect_failures();
+  }
+}
+
+void DataServers::detect_failures() {
+  const LocalTime now = term_.runtime.get_time();
+  Duration timeout = term_.options.failure_timeout;
+  const size_t slow_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
+    return server.is_up() && now - server.last_progress_time > timeout / 2;
+  });
+  const bool is_overloaded = slow_count > std::max<size_t>(1, count_servers(Health::kUp) / 4);
+  if (is_overloaded) timeout *= kOverloadTimeoutFactor;
+
+  for (DataServer& server : servers_) {
+    if (server.health == Health::kConnecting && now >= server.connect_deadline) {
+      set_health(server, Health::kDown,
+                 server.is_connected() ? "it is starting" : "it is not connected");
+    } else if (server.is_up() && now - server.last_progress_time > timeout) {
+      const bool is_silent = now - server.channel->get_last_receive_time() > timeout / 2;
+      set_health(server, Health::kDown,
+                 is_silent ? "it sends no heartbeats" : "its disk operations do not complete");
+    }
+  }
+}
+
+std::optional<ServerId> DataServers::find_server_id(std::string_view name) const {
+  const ServerId* id = find_value(ids_by_name_, std::string(name));
+  return id == nullptr ? std::nullopt : std::optional(*id);
+}
+
+size_t DataServers::count_servers(Health health) const {
+  return std::ranges::count(servers_, health, &DataServer::health);
+}
+
+uint32_t DataServers::count_available_replicas(const StripePlacement& stripe) const {
+  return std::ranges::count_if(stripe.replicas, [&](const ReplicaPlacement& replica) {
+    return replica.state == pb::REPLICA_IN_SYNC && get_server(replica.server_id).is_up();
+  });
+}
+
+std::vector<Candidate> DataServers::get_candidates() const {
+  const LocalTime now = term_.runtime.get_time();
+  std::vector<Candidate> candidates;
+  candidates.reserve(servers_.size());
+  for (const DataServer& server : servers_) {
+    if (!server.is_up() || server.report.is_full()) continue;
+    if (term_.state.get_server(server.id).is_draining()) continue;
+    candidates.push_back({.server_id = server.id,
+                          .domain_index = server.domain_index,
+                          .free_bytes = server.report.free_bytes(),
+                          .is_suspected = now < server.suspected_until});
+  }
+  return candidates;
+}
+
+bool DataServers::is_awaiting_registrations() const {
+  if (term_.get_age() >= get_registration_timeout(term_.options)) return false;
+  const size_t connecting_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
+    return server.health == Health::kConnecting && !term_.state.get_server(server.id).is_draining();
+  });
+  if (term_.get_age() < kMinorityRegistrationWait) return connecting_count > 0;
+  return connecting_count > count_servers(Health::kUp);
+}
+
+pb::ServerAddress DataServers::encode_address(ServerId id) const {
+  const stored::Server& stored = term_.state.get_server(id);
+  pb::ServerAddress address;
+  address.set_server_id(id);
+  address.set_name(stored.name());
+  address.set_address(stored.address());
+  address.set_is_up(get_server(id).health != Health::kDown);
+  return address;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,86 @@
+// The registry of data servers, and the failure detector.
+#pragma once
+
+#include <deque>
+
+#include "metadata/placement_selection.h"
+#include "metadata/term.h"
+#include "protocol/control.pb.h"
+#include "rpc/channel.h"
+
+namespace leasefs::metadata {
+
+enum class Health : uint8_t {
+  kConnecting,  // Neither relied on nor replaced: it has a moment to register and become ready.
+  kUp,
+  kDown,
+};
+
+// What this term knows about one data server.
+struct DataServer {
+  ServerId id = 0;
+  uint32_t domain_index = 0;  // Equal for the servers of one failure domain.
+  rpc::ChannelPointer channel;
+  Health health = Health::kConnecting;
+  LocalTime health_change_time;
+  LocalTime connect_deadline;    // While kConnecting.
+  LocalTime last_progress_time;  // The last heartbeat, less its disk stall.
+  LocalTime suspected_until;     // A client could not reach it.
+  std::string down_reason;
+  ClusterTime serve_until = 0;    // The latest that any term has granted.
+  pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
+
+  [[nodiscard]] bool is_up() const { return health == Health::kUp; }
+  [[nodiscard]] bool is_connected() const { return channel && channel->is_open(); }
+};
+
+class DataServers {
+ public:
+  static constexpr size_t kMaxServerCount = 16'384;
+
+  explicit DataServers(Term& term);
+
+  // `observer` is called when a server's health or ability to take writes has changed.
+  void add_observer(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+
+  Result<ServerId> register_server(const rpc::ChannelPointer& channel,
+                                   const pb::Register::Request& request);
+  // Fails unless `channel` is the one on which a server registered last.
+  Result<ServerId> identify_server(const rpc::Channel& channel) const;
+  // Updates the server's health and returns its new serve_until.
+  ClusterTime record_heartbeat(ServerId id, const pb::Heartbeat::Request& request);
+  void handle_closed_channel(const rpc::Channel& channel);
+  // Keeps new replicas away from the server for `duration`, if other servers can take them.
+  void suspect_server(ServerId id, Duration duration);
+
+  [[nodiscard]] const DataServer& get_server(ServerId id) const { return servers_[id - 1]; }
+  [[nodiscard]] const std::deque<DataServer>& get_servers() const { return servers_; }
+  [[nodiscard]] std::optional<ServerId> find_server_id(std::string_view name) const;
+  [[nodiscard]] size_t count_servers(Health health) const;
+  // Returns how many replicas of `stripe` are in sync and up.
+  [[nodiscard]] uint32_t count_available_replicas(const StripePlacement& stripe) const;
+  // The servers that can take new replicas: up, not full and not draining.
+  [[nodiscard]] std::vector<Candidate> get_candidates() const;
+  // True early in a term, while a new placement would omit servers that are about to register.
+  [[nodiscard]] bool is_awaiting_registrations() const;
+
+  [[nodiscard]] pb::ServerAddress encode_address(ServerId id) const;
+  [[nodiscard]] uint64_t get_map_version() const { return map_version_; }
+
+ private:
+  void track_server(ServerId id);
+  void set_health(DataServer& server, Health health, std::string reason = {});
+  void notify_observers();
+  Task<> run_failure_detector();
+  void detect_failures();
+
+  Term& term_;
+  std::deque<DataServer> servers_;
+  absl::flat_hash_map<std::string, ServerId> ids_by_name_;
+  absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
+  uint64_t map_version_;
+  std::vector<std::function<void()>> observers_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,37 @@
+// Tracks which clients of earlier terms have not yet reclaimed, and which files they may write.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "metadata/keyed_condition.h"
+#include "metadata/term.h"
+
+namespace leasefs::metadata {
+
+class Grace {
+ public:
+  explicit Grace(Term& term);
+
+  // The client has reconnected, or its lease has ended.
+  void release_client(const Client& client);
+
+  [[nodiscard]] size_t get_unreclaimed_count() const { return unreclaimed_client_ids_.size(); }
+  // Zero until grace has ended.
+  [[nodiscard]] Duration get_duration() const { return duration_; }
+  // False while a writer of the file may still stamp with the clock of an earlier term.
+  [[nodiscard]] bool may_stamp(FileId file_id) const {
+    return !unreclaimed_writers_.contains(file_id);
+  }
+  Task<> wait_until_may_stamp(FileId file_id);
+
+ private:
+  void release_layout(FileId file_id, LayoutId layout_id);
+
+  Term& term_;
+  absl::flat_hash_set<ClientId> unreclaimed_client_ids_;
+  absl::flat_hash_map<FileId, absl::flat_hash_set<LayoutId>> unreclaimed_writers_;
+  Duration duration_ = 0s;
+  KeyedCondition file_released_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,37 @@
+// Builds the pb::Layout of a reply, with a fresh ticket.
+#pragma once
+
+#include "metadata/grace.h"
+#include "metadata/recalls.h"
+
+namespace leasefs::metadata {
+
+class LayoutEncoder {
+ public:
+  LayoutEncoder(Term& term, const Sessions& sessions, const Recalls& recalls, const Grace& grace);
+
+  // Sets everything but the placement and the view.
+  void encode_state(const Layout& layout, pb::Layout& message);
+  // Also sets the view, and the placement unless `known_epoch` is the current one.
+  void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
+
+  // Returns a reply whose `layout` is the current state of one of the caller's layouts.
+  template <typename Reply>
+  Result<Reply> make_layout_reply(const Caller& caller, LayoutId layout_id, uint64_t known_epoch) {
+    ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, layout_id));
+    Reply reply;
+    encode_layout(*layout, known_epoch, *reply.mutable_layout());
+    return reply;
+  }
+
+ private:
+  Term& term_;
+  const Sessions& sessions_;
+  const Recalls& recalls_;
+  const Grace& grace_;
+  pb::Ticket ticket_;  // Reused, so that RENEW allocates less.
+  // For files with several layouts.
+  absl::flat_hash_map<FileId, pb::Placement> placement_cache_;
+};
+
+}  // namespace leasefs::metadata

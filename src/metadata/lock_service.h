@@ -1,0 +1,46 @@
+// fcntl and flock locks. Blocked requests are granted in FIFO order.
+#pragma once
+
+#include "metadata/keyed_condition.h"
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+class LockService {
+ public:
+  // Locked ranges per client.
+  static constexpr size_t kMaxLockCount = 65'536;
+
+  LockService(Term& term, Sessions& sessions);
+
+  Task<Result<pb::SetLock::Reply>> set_lock(const Caller& caller,
+                                            const pb::SetLock::Request& request);
+  Result<pb::TestLock::Reply> test_lock(const Caller& caller, const pb::TestLock::Request& request);
+
+ private:
+  class Waiter;
+  using OwnerKey = std::tuple<FileId, ClientId, uint64_t, bool>;
+  struct SavedPosition {
+    uint64_t sequence = 0;
+    LocalTime expiry;
+  };
+
+  [[nodiscard]] Status check_request(const Caller& caller, FileId file_id, const Lock& lock) const;
+  [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
+  Task<Status> acquire_lock(const Caller& caller, const pb::SetLock::Request& request);
+  // Wakes the earliest waiters in `range` that can all be granted.
+  void wake_waiters(FileId file_id, ByteRange range);
+  uint64_t take_position(const OwnerKey& key);
+  void save_position(const OwnerKey& key, uint64_t sequence);
+
+  Term& term_;
+  Sessions& sessions_;
+  uint64_t last_sequence_ = 0;
+  absl::flat_hash_map<FileId, std::map<uint64_t, Waiter*>> queues_;  // By sequence.
+  // A waiter whose attempt timed out continues at its position with its next attempt.
+  std::map<OwnerKey, SavedPosition> saved_positions_;
+  LocalTime next_pruning_time_;
+  KeyedCondition woken_;  // By sequence.
+};
+
+}  // namespace leasefs::metadata

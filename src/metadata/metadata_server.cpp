@@ -1,0 +1,127 @@
+#include "metadata/metadata_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/active_service.h"
+#include "metadata/snapshot.h"
+#include "protocol/link.pb.h"
+#include "rpc/server.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kLocateTimeout = 2s;
+
+Status check_options(const MetadataServerOptions& options) {
+  if (options.lease <= 0s || options.failure_timeout <= 0s || options.mirror_count == 0 ||
+      options.stripe_unit == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "lease, failure_timeout, mirror_count and stripe_unit must be positive");
+  }
+  pb::StripingOptions striping;
+  striping.set_stripe_unit(options.stripe_unit);
+  striping.set_mirror_count(options.mirror_count);
+  return check_striping(striping);
+}
+
+class JournaledServer final : public MetadataServer, private journal::StateMachine {
+ public:
+  JournaledServer(Runtime& runtime, journal::Store& store, prometheus::Registry& metrics,
+                  MetadataServerOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        metrics_(metrics),
+        activated_(runtime),
+        journal_(runtime, store, *this, options_.journal),
+        dispatcher_(std::in_place),
+        server_(runtime, *dispatcher_, [this](rpc::Channel& channel) {
+          if (service_) service_->handle_closed_channel(channel);
+        }) {
+    add_link_handlers();
+  }
+
+  Status listen(rpc::Network& network) {
+    RETURN_IF_ERROR(server_.listen(network, options_.listen_address));
+    return {};
+  }
+
+  [[nodiscard]] bool is_active() const override { return service_.has_value(); }
+
+ private:
+  Status apply_record(std::string_view record) override {
+    return apply_serialized_record(state_, record);
+  }
+  std::string serialize_state() override { return serialize_snapshot(state_); }
+  Status restore_state(std::string_view bytes) override { return restore_snapshot(bytes, state_); }
+
+  void start_term(uint64_t term) override {
+    spdlog::info("{} is active in term {} with {} inodes, {} clients and {} layouts", options_.name,
+                 term, state_.inodes.size(), state_.clients.size(), state_.layouts.size());
+    service_.emplace(runtime_, journal_, state_, options_, metrics_, term, *dispatcher_);
+    activated_.notify_all();
+  }
+
+  void end_term() override {
+    spdlog::warn("{} is no longer active", options_.name);
+    server_.close_channels();
+    // Cancels every running request. The new dispatcher has the address that `server_` refers to.
+    dispatcher_.emplace();
+    service_.reset();
+    metrics_.reset_gauges();
+    add_link_handlers();
+  }
+
+  void add_link_handlers() {
+    dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::locate_server);
+    dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::probe_clock);
+  }
+
+  [[nodiscard]] auto make_standby_error() const {
+    return make_error(ErrorCode::kNotActive, "metadata server {} is a standby", options_.name);
+  }
+
+  Task<Result<rpc::Response<pb::Locate>>> locate_server(rpc::Call<pb::Locate> /*call*/) {
+    if (!service_) co_await activated_.wait(kLocateTimeout);
+    if (!service_) co_return make_standby_error();
+    co_await journal_.wait_until_durable();
+    pb::Locate::Reply reply;
+    reply.set_term(service_->get_term().number);
+    co_return reply;
+  }
+
+  Task<Result<rpc::Response<pb::Probe>>> probe_clock(rpc::Call<pb::Probe> /*call*/) {
+    if (!service_) co_return make_standby_error();
+    pb::Probe::Reply reply;
+    reply.set_term(service_->get_term().number);
+    reply.set_time(service_->get_term().get_time());
+    if (reply.time() > state_.settings.time_ceiling()) {
+      co_return make_error(ErrorCode::kRetryLater, "the cluster time has passed its ceiling");
+    }
+    co_return reply;
+  }
+
+  Runtime& runtime_;
+  const MetadataServerOptions options_;
+  Metrics metrics_;
+  State state_;
+  Condition activated_;
+  journal::Journal journal_;
+  std::optional<ActiveService> service_;
+  std::optional<rpc::Dispatcher> dispatcher_;
+  rpc::Server server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetadataServer>> MetadataServer::start(Runtime& runtime,
+                                                              rpc::Network& network,
+                                                              journal::Store& store,
+                                                              prometheus::Registry& metrics,
+                                                              MetadataServerOptions options) {
+  RETURN_IF_ERROR(check_options(options));
+  auto server = std::make_unique<JournaledServer>(runtime, store, metrics, std::move(options));
+  RETURN_IF_ERROR(server->listen(network));
+  return server;
+}
+
+}  // namespace leasefs::metadata

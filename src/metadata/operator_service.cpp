@@ -1,0 +1,115 @@
+#include "metadata/operator_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/path_resolution.h"
+
+namespace leasefs::metadata {
+
+Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
+    const Caller& /*caller*/, const pb::Recall::Request& request) {
+  const ByteRange range = request.has_range() ? decode_range(request.range()) : kWholeFile;
+  if (range.is_empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) is empty", range.offset,
+                         range.end);
+  }
+  CO_ASSIGN_OR_RETURN(const absl::btree_set<FileId> file_ids, find_recalled_files(request));
+  pb::Recall::Reply reply;
+  std::vector<Task<Status>> recalls;
+  for (FileId file_id : file_ids) {
+    recalls.push_back(recall_file(Demand::for_recall(file_id, range, request.client_id()), reply));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_all(term_.runtime, std::move(recalls)));
+  co_return reply;
+}
+
+Result<const Client*> OperatorService::get_client(ClientId client_id) const {
+  if (const Client* client = term_.state.find_client(client_id)) return client;
+  return make_error(ErrorCode::kNotFound, "no client has the id {}", client_id);
+}
+
+Result<absl::btree_set<FileId>> OperatorService::find_recalled_files(
+    const pb::Recall::Request& request) const {
+  absl::btree_set<FileId> file_ids;
+  if (request.client_id() != 0) {
+    ASSIGN_OR_RETURN(const Client* client, get_client(request.client_id()));
+    for (LayoutId id : client->layout_ids) file_ids.insert(term_.state.layouts.at(id).file_id);
+    return file_ids;
+  }
+  const pb::Credentials superuser;
+  ASSIGN_OR_RETURN(const Inode* inode, resolve_inode(term_.state, superuser, request.location()));
+  ASSIGN_OR_RETURN(const File* file, get_regular_file(term_.state, *inode));
+  file_ids.insert(file->id);
+  return file_ids;
+}
+
+Task<Status> OperatorService::recall_file(Demand demand, pb::Recall::Reply& reply) {
+  uint64_t fence_id = 0;
+  {
+    Arbiter::Claim claim(arbiter_);
+    while (term_.state.files.contains(demand.file_id)) {
+      if (co_await claim.try_acquire(demand)) break;
+    }
+    reply.set_recalled_count(reply.recalled_count() + claim.get_recalled_count());
+    reply.set_revoked_count(reply.revoked_count() + claim.get_revoked_count());
+    fence_id = fences_.fence_file(demand.file_id);
+  }
+  co_await fences_.wait_until_complete(fence_id);
+  co_return {};
+}
+
+Task<Result<pb::Evict::Reply>> OperatorService::evict_client(const Caller& /*caller*/,
+                                                             const pb::Evict::Request& request) {
+  CO_ASSIGN_OR_RETURN(const Client* client, get_client(request.client_id()));
+  spdlog::info("evicting client {}", request.client_id());
+  co_await fences_.wait_until_complete(leases_.evict_client(*client));
+  co_return pb::Evict::Reply();
+}
+
+Result<pb::SetDraining::Reply> OperatorService::set_draining(
+    const Caller& /*caller*/, const pb::SetDraining::Request& request) {
+  const std::optional<ServerId> server_id = servers_.find_server_id(request.server_name());
+  if (!server_id) {
+    return make_error(ErrorCode::kNotFound, "no data server is named \"{}\"",
+                      request.server_name());
+  }
+  stored::Record record;
+  stored::Server& server = *record.add_mutations()->mutable_put_server() =
+      term_.state.get_server(*server_id);
+  server.set_is_draining(request.is_draining());
+  if (request.has_copy_bytes_per_second()) {
+    stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =
+        term_.state.settings;
+    settings.set_copy_bytes_per_second(request.copy_bytes_per_second());
+  }
+  term_.write_record(std::move(record));
+  spdlog::info("{} data server {}", request.is_draining() ? "draining" : "no longer draining",
+               request.server_name());
+  repair_.handle_drain_change();
+  return {};
+}
+
+Result<pb::Rebalance::Reply> OperatorService::start_rebalance(
+    const Caller& /*caller*/, const pb::Rebalance::Request& request) {
+  stored::Settings settings = term_.state.settings;
+  settings.set_is_rebalancing(true);
+  if (request.has_copy_bytes_per_second()) {
+    settings.set_copy_bytes_per_second(request.copy_bytes_per_second());
+  }
+  term_.write_settings(settings);
+  return {};
+}
+
+Result<pb::StartScrub::Reply> OperatorService::start_scrub(
+    const Caller& /*caller*/, const pb::StartScrub::Request& /*request*/) {
+  stored::Record record;
+  stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =
+      term_.state.settings;
+  settings.set_scrub_id(term_.allocate_id(record));
+  pb::StartScrub::Reply reply;
+  reply.set_scrub_id(settings.scrub_id());
+  term_.write_record(std::move(record));
+  return reply;
+}
+
+}  // namespace leasefs::metadata

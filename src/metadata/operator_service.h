@@ -1,0 +1,48 @@
+// The actions of operators: recall, evict, drain, rebalance and scrub.
+#pragma once
+
+#include "metadata/arbiter.h"
+#include "metadata/lease_service.h"
+#include "metadata/repair.h"
+#include "protocol/admin.pb.h"
+
+namespace leasefs::metadata {
+
+class OperatorService {
+ public:
+  OperatorService(Term& term, const DataServers& servers, Fences& fences, Arbiter& arbiter,
+                  LeaseService& leases, Repair& repair)
+      : term_(term),
+        servers_(servers),
+        fences_(fences),
+        arbiter_(arbiter),
+        leases_(leases),
+        repair_(repair) {}
+
+  Task<Result<pb::Recall::Reply>> recall_layouts(const Caller& caller,
+                                                 const pb::Recall::Request& request);
+  Task<Result<pb::Evict::Reply>> evict_client(const Caller& caller,
+                                              const pb::Evict::Request& request);
+  Result<pb::SetDraining::Reply> set_draining(const Caller& caller,
+                                              const pb::SetDraining::Request& request);
+  Result<pb::Rebalance::Reply> start_rebalance(const Caller& caller,
+                                               const pb::Rebalance::Request& request);
+  Result<pb::StartScrub::Reply> start_scrub(const Caller& caller,
+                                            const pb::StartScrub::Request& request);
+
+ private:
+  [[nodiscard]] Result<const Client*> get_client(ClientId client_id) const;
+  [[nodiscard]] Result<absl::btree_set<FileId>> find_recalled_files(
+      const pb::Recall::Request& request) const;
+  // Adds its counts to `reply`.
+  Task<Status> recall_file(Demand demand, pb::Recall::Reply& reply);
+
+  Term& term_;
+  const DataServers& servers_;
+  Fences& fences_;
+  Arbiter& arbiter_;
+  LeaseService& leases_;
+  Repair& repair_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,151 @@
+#include "metadata/placement_selection.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+namespace leasefs::metadata {
+namespace {
+
+// A server with less than this share of the mean free space gets no stripes of new files.
+constexpr double kMinFreeSpaceShare = 0.05;
+
+// Unlike std::shuffle, gives the same order for one seed with every standard library.
+template <typename T>
+void shuffle_elements(Runtime& runtime, std::vector<T>& elements) {
+  for (size_t count = elements.size(); count > 1; --count) {
+    std::swap(elements[count - 1], elements[runtime.generate_random() % count]);
+  }
+}
+
+// Returns the number of candidates for each domain index.
+std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates) {
+  std::vector<uint32_t> sizes;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.domain_index >= sizes.size()) sizes.resize(candidate.domain_index + 1);
+    ++sizes[candidate.domain_index];
+  }
+  return sizes;
+}
+
+// Drops suspected and nearly full servers, unless too few failure domains would remain.
+void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_count) {
+  double total_free_bytes = 0;
+  for (const Candidate& candidate : candidates) total_free_bytes += candidate.free_bytes;
+  const double min_free_bytes = kMinFreeSpaceShare * total_free_bytes / candidates.size();
+  std::vector<Candidate> preferred = candidates;
+  std::erase_if(preferred, [&](const Candidate& candidate) {
+    return candidate.is_suspected || static_cast<double>(candidate.free_bytes) < min_free_bytes;
+  });
+  const std::vector<uint32_t> sizes = count_domain_sizes(preferred);
+  if (sizes.size() - std::ranges::count(sizes, 0U) >= mirror_count) {
+    candidates = std::move(preferred);
+  }
+}
+
+uint32_t choose_stripe_count(const pb::StripingOptions& striping, size_t server_count) {
+  if (striping.stripe_count() != 0) return striping.stripe_count();
+  uint64_t count = std::min<uint64_t>(server_count, kMaxStripeCount);
+  if (striping.size_hint() != 0) {
+    count = std::min(count, (striping.size_hint() - 1) / striping.stripe_unit() + 1);
+  }
+  return count;
+}
+
+// Puts the servers on a ring, each domain contiguous, and the mirrors of a stripe at a fixed
+// distance that exceeds every domain. Each round of stripes loads every server equally.
+void place_on_ring(Runtime& runtime, std::vector<Candidate> ring, uint32_t mirror_count,
+                   std::span<const uint32_t> domain_sizes, Placement& placement) {
+  std::vector<uint32_t> domain_ranks(domain_sizes.size());
+  std::iota(domain_ranks.begin(), domain_ranks.end(), 0);
+  shuffle_elements(runtime, domain_ranks);
+  shuffle_elements(runtime, ring);
+  std::ranges::stable_sort(
+      ring, {}, [&](const Candidate& candidate) { return domain_ranks[candidate.domain_index]; });
+  const size_t min_distance = std::ranges::max(domain_sizes);
+  const size_t max_distance = ring.size() / mirror_count;
+  const size_t distance =
+      min_distance + runtime.generate_random() % (max_distance - min_distance + 1);
+
+  std::vector<uint32_t> positions(ring.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  shuffle_elements(runtime, positions);
+  for (size_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
+    for (uint32_t mirror = 0; mirror < mirror_count; ++mirror) {
+      const size_t position = positions[stripe % ring.size()] + mirror * distance;
+      placement.stripes[stripe].replicas.push_back({ring[position % ring.size()].server_id});
+    }
+  }
+}
+
+void place_greedily(Runtime& runtime, std::vector<Candidate> candidates, uint32_t mirror_count,
+                    Placement& placement) {
+  for (StripePlacement& stripe : placement.stripes) {
+    absl::InlinedVector<uint32_t, kMaxMirrorCount> used_domains;
+    while (stripe.replicas.size() < mirror_count) {
+      const Candidate* target = select_target(runtime, candidates, [&](const Candidate& candidate) {
+        return std::ranges::count(used_domains, candidate.domain_index) == 0;
+      });
+      if (target == nullptr) break;
+      used_domains.push_back(target->domain_index);
+      stripe.replicas.push_back({target->server_id});
+    }
+  }
+}
+
+}  // namespace
+
+Status check_striping(const pb::StripingOptions& striping) {
+  const uint32_t unit = striping.stripe_unit();
+  if (unit != 0 && (unit < kMinStripeUnit || unit > kMaxStripeUnit)) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe_unit {} is outside {} to {}", unit,
+                      kMinStripeUnit, kMaxStripeUnit);
+  }
+  if (striping.stripe_count() > kMaxStripeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe_count {} exceeds {}",
+                      striping.stripe_count(), kMaxStripeCount);
+  }
+  if (striping.mirror_count() > kMaxMirrorCount) {
+    return make_error(ErrorCode::kInvalidArgument, "mirror_count {} exceeds {}",
+                      striping.mirror_count(), kMaxMirrorCount);
+  }
+  return {};
+}
+
+const Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
+                               absl::FunctionRef<bool(const Candidate&)> is_eligible) {
+  const auto get_rank = [](const Candidate& candidate) {
+    return std::tuple(candidate.is_suspected, candidate.replica_count);
+  };
+  Candidate* target = nullptr;
+  uint64_t total_weight = 0;
+  for (Candidate& candidate : candidates) {
+    if (target != nullptr && get_rank(candidate) > get_rank(*target)) continue;
+    if (!is_eligible(candidate)) continue;
+    if (target != nullptr && get_rank(candidate) < get_rank(*target)) total_weight = 0;
+    const uint64_t weight = candidate.free_bytes / kMiB + 1;
+    total_weight += weight;
+    if (runtime.generate_random() % total_weight < weight) target = &candidate;
+  }
+  if (target != nullptr) ++target->replica_count;
+  return target;
+}
+
+Placement select_placement(Runtime& runtime, std::vector<Candidate> candidates,
+                           const pb::StripingOptions& striping) {
+  const uint32_t mirror_count = striping.mirror_count();
+  drop_poor_candidates(candidates, mirror_count);
+  Placement placement{.epoch = 1, .stripe_unit = striping.stripe_unit()};
+  placement.stripes.resize(choose_stripe_count(striping, candidates.size()), {.changed_epoch = 1});
+
+  const std::vector<uint32_t> domain_sizes = count_domain_sizes(candidates);
+  if (placement.stripes.size() >= candidates.size() &&
+      std::ranges::max(domain_sizes) * mirror_count <= candidates.size()) {
+    place_on_ring(runtime, std::move(candidates), mirror_count, domain_sizes, placement);
+  } else {
+    place_greedily(runtime, std::move(candidates), mirror_count, placement);
+  }
+  return placement;
+}
+
+}  // namespace leasefs::metadata

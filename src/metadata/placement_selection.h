@@ -1,0 +1,40 @@
+// Chooses the servers of a new file, and the targets of replicas that move.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/runtime.h"
+#include "protocol/namespace.pb.h"
+#include "protocol/placement.h"
+
+namespace leasefs::metadata {
+
+inline constexpr uint32_t kMaxMirrorCount = 8;
+
+// A server that can take new replicas.
+struct Candidate {
+  ServerId server_id = 0;
+  uint32_t domain_index = 0;
+  uint64_t free_bytes = 0;
+  bool is_suspected = false;   // Used only if no other server will do.
+  uint32_t replica_count = 0;  // Of the file in question.
+};
+
+// Fails with kInvalidArgument if a field that is not 0 is out of range.
+Status check_striping(const pb::StripingOptions& striping);
+
+// Chooses among the eligible candidates with the fewest replicas, at random in proportion to their
+// free space, and counts the new replica. Returns null if none is eligible.
+const Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
+                               absl::FunctionRef<bool(const Candidate&)> is_eligible);
+
+// Returns the placement of a new file. `candidates` must not be empty, and `striping` must have a
+// stripe_unit and a mirror_count. With too few failure domains, stripes have fewer replicas.
+Placement select_placement(Runtime& runtime, std::vector<Candidate> candidates,
+                           const pb::StripingOptions& striping);
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,65 @@
+// Callbacks to the holders of layouts: recalls and flushes with their deadlines, and notices of
+// new epochs.
+#pragma once
+
+#include "metadata/keyed_condition.h"
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+// What a layout must give up or, for a flush, commit.
+struct RecallTerms {
+  ByteRange range;
+  pb::Iomode retained_iomode = pb::IOMODE_NONE;
+  bool includes_only_writer = false;
+  bool is_flush = false;
+
+  bool operator==(const RecallTerms&) const = default;
+};
+
+struct Recall {
+  LayoutId layout_id = 0;
+  RecallTerms terms;
+  uint64_t seqid = 0;
+  ClusterTime deadline = 0;
+  bool is_finished = false;
+  bool has_revoked = false;
+};
+
+class Recalls {
+ public:
+  using RecallPointer = std::shared_ptr<const Recall>;
+
+  Recalls(Term& term, Sessions& sessions);
+
+  // Starts a recall, or joins a running one with the same terms. The layout is revoked if it has
+  // not complied after one lease.
+  RecallPointer start_recall(const Layout& layout, const RecallTerms& terms);
+  Task<> wait_until_finished(std::vector<RecallPointer> recalls);
+  // Repeats the callbacks of a client that has a new channel.
+  void resend_callbacks(const Client& client);
+
+  // Increases with each grant, return, recall and epoch change in this term.
+  [[nodiscard]] uint64_t get_seqid(const Layout& layout, const File& file) const;
+  // Lowers `expiry` to the earliest deadline of the layout's recalls.
+  [[nodiscard]] ClusterTime limit_ticket_expiry(LayoutId layout_id, ClusterTime expiry) const;
+
+ private:
+  void handle_effects(const Effects& effects);
+  [[nodiscard]] bool has_complied(const Recall& recall) const;
+  void finish_recall(Recall& recall);
+  void finish_complied_recalls(LayoutId layout_id);
+  Task<> enforce_deadline(std::shared_ptr<Recall> recall);
+  Task<> deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel);
+  Task<> announce_change(std::vector<std::pair<ClientId, LayoutId>> holders, uint64_t epoch);
+  void announce_epoch(const Effects::NewEpoch& change);
+
+  Term& term_;
+  Sessions& sessions_;
+  absl::flat_hash_map<LayoutId, uint64_t> change_counts_;  // Absent: 0.
+  absl::flat_hash_map<LayoutId, std::vector<std::shared_ptr<Recall>>> running_recalls_;
+  KeyedCondition finished_;  // By layout id.
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

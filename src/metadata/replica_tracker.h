@@ -1,0 +1,58 @@
+// Follows the progress of the replicas of unsettled files: marks replicas as syncing or in sync,
+// and trims stripe records. A file is unsettled while it has records or syncing replicas.
+#pragma once
+
+#include "metadata/term.h"
+
+namespace leasefs::metadata {
+
+struct ReplicaProgress {
+  // What the update stream has sent.
+  uint64_t stream_id = 0;
+  uint64_t sent_version = 0;
+  // The version of the first update that told this incarnation to sync. Every later commit needed
+  // the replica's acknowledgement, so it is in sync once it is complete at this version.
+  std::optional<uint64_t> sync_version;
+
+  // What the server has reported.
+  uint64_t incarnation = 0;
+  uint64_t report_number = 0;
+  uint64_t durable_version = 0;
+  bool has_failed = false;
+};
+
+class ReplicaTracker {
+ public:
+  // By stripe and server.
+  using FileProgress = absl::flat_hash_map<std::pair<uint32_t, ServerId>, ReplicaProgress>;
+
+  explicit ReplicaTracker(Term& term);
+
+  void process_report(ServerId server_id, const pb::ReplicaReport& report);
+
+  // Creates the entry if necessary, and resets it if the server has restarted.
+  ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
+  [[nodiscard]] bool has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const;
+  [[nodiscard]] const std::map<FileId, FileProgress>& get_unsettled_files() const { return files_; }
+
+ private:
+  void handle_effects(const Effects& effects);
+  void reset_new_replicas(const Effects::ChangedStripe& change);
+  void set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
+                         pb::ReplicaState state);
+  void adopt_version(const pb::ReplicaReport& report, ServerId server_id);
+  void trim_file(const File& file);
+  Task<> trim_records();
+
+  Term& term_;
+  std::map<FileId, FileProgress> files_;
+  absl::btree_set<FileId> progressed_file_ids_;  // Since the last trim.
+  TaskScope scope_;
+};
+
+// Returns the replica of `stripe` on `server_id`, or null.
+const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id);
+size_t count_syncing_replicas(const StripePlacement& stripe);
+size_t count_syncing_replicas(const File& file);
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,122 @@
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+namespace {
+
+auto make_expired_error(ClientId client_id) {
+  return make_error(ErrorCode::kExpired, "the lease of client {} has expired or was evicted",
+                    client_id);
+}
+
+}  // namespace
+
+Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestContext& context) {
+  Caller caller{.channel = std::move(channel), .credentials = context.credentials()};
+  if (const std::optional<uint32_t> user_id = caller.channel->get_peer().user_id) {
+    if (context.has_credentials() && context.credentials().user_id() != *user_id) {
+      return make_error(ErrorCode::kNotPermitted, "the key of user {} may not act as user {}",
+                        *user_id, context.credentials().user_id());
+    }
+    caller.credentials.set_user_id(*user_id);
+  }
+  return caller;
+}
+
+Status Sessions::start_request(Caller& caller, const pb::RequestContext& context) {
+  caller.client_id = caller.channel->get_owner_id();
+  caller.request_id = context.request_id();
+  RETURN_IF_ERROR(check_channel(caller));
+  Session& session = sessions_.at(caller.client_id);
+  const Client& client = term_.state.clients.at(caller.client_id);
+  session.completed_below =
+      std::max({session.completed_below, context.completed_below(), client.completed_below});
+  session.attempts.erase(session.attempts.begin(),
+                         session.attempts.lower_bound(session.completed_below));
+  if (const uint64_t* subject_id = find_value(client.outcomes, caller.request_id)) {
+    caller.outcome = *subject_id;
+    return {};
+  }
+  RETURN_IF_ERROR(check_caller(caller));
+  return caller.request_id == 0 ? Status() : start_attempt(caller, session);
+}
+
+Status Sessions::start_attempt(Caller& caller, Session& session) {
+  if (const std::optional<Error>* attempt = find_value(session.attempts, caller.request_id)) {
+    if (*attempt) return tl::unexpected(**attempt);
+    return make_error(ErrorCode::kRetryLater, "request {} is still running", caller.request_id);
+  }
+  const auto& outcomes = term_.state.clients.at(caller.client_id).outcomes;
+  const bool is_about_to_shrink =
+      !outcomes.empty() && outcomes.begin()->first < session.completed_below;
+  if (session.attempts.size() + (is_about_to_shrink ? 0 : outcomes.size()) >= kMaxOutcomeCount &&
+      caller.request_id != session.completed_below) {
+    return make_error(ErrorCode::kRetryLater, "client {} has {} requests above completed_below {}",
+                      caller.client_id, kMaxOutcomeCount, session.completed_below);
+  }
+  session.attempts.emplace(caller.request_id, std::nullopt);
+  return {};
+}
+
+void Sessions::finish_request(const Caller& caller, const Error* error) {
+  if (caller.request_id == 0 || caller.outcome || !check_channel(caller)) return;
+  Session& session = sessions_.at(caller.client_id);
+  // A delayed duplicate must not succeed after the client has seen the request fail.
+  if (error != nullptr && error->code != ErrorCode::kRetryLater) {
+    session.attempts[caller.request_id] = *error;
+  } else {
+    session.attempts.erase(caller.request_id);
+  }
+}
+
+Status Sessions::check_channel(const Caller& caller) const {
+  if (caller.client_id == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the request needs a preceding CONNECT");
+  }
+  const Session* session = find_value(sessions_, caller.client_id);
+  if (session == nullptr) return make_expired_error(caller.client_id);
+  if (session->channel != caller.channel || !caller.channel->is_open()) {
+    return make_error(ErrorCode::kDisconnected, "client {} has left the channel of the request",
+                      caller.client_id);
+  }
+  return {};
+}
+
+Status Sessions::check_caller(const Caller& caller) const {
+  RETURN_IF_ERROR(check_channel(caller));
+  if (term_.state.clients.at(caller.client_id).identity.is_expired()) {
+    return make_expired_error(caller.client_id);
+  }
+  const uint64_t completed_below = sessions_.at(caller.client_id).completed_below;
+  if (caller.request_id != 0 && caller.request_id < completed_below) {
+    return make_error(ErrorCode::kInvalidArgument, "request {} is below completed_below {}",
+                      caller.request_id, completed_below);
+  }
+  return {};
+}
+
+void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id) {
+  if (caller.request_id != 0) {
+    stored::Outcome& outcome = *record.add_mutations()->mutable_add_outcome();
+    outcome.set_client_id(caller.client_id);
+    outcome.set_request_id(caller.request_id);
+    outcome.set_completed_below(sessions_.at(caller.client_id).completed_below);
+    outcome.set_subject_id(subject_id);
+  }
+  if (!record.mutations().empty()) term_.write_record(std::move(record));
+}
+
+Result<const Layout*> Sessions::get_own_layout(const Caller& caller, LayoutId layout_id) const {
+  const Layout* layout = term_.state.find_layout(layout_id);
+  if (layout != nullptr && layout->client_id == caller.client_id) return layout;
+  RETURN_IF_ERROR(check_caller(caller));
+  return make_error(ErrorCode::kBadStateid, "layout {} of client {} is unknown, closed or revoked",
+                    layout_id, caller.client_id);
+}
+
+rpc::ChannelPointer Sessions::find_channel(ClientId client_id) const {
+  const Session* session = find_value(sessions_, client_id);
+  const bool is_open = session != nullptr && session->channel && session->channel->is_open();
+  return is_open ? session->channel : nullptr;
+}
+
+}  // namespace leasefs::metadata

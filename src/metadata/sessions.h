@@ -1,0 +1,67 @@
+// The connections and leases of clients in this term, and exactly-once execution of their requests.
+#pragma once
+
+#include "metadata/term.h"
+#include "rpc/channel.h"
+
+namespace leasefs::metadata {
+
+// The origin of one request.
+struct Caller {
+  rpc::ChannelPointer channel;
+  pb::Credentials credentials;
+  ClientId client_id = 0;   // 0 for a method that needs no CONNECT.
+  uint64_t request_id = 0;  // 0 for a request that may be executed more than once.
+  // Set if an earlier attempt succeeded. The handler then only builds the reply from this subject.
+  std::optional<uint64_t> outcome;
+};
+
+// Fails with kNotPermitted if the peer's key may not act as the user in `context`.
+Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestContext& context);
+
+struct Session {
+  rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
+  uint64_t connection_number = 0;
+  ClusterTime ticket_expiry = 0;
+  // When the server ends the lease, or forgets the client if it has ended. No ticket outlives it.
+  ClusterTime deadline = 0;
+
+  uint64_t completed_below = 0;
+  // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.
+  absl::btree_map<uint64_t, std::optional<Error>> attempts;
+};
+
+class Sessions {
+ public:
+  // Outcomes and failures per client that `completed_below` has not passed.
+  static constexpr size_t kMaxOutcomeCount = 262'144;
+
+  explicit Sessions(Term& term) : term_(term) {}
+
+  // Completes `caller` with its client and any earlier outcome. On success, finish_request() must
+  // follow.
+  Status start_request(Caller& caller, const pb::RequestContext& context);
+  void finish_request(const Caller& caller, const Error* error);
+  // Checks that the request may still take effect. Required after every suspension.
+  [[nodiscard]] Status check_caller(const Caller& caller) const;
+  // Writes `record` together with the request's outcome.
+  void write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id = 0);
+  // Returns the layout if it belongs to the caller; else fails with kBadStateid.
+  [[nodiscard]] Result<const Layout*> get_own_layout(const Caller& caller,
+                                                     LayoutId layout_id) const;
+
+  // Returns null if the client has no open channel.
+  [[nodiscard]] rpc::ChannelPointer find_channel(ClientId client_id) const;
+  // One entry for each client of the state.
+  std::map<ClientId, Session>& get_sessions() { return sessions_; }
+  [[nodiscard]] const Session& get_session(ClientId id) const { return sessions_.at(id); }
+
+ private:
+  [[nodiscard]] Status check_channel(const Caller& caller) const;
+  Status start_attempt(Caller& caller, Session& session);
+
+  Term& term_;
+  std::map<ClientId, Session> sessions_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,133 @@
+#include "metadata/status_service.h"
+
+#include "metadata/path_resolution.h"
+
+namespace leasefs::metadata {
+
+Result<pb::GetServers::Reply> StatusService::get_servers(
+    const Caller& /*caller*/, const pb::GetServers::Request& /*request*/) {
+  pb::GetServers::Reply reply;
+  reply.set_server_map_version(servers_.get_map_version());
+  for (const DataServer& server : servers_.get_servers()) {
+    *reply.add_servers() = servers_.encode_address(server.id);
+  }
+  return reply;
+}
+
+Result<pb::GetStatus::Reply> StatusService::get_status(const Caller& /*caller*/,
+                                                       const pb::GetStatus::Request& request) {
+  const CensusResult& census = census_.refresh_result();
+  pb::GetStatus::Reply reply;
+  reply.set_active_metadata_server(term_.options.name);
+  reply.set_term(term_.number);
+  reply.set_term_age_ns(term_.get_age().count());
+  reply.set_in_grace(grace_.get_unreclaimed_count() > 0);
+  reply.set_unreclaimed_client_count(grace_.get_unreclaimed_count());
+  reply.set_grace_duration_ns(grace_.get_duration().count());
+  reply.set_client_count(leases_.count_clients());
+  reply.set_layout_count(term_.state.layouts.size());
+  reply.set_inode_count(term_.state.inodes.size());
+  reply.set_degraded_stripe_count(census.degraded_stripe_count);
+  reply.set_syncing_replica_count(census.syncing_replica_count);
+  reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
+  reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
+  for (const DataServer& server : servers_.get_servers()) {
+    *reply.add_data_servers() = describe_server(server, census.get_load(server.id));
+  }
+  if (request.list_clients()) list_clients(reply);
+  return reply;
+}
+
+pb::DataServerStatus StatusService::describe_server(const DataServer& server,
+                                                    CensusResult::ServerLoad load) const {
+  const stored::Server& stored = term_.state.get_server(server.id);
+  const pb::Heartbeat::Request& report = server.report;
+  pb::DataServerStatus status;
+  status.set_name(stored.name());
+  status.set_server_id(server.id);
+  status.set_address(stored.address());
+  status.set_failure_domain(stored.failure_domain());
+  status.set_used_bytes(report.used_bytes());
+  status.set_capacity_bytes(report.capacity_bytes());
+  status.set_replica_count(load.replica_count);
+  status.set_written_bytes(report.written_bytes());
+  status.set_read_bytes(report.read_bytes());
+  status.set_copied_bytes(report.copied_bytes());
+  *status.mutable_scrub() = report.scrub();
+  if (stored.is_draining() && load.placed_count == 0) {
+    status.set_state("drained");
+    return status;
+  }
+  status.set_state(!server.is_up() ? "down" : stored.is_draining() ? "draining" : "up");
+  status.set_problem(describe_problem(server, stored.is_draining()));
+  if (stored.is_draining()) {
+    const uint64_t limit = server.is_up() ? report.used_bytes() : kMaxFileSize;
+    status.set_drain_remaining_bytes(
+        static_cast<uint64_t>(std::min(load.estimated_bytes, static_cast<double>(limit))));
+  }
+  return status;
+}
+
+std::string StatusService::describe_problem(const DataServer& server, bool is_draining) const {
+  if (is_draining && repair_.is_stuck(server.id)) {
+    return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
+           "has room";
+  }
+  if (server.health == Health::kConnecting) return "it is connecting";
+  if (server.health == Health::kDown) return server.down_reason;
+  if (server.report.is_full()) return "it is full";
+  if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
+  return {};
+}
+
+void StatusService::list_clients(pb::GetStatus::Reply& reply) const {
+  for (const auto& [client_id, client] : term_.state.clients) {
+    if (client.identity.is_expired()) continue;
+    pb::ClientStatus& status = *reply.add_clients();
+    status.set_client_id(client_id);
+    status.set_name(client.identity.name());
+    status.set_layout_count(client.layout_ids.size());
+    status.set_has_reclaimed(sessions_.get_session(client_id).channel != nullptr);
+  }
+}
+
+Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
+    const Caller& caller, const pb::DescribeLayout::Request& request) {
+  const State& state = term_.state;
+  ASSIGN_OR_RETURN(const Inode* inode,
+                   resolve_inode(state, caller.credentials, request.location()));
+  ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *inode));
+  pb::DescribeLayout::Reply reply;
+  *reply.mutable_attributes() = encode_attributes(state, *inode);
+  *reply.mutable_placement() = encode_placement(file->placement);
+  *reply.mutable_view() = encode_view(*file);
+  reply.set_mirror_count(file->mirror_count);
+  for (LayoutId layout_id : file->layout_ids) {
+    const Layout& layout = state.layouts.at(layout_id);
+    pb::LayoutHolder& holder = *reply.add_holders();
+    holder.set_client_id(layout.client_id);
+    holder.set_client_name(state.clients.at(layout.client_id).identity.name());
+    holder.set_layout_id(layout_id);
+    layout.segments.encode_segments(*holder.mutable_segments());
+  }
+  return reply;
+}
+
+void StatusService::update_gauges() {
+  const auto set_gauge = [](prometheus::Gauge& gauge, uint64_t value) {
+    gauge.Set(static_cast<double>(value));
+  };
+  Metrics& metrics = term_.metrics;
+  set_gauge(metrics.is_active, 1);
+  set_gauge(metrics.term, term_.number);
+  set_gauge(metrics.in_grace, grace_.get_unreclaimed_count() > 0 ? 1 : 0);
+  set_gauge(metrics.clients, leases_.count_clients());
+  set_gauge(metrics.layouts, term_.state.layouts.size());
+  set_gauge(metrics.inodes, term_.state.inodes.size());
+  set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
+  set_gauge(metrics.data_servers_down, servers_.count_servers(Health::kDown));
+  set_gauge(metrics.degraded_stripes, census_.get_last_result().degraded_stripe_count);
+  set_gauge(metrics.syncing_replicas, census_.get_last_result().syncing_replica_count);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,48 @@
+// The methods that describe the cluster, and the gauges that do the same.
+#pragma once
+
+#include "metadata/lease_service.h"
+#include "metadata/rebalancer.h"
+#include "protocol/admin.pb.h"
+
+namespace leasefs::metadata {
+
+class StatusService {
+ public:
+  StatusService(Term& term, const Sessions& sessions, const DataServers& servers,
+                const Grace& grace, const LeaseService& leases, Census& census,
+                const Repair& repair, const Rebalancer& rebalancer)
+      : term_(term),
+        sessions_(sessions),
+        servers_(servers),
+        grace_(grace),
+        leases_(leases),
+        census_(census),
+        repair_(repair),
+        rebalancer_(rebalancer) {}
+
+  Result<pb::GetServers::Reply> get_servers(const Caller& caller,
+                                            const pb::GetServers::Request& request);
+  Result<pb::GetStatus::Reply> get_status(const Caller& caller,
+                                          const pb::GetStatus::Request& request);
+  Result<pb::DescribeLayout::Reply> describe_layout(const Caller& caller,
+                                                    const pb::DescribeLayout::Request& request);
+  void update_gauges();
+
+ private:
+  [[nodiscard]] pb::DataServerStatus describe_server(const DataServer& server,
+                                                     CensusResult::ServerLoad load) const;
+  [[nodiscard]] std::string describe_problem(const DataServer& server, bool is_draining) const;
+  void list_clients(pb::GetStatus::Reply& reply) const;
+
+  Term& term_;
+  const Sessions& sessions_;
+  const DataServers& servers_;
+  const Grace& grace_;
+  const LeaseService& leases_;
+  Census& census_;
+  const Repair& repair_;
+  const Rebalancer& rebalancer_;
+};
+
+}  // namespace leasefs::metadata

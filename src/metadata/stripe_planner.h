@@ -1,0 +1,46 @@
+// Decides the next placement of one stripe: the one mechanism of repair, drain and rebalance.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+
+#include "protocol/placement.h"
+
+namespace leasefs::metadata {
+
+// How the planner treats a replica's server.
+enum class Fitness : uint8_t {
+  kHealthy,
+  kAbsent,      // Not up, but expected back.
+  kLeaving,     // Takes writes until its replacement is in sync.
+  kUnwritable,  // Up and usable as a source, but takes no writes.
+  kDown,
+};
+
+struct StripeSituation {
+  uint32_t mirror_count = 0;
+  // No replica can hold a batch, so a new replica is in sync at once.
+  bool is_empty = false;
+  // False postpones the replacement of kLeaving replicas, to bound the concurrent moves.
+  bool may_start_move = false;
+  absl::FunctionRef<Fitness(ServerId)> get_fitness;
+  absl::FunctionRef<uint32_t(ServerId)> get_domain;
+  // Returns a healthy server outside `excluded_domains` that has no writable replica in `stripe`.
+  absl::FunctionRef<std::optional<ServerId>(const StripePlacement& stripe,
+                                            std::span<const uint32_t> excluded_domains)>
+      find_target;
+};
+
+struct StripePlan {
+  bool has_new_writable_replica = false;
+  bool has_lost_writable_replica = false;
+  bool lacks_target = false;
+};
+
+// Adds syncing replicas until `mirror_count` will stay, retires those that take no writes and have
+// a replacement, and removes all others once a full set is in sync and healthy.
+StripePlan plan_stripe(const StripeSituation& situation, StripePlacement& stripe);
+
+}  // namespace leasefs::metadata
