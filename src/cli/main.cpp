@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   leasefs::cli::add_mount_command(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
+  leasefs::cli::add_metadata_commands(app);
   leasefs::cli::add_data_server_command(app);
 
   CLI11_PARSE(app, argc, argv);

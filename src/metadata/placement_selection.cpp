@@ -52,16 +52,29 @@ uint32_t choose_stripe_count(const pb::StripingOptions& striping, size_t server_
   return count;
 }
 
-// Puts the servers on a ring, each domain contiguous, and the mirrors of a stripe at a fixed
-// distance that exceeds every domain. Each round of stripes loads every server equally.
-void place_on_ring(Runtime& runtime, std::vector<Candidate> ring, uint32_t mirror_count,
+// Returns the servers in a random order in which each failure domain is contiguous.
+std::vector<ServerId> make_ring(Runtime& runtime, std::vector<Candidate> candidates,
+                                std::span<const uint32_t> domain_sizes) {
+  shuffle_elements(runtime, candidates);
+  std::vector<ServerId> ring(candidates.size());
+  std::vector<std::optional<size_t>> next_positions(domain_sizes.size());
+  size_t reserved_count = 0;
+  for (const Candidate& candidate : candidates) {
+    std::optional<size_t>& position = next_positions[candidate.domain_index];
+    if (!position) {
+      position = reserved_count;
+      reserved_count += domain_sizes[candidate.domain_index];
+    }
+    ring[(*position)++] = candidate.server_id;
+  }
+  return ring;
+}
+
+// Puts the mirrors of each stripe at one distance on the ring, which no domain spans.
+// Each round of stripes loads every server equally.
+void place_on_ring(Runtime& runtime, std::vector<Candidate> candidates, uint32_t mirror_count,
                    std::span<const uint32_t> domain_sizes, Placement& placement) {
-  std::vector<uint32_t> domain_ranks(domain_sizes.size());
-  std::iota(domain_ranks.begin(), domain_ranks.end(), 0);
-  shuffle_elements(runtime, domain_ranks);
-  shuffle_elements(runtime, ring);
-  std::ranges::stable_sort(
-      ring, {}, [&](const Candidate& candidate) { return domain_ranks[candidate.domain_index]; });
+  const std::vector<ServerId> ring = make_ring(runtime, std::move(candidates), domain_sizes);
   const size_t min_distance = std::ranges::max(domain_sizes);
   const size_t max_distance = ring.size() / mirror_count;
   const size_t distance =
@@ -73,7 +86,7 @@ void place_on_ring(Runtime& runtime, std::vector<Candidate> ring, uint32_t mirro
   for (size_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
     for (uint32_t mirror = 0; mirror < mirror_count; ++mirror) {
       const size_t position = positions[stripe % ring.size()] + mirror * distance;
-      placement.stripes[stripe].replicas.push_back({ring[position % ring.size()].server_id});
+      placement.stripes[stripe].replicas.push_back({ring[position % ring.size()]});
     }
   }
 }
