@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/checksum.h"
+#include "protocol/layout.pb.h"
 #include "protocol/placement.h"
 
 namespace leasefs::simulation {
