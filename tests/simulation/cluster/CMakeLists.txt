@@ -1,0 +1,8 @@
+leasefs_add_component(simulated_cluster leasefs_simulation_checkers leasefs_metadata leasefs_data
+  leasefs_client)
+
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+add_executable(leasefs_simulate main.cpp)
+target_link_libraries(leasefs_simulate PRIVATE leasefs_simulated_cluster CLI11::CLI11
+  nlohmann_json::nlohmann_json)

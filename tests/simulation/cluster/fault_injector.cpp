@@ -1,0 +1,353 @@
+#include "simulation/cluster/fault_injector.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+template <typename T>
+std::vector<Machine*> list_pointers(const std::vector<std::unique_ptr<T>>& machines) {
+  std::vector<Machine*> pointers;
+  pointers.reserve(machines.size());
+  for (const auto& machine : machines) pointers.push_back(machine.get());
+  return pointers;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options)
+    : cluster_(cluster),
+      workload_(workload),
+      options_(options),
+      random_(cluster.get_simulator().get_random()),
+      node_(cluster.get_operator_node()),
+      unreliable_machine_(draw_data_machine()) {
+#define FAULT(name)             \
+  Fault {                       \
+    #name, &FaultInjector::name \
+  }
+  std::vector all_faults{
+      FAULT(crash_metadata_server),
+      FAULT(crash_successive_metadata_servers),
+      FAULT(crash_all_metadata_servers),
+      FAULT(pause_metadata_server),
+      FAULT(isolate_metadata_server),
+      FAULT(disconnect_metadata_server_from_store),
+      FAULT(stop_store),
+      FAULT(crash_data_server),
+      FAULT(pause_data_server),
+      FAULT(isolate_data_server),
+      FAULT(block_data_server_from_metadata_servers),
+      FAULT(block_data_server_from_clients),
+      FAULT(hang_disk),
+      FAULT(fill_disk),
+      FAULT(fail_disk_operations),
+      FAULT(flip_bits),
+      FAULT(wipe_disk),
+      FAULT(restore_old_disk),
+      FAULT(crash_client),
+      FAULT(pause_client),
+      FAULT(isolate_client),
+      FAULT(block_client_from_metadata_servers),
+      FAULT(break_connections),
+      FAULT(crash_all_servers),
+      FAULT(recall_file),
+      FAULT(recall_client),
+      FAULT(drain_data_server),
+      FAULT(start_rebalance),
+      FAULT(start_scrub),
+  };
+  if (!options_.is_tolerable) all_faults.push_back(FAULT(evict_client));
+#undef FAULT
+  const double probability = random_.draw_value({0.1, 0.3, 1.0});
+  while (faults_.empty()) {
+    for (const Fault& fault : all_faults) {
+      if (random_.draw_boolean(probability)) faults_.push_back(fault);
+    }
+  }
+}
+
+Task<> FaultInjector::inject_faults(Duration duration) {
+  const LocalTime deadline = node_.get_time() + duration;
+  while (node_.get_time() < deadline) {
+    co_await sleep_for(node_, random_.draw_duration(options_.gap));
+    if (options_.is_tolerable) {
+      co_await run_fault(random_.draw_element(faults_));
+    } else {
+      scope_.spawn(run_fault(random_.draw_element(faults_)));
+    }
+  }
+  while (scope_.get_task_count() > 0) co_await sleep_for(node_, kPollInterval);
+}
+
+Task<> FaultInjector::run_fault(Fault fault) {
+  cluster_.get_report().increment_counter(fmt::format("fault {}", fault.name));
+  spdlog::info("FAULT {} starts", fault.name);
+  co_await (this->*fault.inject)();
+  spdlog::info("FAULT {} ends", fault.name);
+}
+
+Task<> FaultInjector::sleep_for_fault_duration() {
+  const Duration longest = options_.duration.max / random_.draw_value({1, 1, 10});
+  co_await sleep_for(node_, random_.draw_duration({options_.duration.min, longest}));
+}
+
+Machine& FaultInjector::draw_metadata_machine() {
+  Machine* active = cluster_.find_active_server();
+  if (active != nullptr && random_.draw_boolean(0.85)) return *active;
+  return *random_.draw_element(cluster_.get_metadata_machines());
+}
+
+DataMachine& FaultInjector::draw_data_machine() {
+  return *random_.draw_element(cluster_.get_data_machines());
+}
+
+Machine& FaultInjector::draw_client_machine() {
+  return *random_.draw_element(cluster_.get_client_machines());
+}
+
+CrashKind FaultInjector::draw_crash_kind() {
+  return random_.draw_value({CrashKind::kKill, CrashKind::kPowerLoss});
+}
+
+Task<> FaultInjector::crash_machines(std::vector<Machine*> machines) {
+  const CrashKind kind = draw_crash_kind();
+  for (Machine* machine : machines) machine->crash_process(kind);
+  co_await sleep_for_fault_duration();
+  for (Machine* machine : machines) machine->start_process();
+}
+
+Task<> FaultInjector::pause_machine(Machine& machine) {
+  spdlog::info("pausing {}", machine.get_name());
+  machine.get_node().set_paused(true);
+  co_await sleep_for_fault_duration();
+  machine.get_node().set_paused(false);
+}
+
+Task<> FaultInjector::isolate_machine(Machine& machine) {
+  spdlog::info("isolating {}", machine.get_name());
+  cluster_.get_network().set_isolated(machine.get_node(), true);
+  co_await sleep_for_fault_duration();
+  cluster_.get_network().set_isolated(machine.get_node(), false);
+}
+
+Task<> FaultInjector::block_paths(Machine& machine, std::vector<Machine*> peers) {
+  const bool blocks_sending = random_.draw_boolean(0.7);
+  const bool blocks_receiving = !blocks_sending || random_.draw_boolean();
+  spdlog::info("blocking {}: sending={} receiving={}", machine.get_name(), blocks_sending,
+               blocks_receiving);
+  SimulatedNetwork& network = cluster_.get_network();
+  for (const bool is_blocked : {true, false}) {
+    for (const Machine* peer : peers) {
+      if (blocks_sending) network.set_blocked(machine.get_node(), peer->get_node(), is_blocked);
+      if (blocks_receiving) network.set_blocked(peer->get_node(), machine.get_node(), is_blocked);
+    }
+    if (is_blocked) co_await sleep_for_fault_duration();
+  }
+}
+
+Task<> FaultInjector::crash_metadata_server() {
+  return crash_machines({&draw_metadata_machine()});
+}
+
+// The second crash hits the successor in its grace period.
+Task<> FaultInjector::crash_successive_metadata_servers() {
+  Machine& first = draw_metadata_machine();
+  first.crash_process(draw_crash_kind());
+  first.start_process();
+  const LocalTime deadline = node_.get_time() + 3s;
+  while (cluster_.find_active_server() == nullptr && node_.get_time() < deadline) {
+    co_await sleep_for(node_, 1ms);
+  }
+  co_await sleep_for(node_, random_.draw_duration({0s, random_.draw_value<Duration>({5ms, 1s})}));
+  co_await crash_metadata_server();
+}
+
+Task<> FaultInjector::crash_all_metadata_servers() {
+  return crash_machines(list_pointers(cluster_.get_metadata_machines()));
+}
+
+Task<> FaultInjector::pause_metadata_server() {
+  return pause_machine(draw_metadata_machine());
+}
+
+Task<> FaultInjector::isolate_metadata_server() {
+  Machine& machine = draw_metadata_machine();
+  cluster_.get_store().set_reachable(machine.get_node(), random_.draw_boolean(0.3));
+  co_await isolate_machine(machine);
+  cluster_.get_store().set_reachable(machine.get_node(), true);
+}
+
+Task<> FaultInjector::disconnect_metadata_server_from_store() {
+  const Node& node = draw_metadata_machine().get_node();
+  cluster_.get_store().set_reachable(node, false);
+  co_await sleep_for_fault_duration();
+  cluster_.get_store().set_reachable(node, true);
+}
+
+Task<> FaultInjector::stop_store() {
+  cluster_.get_store().set_available(false);
+  co_await sleep_for_fault_duration();
+  cluster_.get_store().set_available(true);
+}
+
+Task<> FaultInjector::crash_data_server() {
+  return crash_machines({&draw_data_machine()});
+}
+
+Task<> FaultInjector::pause_data_server() {
+  return pause_machine(draw_data_machine());
+}
+
+Task<> FaultInjector::isolate_data_server() {
+  return isolate_machine(draw_data_machine());
+}
+
+Task<> FaultInjector::block_data_server_from_metadata_servers() {
+  return block_paths(draw_data_machine(), list_pointers(cluster_.get_metadata_machines()));
+}
+
+Task<> FaultInjector::block_data_server_from_clients() {
+  return block_paths(draw_data_machine(), list_pointers(cluster_.get_client_machines()));
+}
+
+Task<> FaultInjector::hang_disk() {
+  DataMachine& machine = draw_data_machine();
+  spdlog::info("the disk of {} hangs", machine.get_name());
+  machine.get_disk().set_hanging(true);
+  co_await sleep_for_fault_duration();
+  machine.get_disk().set_hanging(false);
+}
+
+Task<> FaultInjector::fill_disk() {
+  DataMachine& machine = draw_data_machine();
+  spdlog::info("the disk of {} is full", machine.get_name());
+  machine.get_disk().get_options().capacity_bytes = machine.get_disk().get_used_bytes();
+  co_await sleep_for_fault_duration();
+  machine.get_disk().get_options().capacity_bytes = DiskOptions().capacity_bytes;
+}
+
+Task<> FaultInjector::fail_disk_operations() {
+  spdlog::info("the disk of {} returns errors", unreliable_machine_.get_name());
+  unreliable_machine_.get_disk().get_options().error_probability =
+      random_.draw_value({0.02, 0.2, 1.0});
+  co_await sleep_for_fault_duration();
+  unreliable_machine_.get_disk().get_options().error_probability = 0;
+}
+
+Task<> FaultInjector::flip_bits() {
+  for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
+    const auto name = unreliable_machine_.get_disk().flip_random_bit();
+    spdlog::info("flipped a bit in {} on {}", name.value_or("no file"),
+                 unreliable_machine_.get_name());
+  }
+  // After a restart the server also reads its own structures from the disk.
+  if (random_.draw_boolean(0.3)) co_await crash_machines({&unreliable_machine_});
+}
+
+Task<> FaultInjector::wipe_disk() {
+  return replace_disk({});
+}
+
+Task<> FaultInjector::restore_old_disk() {
+  SimulatedDisk::Snapshot snapshot = unreliable_machine_.get_disk().take_snapshot();
+  co_await sleep_for_fault_duration();
+  co_await replace_disk(std::move(snapshot));
+}
+
+Task<> FaultInjector::replace_disk(SimulatedDisk::Snapshot snapshot) {
+  unreliable_machine_.crash_process(draw_crash_kind());
+  unreliable_machine_.get_disk().restore_snapshot(snapshot);
+  co_await sleep_for_fault_duration();
+  unreliable_machine_.start_process();
+}
+
+Task<> FaultInjector::crash_client() {
+  return crash_machines({&draw_client_machine()});
+}
+
+Task<> FaultInjector::pause_client() {
+  return pause_machine(draw_client_machine());
+}
+
+Task<> FaultInjector::isolate_client() {
+  return isolate_machine(draw_client_machine());
+}
+
+Task<> FaultInjector::block_client_from_metadata_servers() {
+  return block_paths(draw_client_machine(), list_pointers(cluster_.get_metadata_machines()));
+}
+
+Task<> FaultInjector::break_connections() {
+  const std::vector<Machine*> servers = cluster_.list_servers();
+  for (uint64_t count = random_.draw_integer(1, 10); count > 0; --count) {
+    cluster_.get_network().break_connections(random_.draw_element(servers)->get_node(), 0.5);
+    co_await sleep_for(node_, random_.draw_duration({0s, 50ms}));
+  }
+}
+
+Task<> FaultInjector::crash_all_servers() {
+  return crash_machines(cluster_.list_servers());
+}
+
+Task<> FaultInjector::recall_file() {
+  pb::DescribeLayout::Request description_request;
+  *description_request.mutable_location() = client::make_location(workload_.draw_path());
+  const auto description =
+      co_await cluster_.call_as_operator<pb::DescribeLayout>(description_request);
+  if (!description) co_return;
+  pb::Recall::Request request;
+  request.mutable_location()->set_base_id(description->attributes().file_id());
+  if (random_.draw_boolean()) *request.mutable_range() = encode_range(workload_.draw_range());
+  co_await run_operator_call<pb::Recall>(request);
+}
+
+Task<> FaultInjector::recall_client() {
+  return run_client_action<pb::Recall>();
+}
+
+Task<> FaultInjector::evict_client() {
+  return run_client_action<pb::Evict>();
+}
+
+Task<> FaultInjector::drain_data_server() {
+  pb::SetDraining::Request request;
+  request.set_server_name(draw_data_machine().get_name());
+  request.set_is_draining(true);
+  co_await run_operator_call<pb::SetDraining>(request);
+  co_await sleep_for_fault_duration();
+  request.set_is_draining(false);
+  co_await run_operator_call<pb::SetDraining>(request);
+}
+
+Task<> FaultInjector::start_rebalance() {
+  return run_operator_call<pb::Rebalance>({});
+}
+
+Task<> FaultInjector::start_scrub() {
+  return run_operator_call<pb::StartScrub>({});
+}
+
+template <typename M>
+Task<> FaultInjector::run_operator_call(typename M::Request request) {
+  spdlog::info("{} {}", M::descriptor()->name(), request.ShortDebugString());
+  const auto reply = co_await cluster_.call_as_operator<M>(request, 300s);
+  // The file or the client may be gone by the time that the request arrives.
+  if (reply || has_error(reply, ErrorCode::kNotFound) || has_error(reply, ErrorCode::kStaleFile)) {
+    co_return;
+  }
+  cluster_.get_report().add_violation("progress: {} failed: {}", M::descriptor()->name(),
+                                      reply.error().message);
+}
+
+template <typename M>
+Task<> FaultInjector::run_client_action() {
+  const client::Session* session =
+      random_.draw_element(cluster_.get_client_machines())->get_session();
+  if (session == nullptr || session->get_client_id() == 0) co_return;
+  typename M::Request request;
+  request.set_client_id(session->get_client_id());
+  co_await run_operator_call<M>(request);
+}
+
+}  // namespace leasefs::simulation

@@ -1,0 +1,90 @@
+// Injects random faults and operator actions into a Cluster.
+//
+// Faults that destroy stored data hit one data server per run, which is what P1 covers. Any number
+// of machines may crash, lose power, pause or be cut off.
+#pragma once
+
+#include "simulation/cluster/workload.h"
+
+namespace leasefs::simulation {
+
+struct FaultOptions {
+  DurationRange gap{100ms, 2s};
+  DurationRange duration{10ms, 6s};
+  // One fault at a time, and no eviction.
+  bool is_tolerable = false;
+};
+
+class FaultInjector {
+ public:
+  // Enables a random subset of the faults, so that runs differ in kind and not only in order.
+  FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options);
+
+  // Injects faults for `duration`, and returns once each of them has been undone.
+  Task<> inject_faults(Duration duration);
+
+ private:
+  struct Fault {
+    const char* name;
+    Task<> (FaultInjector::*inject)();
+  };
+
+  Task<> run_fault(Fault fault);
+  Task<> sleep_for_fault_duration();
+  Machine& draw_metadata_machine();
+  DataMachine& draw_data_machine();
+  Machine& draw_client_machine();
+  CrashKind draw_crash_kind();
+
+  Task<> crash_machines(std::vector<Machine*> machines);
+  Task<> pause_machine(Machine& machine);
+  Task<> isolate_machine(Machine& machine);
+  Task<> block_paths(Machine& machine, std::vector<Machine*> peers);
+  Task<> replace_disk(SimulatedDisk::Snapshot snapshot);
+  template <typename M>
+  Task<> run_operator_call(typename M::Request request);
+  template <typename M>
+  Task<> run_client_action();
+
+  Task<> crash_metadata_server();
+  Task<> crash_successive_metadata_servers();
+  Task<> crash_all_metadata_servers();
+  Task<> pause_metadata_server();
+  Task<> isolate_metadata_server();
+  Task<> disconnect_metadata_server_from_store();
+  Task<> stop_store();
+  Task<> crash_data_server();
+  Task<> pause_data_server();
+  Task<> isolate_data_server();
+  Task<> block_data_server_from_metadata_servers();
+  Task<> block_data_server_from_clients();
+  Task<> hang_disk();
+  Task<> fill_disk();
+  Task<> fail_disk_operations();
+  Task<> flip_bits();
+  Task<> wipe_disk();
+  Task<> restore_old_disk();
+  Task<> crash_client();
+  Task<> pause_client();
+  Task<> isolate_client();
+  Task<> block_client_from_metadata_servers();
+  Task<> break_connections();
+  Task<> crash_all_servers();
+  Task<> recall_file();
+  Task<> recall_client();
+  Task<> evict_client();
+  Task<> drain_data_server();
+  Task<> start_rebalance();
+  Task<> start_scrub();
+
+  Cluster& cluster_;
+  Workload& workload_;
+  FaultOptions options_;
+  Random& random_;
+  Node& node_;
+  DataMachine& unreliable_machine_;
+  std::vector<Fault> faults_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::simulation

@@ -1,0 +1,202 @@
+#include "simulation/cluster/random_run.h"
+
+#include <algorithm>
+
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/recovery_checks.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr Duration kFaultPhaseDuration = 15s;
+constexpr Duration kRecoveryTimeout = 120s;
+
+// In a tolerable run the faults are short and sequential, and no application call may fail.
+ClusterOptions draw_cluster_options(Random& random, bool is_tolerable) {
+  ClusterOptions options;
+  auto& metadata = options.metadata;
+  metadata.mirror_count = random.draw_value({2, 2, 2, 3});
+  metadata.stripe_unit = random.draw_value({64, 256, 4096});
+  metadata.repair_delay = random.draw_value<Duration>({500ms, 3s, 30s});
+  metadata.journal.snapshot_entry_count = random.draw_value({10, 100, 20'000});
+  options.metadata_server_count = random.draw_integer(1, 3);
+  options.data_server_count = metadata.mirror_count + random.draw_integer(is_tolerable ? 2 : 0, 3);
+  options.data.compaction_delay = random.draw_value<Duration>({50ms, 1s, 5s});
+  options.data.compaction_min_garbage_bytes = random.draw_value<uint64_t>({1, 8 * kKiB, kMiB});
+  options.session.write_buffer_bytes = random.draw_value({16 * kKiB, kMiB, 128 * kMiB});
+  if (!is_tolerable) {
+    metadata.lease = random.draw_value<Duration>({2s, 3s, 10s});
+    options.session.operation_timeout = random.draw_value<Duration>({5s, 30s, 120s});
+  }
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random, bool is_tolerable) {
+  using enum FileOperation;
+  WorkloadOptions options{.operations = {kWrite, kWrite, kWrite, kRead, kRead, kSync}};
+  for (FileOperation operation :
+       {kFlush, kAppend, kTruncate, kAcquireLayout, kReturnLayout, kLock, kConcurrentCalls}) {
+    if (random.draw_boolean()) options.operations.push_back(operation);
+  }
+  options.path_count = random.draw_integer(1, 3);
+  options.max_offset = random.draw_value({200, 2000, 20'000});
+  options.max_length = options.max_offset / random.draw_value({2, 8});
+  options.think_time.max = random.draw_value<Duration>({150ms, 400ms, 1500ms});
+  options.relaxed_probability = random.draw_value({0.0, 0.3});
+  options.removal_probability = random.draw_value({0.0, 0.0, 0.1});
+  options.expects_no_errors = is_tolerable;
+  return options;
+}
+
+FaultOptions draw_fault_options(Random& random, bool is_tolerable) {
+  if (is_tolerable) return {{500ms, 2s}, {10ms, 3s}, true};
+  const auto max_gap = random.draw_value<Duration>({1s, 4s});
+  return {{0s, max_gap}, {10ms, random.draw_value<Duration>({2s, 6s, 15s})}, false};
+}
+
+void draw_latencies(Cluster& cluster, Random& random, bool is_tolerable) {
+  NetworkOptions network;
+  network.delay.max = random.draw_value<Duration>({200us, 3ms, 20ms});
+  network.spike_probability = random.draw_value({0.0, 0.02});
+  network.reorder_probability = random.draw_value({0.0, 0.0, 0.05});
+  network.duplicate_probability = random.draw_value({0.0, 0.0, 0.05});
+  network.discard_on_close_probability = 0.5;
+  cluster.get_network().set_options(network);
+
+  StoreOptions& store = cluster.get_store().get_options();
+  store.delay.max = random.draw_value<Duration>({1ms, 20ms});
+  store.timeout_probability = is_tolerable ? 0 : random.draw_value({0.0, 0.02});
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->get_disk().get_options().latency.max = random.draw_value<Duration>({500us, 20ms});
+  }
+}
+
+class RandomRun {
+ public:
+  explicit RandomRun(uint64_t seed)
+      : simulator_(seed),
+        random_(simulator_.get_random()),
+        is_tolerable_(random_.draw_boolean(0.3)),
+        cluster_(simulator_, draw_cluster_options(random_, is_tolerable_)),
+        workload_(simulator_, recorder_, cluster_.get_report(),
+                  draw_workload_options(random_, is_tolerable_)) {}
+
+  RunResult run_phases() {
+    const ClusterOptions& options = cluster_.get_options();
+    spdlog::info("tolerable={} lease={}s mirror_count={} operation_timeout={}s", is_tolerable_,
+                 convert_to_seconds(options.metadata.lease), options.metadata.mirror_count,
+                 convert_to_seconds(options.session.operation_timeout));
+    Report& report = cluster_.get_report();
+    const std::array<std::pair<const char*, Status (RandomRun::*)()>, 6> phases{{
+        {"faults", &RandomRun::run_workload_with_faults},
+        {"progress", &RandomRun::check_progress},
+        {"redundancy", &RandomRun::check_redundancy},
+        {"loss of a further server", &RandomRun::check_loss_of_further_server},
+        {"removal", &RandomRun::remove_files},
+        {"space", &RandomRun::check_space},
+    }};
+    for (const auto& [name, phase] : phases) {
+      spdlog::info("PHASE {}", name);
+      const Status status = run_phase(phase);
+      if (!status) report.add_violation("{}: {}", name, status.error().message);
+      if (!report.get_violations().empty()) break;
+    }
+    cluster_.get_replica_checker().check_views_and_outcomes();
+    for (const auto& [path, history] : recorder_.get_histories()) history.check_history(report);
+    for (const auto& machine : cluster_.get_client_machines()) machine->crash_process();
+    return {report.get_violations(), report.get_counters(), simulator_.get_trace_hash()};
+  }
+
+ private:
+  Status run_phase(Status (RandomRun::*phase)()) {
+    try {
+      return (this->*phase)();
+    } catch (const std::runtime_error& error) {
+      return make_error(ErrorCode::kTimeout, "{}", error.what());
+    }
+  }
+
+  Status run_workload_with_faults() {
+    RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
+    draw_latencies(cluster_, random_, is_tolerable_);
+    for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
+      cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
+    }
+    FaultInjector injector(cluster_, workload_, draw_fault_options(random_, is_tolerable_));
+    simulator_.run_task(injector.inject_faults(kFaultPhaseDuration));
+    cluster_.get_network().set_options({});
+    cluster_.get_store().get_options() = {};
+    workload_.stop_applications();
+    return {};
+  }
+
+  Status check_progress() {
+    for (const auto& machine : cluster_.get_client_machines()) {
+      if (simulator_.run_until([&] { return machine->is_idle(); }, kRecoveryTimeout)) continue;
+      return make_error(ErrorCode::kTimeout, "a call on {} does not return", machine->get_name());
+    }
+    // By then every lease that a fault has cost is gone, and its client knows.
+    simulator_.run_for(cluster_.get_options().metadata.lease + 2s);
+    RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
+    for (const auto& machine : cluster_.get_client_machines()) {
+      RETURN_IF_ERROR(simulator_.run_task(workload_.exercise_files(*machine)));
+    }
+    return {};
+  }
+
+  Status check_redundancy() {
+    RETURN_IF_ERROR(scrub_replicas(cluster_));
+    RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
+    for (const auto& [path, history] : recorder_.get_histories()) {
+      RETURN_IF_ERROR(read_all_replicas(cluster_, get_first_client(), path));
+    }
+    return {};
+  }
+
+  Status check_loss_of_further_server() {
+    DataMachine& machine = *random_.draw_element(cluster_.get_data_machines());
+    machine.crash_process();
+    if (random_.draw_boolean()) machine.get_disk().wipe_files();
+    const RecordedSession session{recorder_, *get_first_client().get_session()};
+    for (const auto& [path, history] : recorder_.get_histories()) {
+      RETURN_IF_ERROR(simulator_.run_task(read_whole_file(session, path)));
+    }
+    return {};
+  }
+
+  // One data server is still down, so it misses these deletions.
+  Status remove_files() {
+    for (const auto& [path, history] : recorder_.get_histories()) {
+      pb::Remove::Request request;
+      *request.mutable_location() = client::make_location(path);
+      RETURN_IF_ERROR(simulator_.run_task(get_first_client().get_session()->call(request)));
+    }
+    for (const auto& machine : cluster_.get_client_machines()) {
+      RETURN_IF_ERROR(simulator_.run_task(machine->get_session()->disconnect()));
+      machine->crash_process();
+    }
+    return {};
+  }
+
+  Status check_space() {
+    for (const auto& machine : cluster_.get_data_machines()) machine->start_process();
+    return wait_until_empty(cluster_);
+  }
+
+  ClientMachine& get_first_client() { return *cluster_.get_client_machines().front(); }
+
+  Simulator simulator_;
+  Random& random_;
+  bool is_tolerable_;
+  Recorder recorder_;
+  Cluster cluster_;
+  Workload workload_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed) {
+  return RandomRun(seed).run_phases();
+}
+
+}  // namespace leasefs::simulation

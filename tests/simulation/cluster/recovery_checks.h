@@ -1,0 +1,21 @@
+// Checks of a cluster whose faults have ended. Each runs the simulator, and fails after a timeout.
+#pragma once
+
+#include "simulation/cluster/cluster.h"
+#include "simulation/cluster/recorded_file.h"
+
+namespace leasefs::simulation {
+
+// Runs a scrub to completion on every data server.
+Status scrub_replicas(Cluster& cluster);
+
+// Reads every byte of `path` from each of its replicas, for the ReplicaChecker to verify.
+Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path);
+
+// Reads every byte of `path` on a new handle, for the FileHistory to verify.
+Task<Status> read_whole_file(RecordedSession session, std::string path);
+
+// Waits until no client or layout is left and no data server stores a replica.
+Status wait_until_empty(Cluster& cluster);
+
+}  // namespace leasefs::simulation

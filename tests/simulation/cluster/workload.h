@@ -1,0 +1,67 @@
+// Random file and namespace calls of the applications of a run.
+#pragma once
+
+#include "simulation/cluster/cluster.h"
+#include "simulation/cluster/recorded_file.h"
+
+namespace leasefs::simulation {
+
+enum class FileOperation {
+  kWrite,
+  kRead,
+  kSync,
+  kFlush,
+  kAppend,
+  kTruncate,
+  kAcquireLayout,
+  kReturnLayout,
+  kLock,
+  kConcurrentCalls,
+};
+
+struct WorkloadOptions {
+  size_t path_count = 2;
+  uint64_t max_offset = 2048;
+  uint64_t max_length = 512;
+  DurationRange think_time{0s, 200ms};
+  std::vector<FileOperation> operations;  // Drawn uniformly; repeat one to give it more weight.
+  double relaxed_probability = 0;
+  double removal_probability = 0;
+  // False if the faults may outlast a lease or an operation's timeout.
+  bool expects_no_errors = true;
+};
+
+class Workload {
+ public:
+  Workload(Simulator& simulator, Recorder& recorder, Report& report, WorkloadOptions options);
+
+  // Starts the tasks of one client process. They end after stop_applications().
+  Task<> run_application(ClientMachine& machine);
+  void stop_applications() { is_stopping_ = true; }
+  // Locks, writes, appends, reads and commits on every path.
+  Task<Status> exercise_files(ClientMachine& machine);
+
+  std::string draw_path();
+  ByteRange draw_range();
+
+ private:
+  Task<> run_file_calls(Node& node, RecordedSession session);
+  Task<Status> use_handle(Node& node, RecordedSession session);
+  Task<Status> run_operation(Node& node, RecordedFile& file, FileOperation operation);
+  Task<Status> run_nested_operation(Node& node, RecordedFile& file);
+  Task<Status> write_random_pieces(RecordedFile& file);
+  Task<Status> remove_path(RecordedSession session, std::string path);
+  Task<> run_namespace_calls(Node& node, RecordedSession session);
+  void check_outcome(const Node& node, const Status& status);
+
+  Random& random_;
+  Recorder& recorder_;
+  Report& report_;
+  WorkloadOptions options_;
+  bool is_stopping_ = false;
+};
+
+// Returns a request that opens `path` for reading, and creates it if it is missing.
+pb::Open::Request make_open_request(const std::string& path, bool is_writable);
+
+}  // namespace leasefs::simulation

@@ -1,0 +1,1 @@
+leasefs_add_test(scenario leasefs_simulated_cluster)

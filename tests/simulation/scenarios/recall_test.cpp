@@ -1,0 +1,172 @@
+// Races between grants, recalls, returns and fences.
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+using rpc::FrameKind;
+using testing::AnyOf;
+using RecallScenario = Scenario;
+
+Task<Status> append_records(RecordedFile& file, char value, int count) {
+  for (int index = 0; index < count; ++index) {
+    CO_RETURN_IF_ERROR(co_await file.append_bytes(value, 10));
+  }
+  co_return co_await file.sync_file();
+}
+
+Task<Status> write_until_stopped(RecordedFile& file, Runtime& runtime, const bool& is_stopped) {
+  while (!is_stopped) {
+    CO_RETURN_IF_ERROR(co_await file.write_pieces({{0, "data"}}));
+    co_await sleep_for(runtime, 1ms);
+  }
+  co_return co_await file.sync_file();
+}
+
+TEST_F(RecallScenario, GrantThatArrivesAfterItsRecallWasAcknowledgedIsDiscarded) {
+  Client& slow = add_client(pb::IOMODE_READ);
+  Client& other = add_client(pb::IOMODE_READ);
+  hold_frames<pb::LayoutGet>(slow, FrameKind::kReply);
+  auto write = start_task(slow.write_text(0, "slow"));
+  stop_holding_frames();
+  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), IsOk());
+  ASSERT_THAT(run_task(other.write_text(0, "other")), IsOk());
+
+  release_frames();
+  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  // A new grant to the slow client has recalled the other client, which committed first.
+  EXPECT_EQ(read_file(), "other");
+  EXPECT_THAT(run_task(slow.file->sync_file()), IsOk());
+  EXPECT_EQ(read_file(), "slowr");
+}
+
+TEST_F(RecallScenario, RenewalThatArrivesAfterAReturnRestoresNoSegment) {
+  Client& slow = add_client();
+  Client& other = add_client(pb::IOMODE_READ);
+  hold_frames<pb::Renew>(slow, FrameKind::kReply);
+  simulator.run_for(kLease / 4);
+  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), IsOk());
+  ASSERT_THAT(run_task(other.write_text(0, "other")), IsOk());
+  release_frames();
+  simulator.run_for(10ms);
+
+  ASSERT_THAT(run_task(slow.write_text(0, "slow")), IsOk());
+  EXPECT_EQ(read_file(), "other");
+}
+
+TEST_F(RecallScenario, RecallOfAHandleThatWasReleasedCompletes) {
+  Client& forgetful = add_client();
+  Client& other = add_client(pb::IOMODE_READ);
+  hold_frames<pb::LayoutCommit>(forgetful, FrameKind::kRequest);
+  forgetful.file.reset();
+  auto acquisition = start_task(other.acquire_exclusive());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(acquisition), kLease / 2), IsOk());
+}
+
+TEST_F(RecallScenario, CompetingExclusiveRequestsAllMakeProgress) {
+  std::vector<Task<Status>> tasks;
+  for (char value : {'a', 'b', 'c', 'd'}) {
+    tasks.push_back(append_records(*add_client().file, value, 20));
+  }
+  ASSERT_THAT(run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks)), kLease),
+              IsOk());
+  const std::string content = read_file();
+  EXPECT_EQ(content.size(), 800);
+  for (char value : {'a', 'b', 'c', 'd'}) EXPECT_EQ(std::ranges::count(content, value), 200);
+}
+
+TEST_F(RecallScenario, RecallThatOvertakesTheFirstGrantDoesNotDeadlock) {
+  Client& other = add_client(pb::IOMODE_READ);
+  Client& opening = connect_client();
+  hold_frames<pb::Open>(opening, FrameKind::kReply);
+  auto open = start_task(open_file(opening));
+  auto acquisition = start_task(other.acquire_exclusive());
+  EXPECT_FALSE(acquisition.is_ready());
+  release_frames();
+  ASSERT_THAT(run_task(std::move(open), 1s), IsOk());
+  EXPECT_THAT(run_task(std::move(acquisition), 3s), IsOk());
+  EXPECT_THAT(run_task(opening.write_text(0, "data")), IsOk());
+}
+
+TEST_F(RecallScenario, ContinuousWritesDoNotPostponeTheReturn) {
+  Client& writer = add_client();
+  bool is_stopped = false;
+  auto writes =
+      start_task(write_until_stopped(*writer.file, writer.machine.get_node(), is_stopped));
+  EXPECT_THAT(run_task(recall_file(), 1s), IsOk());
+  is_stopped = true;
+  EXPECT_THAT(run_task(std::move(writes)), IsOk());
+}
+
+TEST_F(RecallScenario, ConflictingRequestWaitsForARecallInProgress) {
+  Client& holder = add_client();
+  Client& first = add_client(pb::IOMODE_READ);
+  Client& second = add_client(pb::IOMODE_READ);
+  hold_frames<pb::LayoutReturn>(holder, FrameKind::kRequest);
+  auto acquisition = start_task(first.acquire_exclusive());
+  auto write = start_task(second.write_text(0, "data"));
+  EXPECT_FALSE(acquisition.is_ready());
+  EXPECT_FALSE(write.is_ready());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(acquisition), 3s), IsOk());
+  EXPECT_THAT(run_task(std::move(write), 3s), IsOk());
+}
+
+TEST_F(RecallScenario, CompletedRecallFencesEveryDataServer) {
+  const std::string ticket = add_client().file->get_file().get_ticket();
+  ASSERT_THAT(replay_ticket(ticket, find_first_replica()), IsOk());
+  ASSERT_THAT(run_task(recall_file(), 1s), IsOk());
+  for (const auto& server : cluster.get_data_machines()) {
+    EXPECT_THAT(replay_ticket(ticket, *server), FailsWith(ErrorCode::kFenced));
+  }
+}
+
+TEST_F(RecallScenario, SuccessorWaitsUntilAnUnreachableDataServerRefusesTheOldTicket) {
+  Client& holder = add_client();
+  Client& successor = add_client(pb::IOMODE_READ);
+  DataMachine& server = find_first_replica();
+  const std::string ticket = holder.file->get_file().get_ticket();
+  set_blocked_from_metadata_servers(server, true);
+  ASSERT_THAT(replay_ticket(ticket, server), IsOk());
+  ASSERT_THAT(run_task(successor.acquire_exclusive()), IsOk());
+  EXPECT_THAT(replay_ticket(ticket, server),
+              AnyOf(FailsWith(ErrorCode::kFenced), FailsWith(ErrorCode::kNotReady)));
+}
+
+TEST_F(RecallScenario, RestartedDataServerLearnsTheFences) {
+  const std::string ticket = add_client().file->get_file().get_ticket();
+  DataMachine& server = find_first_replica();
+  ASSERT_THAT(run_task(recall_file(), 1s), IsOk());
+  server.crash_process(CrashKind::kPowerLoss);
+  server.start_process();
+  simulator.run_for(1s);
+  EXPECT_THAT(replay_ticket(ticket, server), FailsWith(ErrorCode::kFenced));
+}
+
+TEST_F(RecallScenario, TruncateWaitsForTheReturnAndNotForTheAcknowledgement) {
+  Client& writer = add_client();
+  Client& truncater = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, "saved")), IsOk());
+  ASSERT_THAT(run_task(writer.file->sync_file()), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "buffered")), IsOk());
+  hold_frames<pb::LayoutCommit>(writer, FrameKind::kRequest);
+  auto truncation = start_task(truncater.file->truncate_file(3, false));
+  EXPECT_FALSE(truncation.is_ready());
+  release_frames();
+  ASSERT_THAT(run_task(std::move(truncation)), IsOk());
+  ASSERT_THAT(run_task(truncater.file->truncate_file(5, false)), IsOk());
+  EXPECT_EQ(read_file(), std::string("buf\0\0", 5));
+}
+
+TEST_F(RecallScenario, ReturnWithoutARecallOrASegmentSucceeds) {
+  Client& client = add_client();
+  for (const ByteRange range : {ByteRange{}, kWholeFile, kWholeFile}) {
+    EXPECT_THAT(run_task(client.file->get_file().return_layout(range)), IsOk());
+  }
+  EXPECT_THAT(run_task(recall_file()), IsOk());
+  EXPECT_THAT(run_task(client.write_text(0, "data")), IsOk());
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
