@@ -51,6 +51,7 @@ TEST_F(LibraryTest, ThreadsShareOneFile) {
   const std::string bytes = generate_bytes(kThreadCount * 64 * kRecordSize, 1);
   leasefs::File file = client.open(path, O_RDWR | O_CREAT | O_EXCL);
   std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
   for (size_t index = 0; index < kThreadCount; ++index) {
     threads.emplace_back([&, index] {
       std::string record(kRecordSize, '?');

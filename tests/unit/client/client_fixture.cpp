@@ -52,8 +52,8 @@ Task<Result<std::string>> ClientTest::read_bytes(Handle handle, uint64_t offset,
 
 void ClientTest::store_bytes(uint64_t offset, std::string bytes) {
   const Handle handle = open_file(connect_session(), true);
-  ASSERT_THAT(run_task(write_bytes(handle, offset, std::move(bytes))), IsOk());
-  ASSERT_THAT(run_task(handle->close()), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, offset, std::move(bytes))), is_ok());
+  ASSERT_THAT(run_task(handle->close()), is_ok());
 }
 
 std::string ClientTest::load_contents() {

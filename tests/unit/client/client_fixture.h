@@ -8,12 +8,12 @@
 
 namespace leasefs::client {
 
-MATCHER(IsOk, "") {
+MATCHER(is_ok, "") {
   if (!arg) *result_listener << arg.error().message;
   return arg.has_value();
 }
 
-MATCHER_P(HasErrorCode, code, "") {
+MATCHER_P(has_error_code, code, "") {
   if (!arg) *result_listener << arg.error().message;
   return has_error(arg, code);
 }

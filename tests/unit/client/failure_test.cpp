@@ -6,16 +6,16 @@ namespace {
 
 class FailureTest : public ClientTest {
  protected:
-  void SetUp() override { ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), IsOk()); }
+  void SetUp() override { ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), is_ok()); }
   void expect_close_to_save_bytes() {
-    ASSERT_THAT(run_task(handle->close()), IsOk());
+    ASSERT_THAT(run_task(handle->close()), is_ok());
     EXPECT_TRUE(load_contents() == bytes);
   }
   void expect_sticky_error(ErrorCode code) {
-    EXPECT_THAT(run_task(handle->sync()), HasErrorCode(code));
-    EXPECT_THAT(run_task(write_bytes(handle, 0, "more")), HasErrorCode(code));
-    EXPECT_THAT(run_task(handle->flush()), HasErrorCode(code));
-    EXPECT_THAT(run_task(handle->close()), HasErrorCode(code));
+    EXPECT_THAT(run_task(handle->sync()), has_error_code(code));
+    EXPECT_THAT(run_task(write_bytes(handle, 0, "more")), has_error_code(code));
+    EXPECT_THAT(run_task(handle->flush()), has_error_code(code));
+    EXPECT_THAT(run_task(handle->close()), has_error_code(code));
     simulator.run_for(1s);
     EXPECT_FALSE(metadata.layouts.contains(handle.layout_id));
     EXPECT_EQ(file.view.size(), 0);
@@ -46,7 +46,7 @@ TEST_F(FailureTest, BatchesUnderTwoIncarnationsAreConfirmedBeforeTheCommit) {
   simulator.run_for(1s);
   get_server(1).batches.clear();
   ++get_server(1).incarnation;
-  ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), is_ok());
   expect_close_to_save_bytes();
 }
 
@@ -68,7 +68,7 @@ TEST_F(FailureTest, RetiredServerHoldsUpNeitherMemoryNorTheCommit) {
   ASSERT_FALSE(write.is_ready());
   replace_server(1, true);
   const auto start_time = simulator.get_time();
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
   expect_close_to_save_bytes();
   EXPECT_LT(simulator.get_time() - start_time, 200ms);
 }
@@ -146,7 +146,7 @@ TEST_F(FailureTest, CommitWithALostReplyLearnsItsOutcomeEvenAfterExpiry) {
   wait_for_interception();
   metadata.expire_client(session.get_client_id());
   metadata.start_next_term();
-  EXPECT_THAT(run_task(std::move(close)), IsOk());
+  EXPECT_THAT(run_task(std::move(close)), is_ok());
   const auto commits = metadata.get_requests<pb::LayoutCommit>();
   ASSERT_EQ(commits.size(), 2);
   EXPECT_EQ(commits[0].context().request_id(), commits[1].context().request_id());
@@ -161,7 +161,7 @@ TEST_F(FailureTest, TransactionSurvivesFailoverAndStampingWaitsForPermission) {
   simulator.run_for(5s);
   EXPECT_FALSE(write.is_ready());
   metadata.may_stamp = true;
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
   expect_close_to_save_bytes();
 }
 
@@ -172,7 +172,7 @@ TEST_F(FailureTest, NoStampIsTakenAfterTheTicketHasExpired) {
   simulator.run_for(5s);
   EXPECT_FALSE(write.is_ready());
   metadata.node.set_paused(false);
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
   expect_close_to_save_bytes();
 }
 
@@ -181,8 +181,8 @@ TEST_F(FailureTest, ExpiryFailsOnlyTheHandlesThatLostWrites) {
   const ClientId first_id = session.get_client_id();
   metadata.expire_client(first_id);
   expect_sticky_error(ErrorCode::kDataLost);
-  ASSERT_THAT(run_task(write_bytes(clean, 0, "kept")), IsOk());
-  ASSERT_THAT(run_task(clean->close()), IsOk());
+  ASSERT_THAT(run_task(write_bytes(clean, 0, "kept")), is_ok());
+  ASSERT_THAT(run_task(clean->close()), is_ok());
   EXPECT_NE(session.get_client_id(), first_id);
   EXPECT_EQ(metadata.get_requests<pb::Open>().back().location().base_id(), kFileId);
   EXPECT_EQ(load_contents(), "kept");
@@ -191,7 +191,7 @@ TEST_F(FailureTest, ExpiryFailsOnlyTheHandlesThatLostWrites) {
 TEST_F(FailureTest, RevocationThatOnlyARenewalRevealsLosesTheWrites) {
   metadata.layouts.erase(handle.layout_id);
   simulator.run_for(3s);
-  EXPECT_THAT(run_task(write_bytes(handle, 0, "more")), HasErrorCode(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(write_bytes(handle, 0, "more")), has_error_code(ErrorCode::kDataLost));
   expect_sticky_error(ErrorCode::kDataLost);
 }
 
@@ -203,29 +203,29 @@ TEST_F(FailureTest, ReleasingAFileWithoutCloseAbortsItsWrites) {
 }
 
 TEST_F(FailureTest, UnlockCommitsFirstAndSendsNothingWithoutALock) {
-  ASSERT_THAT(run_task(handle->set_lock(make_lock(pb::LOCK_TYPE_UNLOCKED), false, {})), IsOk());
+  ASSERT_THAT(run_task(handle->set_lock(make_lock(pb::LOCK_TYPE_UNLOCKED), false, {})), is_ok());
   EXPECT_EQ(metadata.count_requests<pb::SetLock>(), 0);
   const Handle locker = open_file(session, false);
-  ASSERT_THAT(run_task(locker->set_lock(make_lock(pb::LOCK_TYPE_EXCLUSIVE), false, {})), IsOk());
+  ASSERT_THAT(run_task(locker->set_lock(make_lock(pb::LOCK_TYPE_EXCLUSIVE), false, {})), is_ok());
   auto unlock = start_task(locker->set_lock(make_lock(pb::LOCK_TYPE_UNLOCKED), false, {}));
   ASSERT_TRUE(simulator.run_until([&] { return metadata.count_requests<pb::SetLock>() == 2; }));
   EXPECT_EQ(file.view.size(), bytes.size());
 }
 
 TEST_F(FailureTest, HandleThatLostALockDoesNotReopen) {
-  ASSERT_THAT(run_task(handle->sync()), IsOk());
-  ASSERT_THAT(run_task(handle->set_lock(make_lock(pb::LOCK_TYPE_EXCLUSIVE), false, {})), IsOk());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  ASSERT_THAT(run_task(handle->set_lock(make_lock(pb::LOCK_TYPE_EXCLUSIVE), false, {})), is_ok());
   metadata.expire_client(session.get_client_id());
   simulator.run_for(3s);
-  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), HasErrorCode(ErrorCode::kDataLost));
-  EXPECT_THAT(run_task(write_bytes(open_file(session, true), 0, "x")), IsOk());
+  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), has_error_code(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(write_bytes(open_file(session, true), 0, "x")), is_ok());
 }
 
 TEST_F(FailureTest, WaitingForALockCanBeInterrupted) {
   metadata.failures[pb::SetLock::ID] = ErrorCode::kWouldBlock;
   auto is_interrupted = [&] { return metadata.count_requests<pb::SetLock>() == 3; };
   EXPECT_THAT(run_task(handle->set_lock(make_lock(pb::LOCK_TYPE_SHARED), true, is_interrupted)),
-              HasErrorCode(ErrorCode::kInterrupted));
+              has_error_code(ErrorCode::kInterrupted));
 }
 
 }  // namespace

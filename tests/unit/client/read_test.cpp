@@ -12,7 +12,7 @@ class ReadTest : public ClientTest {
   }
   void expect_bytes(uint64_t offset, size_t length) {
     const auto result = run_task(read_bytes(reader, offset, length));
-    ASSERT_THAT(result, IsOk());
+    ASSERT_THAT(result, is_ok());
     ASSERT_TRUE(*result == bytes.substr(std::min(offset, bytes.size()), length))
         << length << " bytes at offset " << offset;
   }
@@ -62,7 +62,7 @@ TEST_F(ReadTest, NoGoodCopyFailsPromptlyAndNamesFileAndRange) {
   get_server(2).failures[pb::Read::ID] = ErrorCode::kCorrupt;
   const auto start_time = simulator.get_time();
   const auto result = run_task(read_bytes(reader, 10, 90));
-  ASSERT_THAT(result, HasErrorCode(ErrorCode::kCorrupt));
+  ASSERT_THAT(result, has_error_code(ErrorCode::kCorrupt));
   EXPECT_THAT(result.error().message, testing::HasSubstr("bytes 10 to 100 of file 7"));
   EXPECT_LT(simulator.get_time() - start_time, 100ms);
 }
@@ -96,7 +96,7 @@ TEST_F(ReadTest, SizeIsClampedAgainAfterATruncateFencesTheRead) {
 TEST_F(ReadTest, FollowerSeesGrowthAfterSync) {
   store_bytes(bytes.size(), "more");
   expect_bytes(bytes.size() - 4, 100);
-  ASSERT_THAT(run_task(reader->sync()), IsOk());
+  ASSERT_THAT(run_task(reader->sync()), is_ok());
   bytes += "more";
   expect_bytes(bytes.size() - 8, 100);
 }
@@ -112,9 +112,9 @@ TEST_F(ReadTest, WritableHandleSynchronizesUnlessItIsTheOnlyWriter) {
     metadata.grants_only_writer = is_only_writer;
     reader = open_file(session, true);
     bytes += std::string(10, '\0') + "own";
-    ASSERT_THAT(run_task(write_bytes(reader, bytes.size() - 3, "own")), IsOk());
+    ASSERT_THAT(run_task(write_bytes(reader, bytes.size() - 3, "own")), is_ok());
     expect_bytes(bytes.size() - 20, 12);
-    ASSERT_THAT(run_task(reader->close()), IsOk());
+    ASSERT_THAT(run_task(reader->close()), is_ok());
     EXPECT_EQ(metadata.count_requests<pb::SyncRead>(), 1);
   }
 }
@@ -149,17 +149,17 @@ TEST_F(ReadTest, PrefetchedDataIsDroppedWhenTheSessionWritesOrSyncs) {
   for (uint64_t offset = 0; offset < 4000; offset += 1000) expect_bytes(offset, 1000);
   const Handle writer = open_file(session, true);
   bytes.replace(4500, 3, "own");
-  ASSERT_THAT(run_task(write_bytes(writer, 4500, "own")), IsOk());
+  ASSERT_THAT(run_task(write_bytes(writer, 4500, "own")), is_ok());
   for (uint64_t offset = 4000; offset < 8000; offset += 1000) expect_bytes(offset, 1000);
 
   bytes.replace(8500, 6, "closed");
-  ASSERT_THAT(run_task(write_bytes(writer, 8500, "closed")), IsOk());
-  ASSERT_THAT(run_task(writer->close()), IsOk());
+  ASSERT_THAT(run_task(write_bytes(writer, 8500, "closed")), is_ok());
+  ASSERT_THAT(run_task(writer->close()), is_ok());
   for (uint64_t offset = 8000; offset < 12000; offset += 1000) expect_bytes(offset, 1000);
 
   bytes.replace(12500, 5, "other");
   store_bytes(12500, "other");
-  ASSERT_THAT(run_task(reader->sync()), IsOk());
+  ASSERT_THAT(run_task(reader->sync()), is_ok());
   expect_bytes(12000, 1000);
 }
 

@@ -17,7 +17,7 @@ class RecallTest : public ClientTest {
     simulator.run_for(1s);
     EXPECT_FALSE(write.is_ready()) << "the client wrote under a layout that it had returned";
     metadata.failures.clear();
-    EXPECT_THAT(run_task(std::move(write)), IsOk());
+    EXPECT_THAT(run_task(std::move(write)), is_ok());
   }
 
   Session& session = connect_session();
@@ -25,21 +25,21 @@ class RecallTest : public ClientTest {
 };
 
 TEST_F(RecallTest, CommitsBeforeItReturnsAndKeepsOtherRanges) {
-  ASSERT_THAT(run_task(write_bytes(handle, 0, "data")), IsOk());
-  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, {0, 100})), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "data")), is_ok());
+  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, {0, 100})), is_ok());
   wait_for_returns(1);
   EXPECT_EQ(file.view.size(), 4);
-  ASSERT_THAT(run_task(write_bytes(handle, 100, "outside")), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 100, "outside")), is_ok());
   EXPECT_EQ(metadata.count_requests<pb::LayoutGet>(), 0);
   expect_write_to_need_grant();
 }
 
 TEST_F(RecallTest, GrantThatArrivesAfterItsRecallWasAcknowledgedIsDiscarded) {
-  ASSERT_THAT(run_task(handle->return_layout(kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(handle->return_layout(kWholeFile)), is_ok());
   hold_next_reply<pb::LayoutGet>();
   auto write = start_task(write_bytes(handle, 0, "data"));
   wait_for_interception();
-  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), is_ok());
   wait_for_returns(2);
   simulator.run_for(10ms);
 
@@ -50,8 +50,8 @@ TEST_F(RecallTest, GrantThatArrivesAfterItsRecallWasAcknowledgedIsDiscarded) {
   EXPECT_EQ(count_data_requests<pb::Write>(), 0);
 
   metadata.failures.clear();
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
-  ASSERT_THAT(run_task(handle->close()), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  ASSERT_THAT(run_task(handle->close()), is_ok());
   EXPECT_EQ(load_contents(), "data");
 }
 
@@ -65,25 +65,25 @@ TEST_F(RecallTest, GrantThatItsRecallOvertakesBrieflyIsUsedOnce) {
   network.release_held_frames();
   wait_for_returns(1);
   EXPECT_EQ(file.view.size(), 4);
-  EXPECT_THAT(run_task(std::move(append)), IsOk());
+  EXPECT_THAT(run_task(std::move(append)), is_ok());
 }
 
 TEST_F(RecallTest, RenewalFromBeforeTheReturnDoesNotRestoreTheRange) {
   intercept_frame<pb::LayoutReturn>(rpc::FrameKind::kRequest, simulation::FrameAction::kHold);
-  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), is_ok());
   wait_for_interception();
   auto write = start_task(write_bytes(handle, 0, "data"));
   simulator.run_for(3s);
   ASSERT_GE(metadata.count_requests<pb::Renew>(), 1);
   EXPECT_FALSE(write.is_ready());
   network.release_held_frames();
-  EXPECT_THAT(run_task(std::move(write)), IsOk());
+  EXPECT_THAT(run_task(std::move(write)), is_ok());
 }
 
 TEST_F(RecallTest, RenewalThatArrivesAfterTheReturnIsDiscarded) {
   hold_next_reply<pb::Renew>();
   wait_for_interception();
-  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), is_ok());
   wait_for_returns(1);
   simulator.run_for(10ms);
   network.release_held_frames();
@@ -104,20 +104,20 @@ TEST_F(RecallTest, RenewalThatPredatesAnOpenDoesNotEndItsLayout) {
   hold_next_reply<pb::Renew>();
   wait_for_interception();
   const Handle second = open_file(session, true);
-  ASSERT_THAT(run_task(write_bytes(second, 0, "data")), IsOk());
+  ASSERT_THAT(run_task(write_bytes(second, 0, "data")), is_ok());
   network.release_held_frames();
   simulator.run_for(10ms);
-  EXPECT_THAT(run_task(second->close()), IsOk());
+  EXPECT_THAT(run_task(second->close()), is_ok());
 }
 
 TEST_F(RecallTest, ReturnDoesNotWaitForAGetThatTheServerKeepsRefusing) {
   metadata.failures[pb::LayoutGet::ID] = ErrorCode::kRetryLater;
   auto grant = start_task(handle->acquire_layout(kWholeFile, pb::IOMODE_EXCLUSIVE));
   simulator.run_for(10ms);
-  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(handle.layout_id, kWholeFile)), is_ok());
   wait_for_returns(1);
   metadata.failures.clear();
-  EXPECT_THAT(run_task(std::move(grant)), IsOk());
+  EXPECT_THAT(run_task(std::move(grant)), is_ok());
 }
 
 TEST_F(RecallTest, RecallThatOvertakesTheOpenIsDelayedAndThenServed) {
@@ -128,17 +128,17 @@ TEST_F(RecallTest, RecallThatOvertakesTheOpenIsDelayedAndThenServed) {
   wait_for_interception();
   const LayoutId layout_id = metadata.layouts.rbegin()->first;
   EXPECT_THAT(run_task(metadata.send_recall(layout_id, kWholeFile)),
-              HasErrorCode(ErrorCode::kRetryLater));
+              has_error_code(ErrorCode::kRetryLater));
   network.release_held_frames();
   const auto opened = run_task(std::move(open));
-  EXPECT_THAT(run_task(metadata.send_recall(layout_id, kWholeFile)), IsOk());
+  EXPECT_THAT(run_task(metadata.send_recall(layout_id, kWholeFile)), is_ok());
   wait_for_returns(1);
 }
 
 TEST_F(RecallTest, UnknownLayoutIsRefusedAndLaterClosed) {
   metadata.layouts[999].client_id = session.get_client_id();
   EXPECT_THAT(run_task(metadata.send_recall(999, kWholeFile)),
-              HasErrorCode(ErrorCode::kNoMatchingLayout));
+              has_error_code(ErrorCode::kNoMatchingLayout));
   simulator.run_for(6s);
   EXPECT_FALSE(metadata.layouts.contains(999));
   EXPECT_TRUE(metadata.layouts.contains(handle.layout_id));
@@ -151,15 +151,15 @@ TEST_F(RecallTest, LongWriteIsSplitAndTheCommitNamesOnlyWrittenBytes) {
   auto write = start_task(write_bytes(slow, 0, bytes));
   simulator.run_for(20ms);
   metadata.failures[pb::LayoutGet::ID] = ErrorCode::kRetryLater;
-  ASSERT_THAT(run_task(metadata.send_recall(slow.layout_id, kWholeFile)), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(slow.layout_id, kWholeFile)), is_ok());
   wait_for_returns(1);
   const std::string prefix = load_contents();
   EXPECT_FALSE(write.is_ready());
   EXPECT_TRUE(!prefix.empty() && prefix.size() < bytes.size() && bytes.starts_with(prefix));
 
   metadata.failures.clear();
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
-  ASSERT_THAT(run_task(slow->close()), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  ASSERT_THAT(run_task(slow->close()), is_ok());
   EXPECT_TRUE(load_contents() == bytes);
 }
 
@@ -170,19 +170,19 @@ TEST_F(RecallTest, OnlyWriterWaitsOutItsLastStampBeforeItReturnsTheStatus) {
   network.set_options({});
   intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
   EXPECT_TRUE(start_task(write_bytes(writer, 0, "data")).is_ready());
-  ASSERT_THAT(run_task(metadata.send_recall(writer.layout_id, {})), IsOk());
+  ASSERT_THAT(run_task(metadata.send_recall(writer.layout_id, {})), is_ok());
   wait_for_returns(1);
   const ClusterTime return_time = metadata.get_cluster_time();
   EXPECT_FALSE(start_task(write_bytes(writer, 10, "more")).is_ready());
-  ASSERT_THAT(run_task(writer->flush()), IsOk());
+  ASSERT_THAT(run_task(writer->flush()), is_ok());
   EXPECT_GT(return_time, get_server(1).batches.begin()->second.extents[0].stamp);
 }
 
 TEST_F(RecallTest, FlushCommitsOnlyIfWritesOverlap) {
-  ASSERT_THAT(run_task(write_bytes(handle, 100, "data")), IsOk());
-  ASSERT_THAT(run_task(metadata.send_flush(handle.layout_id, {0, 100})), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 100, "data")), is_ok());
+  ASSERT_THAT(run_task(metadata.send_flush(handle.layout_id, {0, 100})), is_ok());
   EXPECT_EQ(file.view.size(), 0);
-  ASSERT_THAT(run_task(metadata.send_flush(handle.layout_id, {0, 101})), IsOk());
+  ASSERT_THAT(run_task(metadata.send_flush(handle.layout_id, {0, 101})), is_ok());
   EXPECT_EQ(file.view.size(), 104);
 }
 

@@ -25,11 +25,11 @@ TEST_F(WriteTest, RandomOverlappingWritesMatchAByteArray) {
         expected.replace(offset, buffers.back().size(), buffers.back());
         offset += buffers.back().size();
       }
-      ASSERT_THAT(run_task(handle->write(pieces)), IsOk());
-      if (call % 97 == 0) ASSERT_THAT(run_task(handle->sync()), IsOk());
+      ASSERT_THAT(run_task(handle->write(pieces)), is_ok());
+      if (call % 97 == 0) ASSERT_THAT(run_task(handle->sync()), is_ok());
     }
     EXPECT_EQ(handle->get_attributes().size(), expected.size());
-    ASSERT_THAT(run_task(handle->close()), IsOk());
+    ASSERT_THAT(run_task(handle->close()), is_ok());
     EXPECT_TRUE(load_contents() == expected);
   }
 }
@@ -75,8 +75,8 @@ TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
   EXPECT_LE(sent_bytes, kMiB + kStripeUnit);
 
   get_server(1).node.set_paused(false);
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
-  ASSERT_THAT(run_task(std::move(sync)), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  ASSERT_THAT(run_task(std::move(sync)), is_ok());
   std::set<ClusterTime> stamps;
   for (const auto& [key, batch] : get_server(1).batches) {
     for (const Extent& extent : batch.extents) stamps.insert(extent.stamp);
@@ -89,14 +89,14 @@ TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
 TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
   get_server(1).credit_bytes = kMiB;
   const Handle handle = open_file(connect_session(), true);
-  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), IsOk());
-  ASSERT_THAT(run_task(handle->sync()), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
   size_t sent_count = 0;
   network.add_send_observer([&](const simulation::FrameEvent& event) {
     if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) ++sent_count;
   });
   get_server(1).node.set_paused(true);
-  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), IsOk());
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
   simulator.run_for(500ms);
   EXPECT_EQ(sent_count, 1);
   EXPECT_EQ(get_server(3).batches.size(), 8);
@@ -110,10 +110,10 @@ TEST_F(WriteTest, WriteReturnsOnlyAfterClusterTimeHasPassedItsStamp) {
   for (int index = 0; index < 20; ++index) {
     start_times.push_back(metadata.get_cluster_time());
     ASSERT_THAT(run_task(write_bytes(handles[index % 2], index, std::string(2, 'a' + index))),
-                IsOk());
+                is_ok());
   }
   start_times.push_back(metadata.get_cluster_time());
-  for (const Handle& handle : handles) ASSERT_THAT(run_task(handle->close()), IsOk());
+  for (const Handle& handle : handles) ASSERT_THAT(run_task(handle->close()), is_ok());
   for (const auto& [key, batch] : get_server(1).batches) {
     for (const Extent& extent : batch.extents) {
       EXPECT_GE(extent.stamp, start_times.at(extent.offset));
@@ -129,7 +129,7 @@ TEST_F(WriteTest, BusyWriterKeepsItsClockTightWithFewProbes) {
   network.set_options({.delay = {25us, 25us}});
   uint64_t write_count = 0;
   for (const auto end = simulator.get_time() + 4s; simulator.get_time() < end; ++write_count) {
-    ASSERT_THAT(run_task(write_bytes(handle, write_count, "x")), IsOk());
+    ASSERT_THAT(run_task(write_bytes(handle, write_count, "x")), is_ok());
   }
   EXPECT_GT(write_count, 4s / 80us);
   EXPECT_LE(metadata.count_requests<pb::Probe>(), 30);
@@ -142,7 +142,7 @@ TEST_F(WriteTest, RelaxedWriteReturnsAtOnceAndItsCommitWaitsForTheStamp) {
   network.set_options({});
   intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
   EXPECT_TRUE(start_task(write_bytes(handle, 0, "data")).is_ready());
-  ASSERT_THAT(run_task(handle->flush()), IsOk());
+  ASSERT_THAT(run_task(handle->flush()), is_ok());
   EXPECT_GT(metadata.get_cluster_time(), get_server(1).batches.begin()->second.extents[0].stamp);
 }
 
@@ -153,7 +153,7 @@ TEST_F(WriteTest, ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout) {
   auto second = start_task(handle->append("two"));
   EXPECT_EQ(run_task(std::move(first)).value(), 4);
   EXPECT_EQ(run_task(std::move(second)).value(), 7);
-  ASSERT_THAT(run_task(handle->close()), IsOk());
+  ASSERT_THAT(run_task(handle->close()), is_ok());
   ASSERT_EQ(metadata.count_requests<pb::LayoutGet>(), 1);
   EXPECT_EQ(metadata.get_requests<pb::LayoutGet>()[0].iomode(), pb::IOMODE_EXCLUSIVE);
   EXPECT_EQ(load_contents(), "headonetwo");
@@ -163,15 +163,15 @@ TEST_F(WriteTest, InvalidCallsFailAndLeaveTheHandleUsable) {
   Session& session = connect_session();
   const Handle handle = open_file(session, true);
   EXPECT_THAT(run_task(write_bytes(open_file(session, false), 0, "x")),
-              HasErrorCode(ErrorCode::kBadHandle));
+              has_error_code(ErrorCode::kBadHandle));
   EXPECT_THAT(run_task(write_bytes(handle, kMaxFileSize, "x")),
-              HasErrorCode(ErrorCode::kFileTooLarge));
+              has_error_code(ErrorCode::kFileTooLarge));
   EXPECT_THAT(run_task(write_bytes(handle, UINT64_MAX, "xx")),
-              HasErrorCode(ErrorCode::kFileTooLarge));
-  EXPECT_THAT(run_task(write_bytes(handle, 100, "")), IsOk());
-  EXPECT_THAT(run_task(handle->close()), IsOk());
+              has_error_code(ErrorCode::kFileTooLarge));
+  EXPECT_THAT(run_task(write_bytes(handle, 100, "")), is_ok());
+  EXPECT_THAT(run_task(handle->close()), is_ok());
   EXPECT_EQ(file.view.size(), 0);
-  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), HasErrorCode(ErrorCode::kBadHandle));
+  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), has_error_code(ErrorCode::kBadHandle));
 }
 
 }  // namespace
