@@ -45,6 +45,7 @@ int main(int argc, char** argv) {
   leasefs::cli::add_etcd_commands(app);
   leasefs::cli::add_metadata_commands(app);
   leasefs::cli::add_data_server_command(app);
+  leasefs::cli::add_backup_commands(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;
