@@ -23,11 +23,23 @@ Demand Demand::for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, Lay
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
   if (iomode == pb::IOMODE_WRITE) tolerated_iomode = pb::IOMODE_WRITE;
   if (iomode == pb::IOMODE_EXCLUSIVE) tolerated_iomode = pb::IOMODE_READ;
-  return {file_id, range, iomode, tolerated_iomode, /*is_grant=*/true, layout_id};
+  return {.file_id = file_id,
+          .range = range,
+          .iomode = iomode,
+          .tolerated_iomode = tolerated_iomode,
+          .recalls_only_writer = iomode >= pb::IOMODE_WRITE,
+          .needs_fence = true,
+          .exempt_layout_id = layout_id};
 }
 
-Demand Demand::for_truncate(FileId file_id, uint64_t size, LayoutId layout_id) {
-  return {.file_id = file_id,
+Demand Demand::for_resize(const File& file, uint64_t size, LayoutId layout_id) {
+  if (size > file.size) {
+    // An appender and an only writer rely on the size that came with their grant.
+    Demand demand = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
+    demand.needs_fence = false;
+    return demand;
+  }
+  return {.file_id = file.id,
           .range = {size, kMaxFileSize},
           .iomode = pb::IOMODE_EXCLUSIVE,
           .tolerated_iomode = pb::IOMODE_READ,
@@ -55,7 +67,7 @@ Task<bool> Arbiter::Claim::try_acquire(Demand demand) {
     for (const auto& recall : recalls) revoked_count_ += recall->has_revoked ? 1 : 0;
     co_return false;
   }
-  if (!demand.is_grant) co_return true;
+  if (!demand.needs_fence) co_return true;
   if (arbiter_.get_unfenced_range(file, demand.iomode).overlaps(demand.range)) {
     arbiter_.fences_.fence_file(file.id);
   }
@@ -102,8 +114,7 @@ std::vector<Recalls::RecallPointer> Arbiter::Claim::start_recalls(const File& fi
   const State& state = arbiter_.term_.state;
   const Demand& demand = *demand_;
   LayoutId only_writer_id = 0;
-  if (demand.is_grant && demand.iomode >= pb::IOMODE_WRITE &&
-      file.only_writer_id != demand.exempt_layout_id) {
+  if (demand.recalls_only_writer && file.only_writer_id != demand.exempt_layout_id) {
     only_writer_id = file.only_writer_id;
   }
   std::vector<Recalls::RecallPointer> recalls;

@@ -13,13 +13,14 @@ struct Demand {
   pb::Iomode iomode = pb::IOMODE_NONE;
   // The highest iomode that other layouts may hold in `range`.
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
-  // A grant also needs the only-writer status of others returned, and old tickets fenced.
-  bool is_grant = false;
+  bool recalls_only_writer = false;
+  bool needs_fence = false;       // Against the tickets of released ranges that conflict.
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
 
   static Demand for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, LayoutId layout_id);
-  static Demand for_truncate(FileId file_id, uint64_t size, LayoutId layout_id);
+  // `size` must differ from the file's.
+  static Demand for_resize(const File& file, uint64_t size, LayoutId layout_id);
   static Demand for_recall(FileId file_id, ByteRange range, ClientId client_id);
 
   // Two demands conflict only if one of them is restrictive.

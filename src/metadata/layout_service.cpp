@@ -88,7 +88,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       grant.iomode = pb::IOMODE_READ;
     }
     const Demand demand = request.truncate() && file->size > 0
-                              ? Demand::for_truncate(file->id, 0, 0)
+                              ? Demand::for_resize(*file, 0, 0)
                               : Demand::for_grant(file->id, kWholeFile, grant.iomode, 0);
     if (!co_await claim.try_acquire(demand)) continue;
 

@@ -1,5 +1,7 @@
 #include "metadata/status_service.h"
 
+#include <algorithm>
+
 #include "metadata/path_resolution.h"
 
 namespace leasefs::metadata {
@@ -34,6 +36,13 @@ Result<pb::GetStatus::Reply> StatusService::get_status(const Caller& /*caller*/,
   for (const DataServer& server : servers_.get_servers()) {
     *reply.add_data_servers() = describe_server(server, census.get_load(server.id));
   }
+  // Shorter names first, so that "ds2" precedes "ds10".
+  auto& statuses = *reply.mutable_data_servers();
+  std::sort(statuses.pointer_begin(), statuses.pointer_end(),
+            [](const auto* left, const auto* right) {
+              return std::pair(left->name().size(), left->name()) <
+                     std::pair(right->name().size(), right->name());
+            });
   if (request.list_clients()) list_clients(reply);
   return reply;
 }
