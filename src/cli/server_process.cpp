@@ -1,5 +1,6 @@
 #include "cli/server_process.h"
 
+#include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -84,14 +85,16 @@ Task<> ServerProcess::terminate_on_error(Task<Status> task) {
 }
 
 Status ServerProcess::expose_metrics(const std::string& address) {
+  // Its destructor would delay the exit by up to 2 s. It does not keep the registry alive.
+  [[clang::no_destroy]] static std::optional<prometheus::Exposer> exposer;
   try {
-    exposer_.emplace(address);
+    exposer.emplace(address);
   } catch (const std::runtime_error&) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot listen on metrics_address {}: it is in use, or not a local IP:PORT",
                       address);
   }
-  exposer_->RegisterCollectable(metrics_);
+  exposer->RegisterCollectable(metrics_);
   return {};
 }
 

@@ -1,7 +1,6 @@
 // What the processes of metadata and data servers have in common.
 #pragma once
 
-#include <prometheus/exposer.h>
 #include <prometheus/registry.h>
 
 #include "cli/settings.h"
@@ -64,7 +63,6 @@ class ServerProcess {
 
   rpc::Key key_;
   std::shared_ptr<prometheus::Registry> metrics_ = std::make_shared<prometheus::Registry>();
-  std::optional<prometheus::Exposer> exposer_;
   RealRuntime runtime_;
   std::unique_ptr<rpc::Network> network_;
   Status status_;
