@@ -135,6 +135,7 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 
 void SimulatedDisk::flip_bit(const std::string& name, uint64_t offset, int bit_index) {
   directory_.at(name)->flip_bit(offset, bit_index);
+  ++flipped_bit_count_;
 }
 
 std::optional<std::string> SimulatedDisk::flip_random_bit() {
@@ -147,7 +148,7 @@ std::optional<std::string> SimulatedDisk::flip_random_bit() {
     offset += random_.draw_integer(0, kBlockSize - 1);
     const Buffer byte = image->read_range(offset, 1);
     if (byte.empty() || *byte.data() == 0) continue;
-    image->flip_bit(offset, static_cast<int>(random_.draw_integer(0, 7)));
+    flip_bit(name, offset, static_cast<int>(random_.draw_integer(0, 7)));
     return name;
   }
   return std::nullopt;

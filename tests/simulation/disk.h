@@ -41,6 +41,7 @@ class SimulatedDisk : public Disk {
   void flip_bit(const std::string& name, uint64_t offset, int bit_index = 0);
   // Flips a bit of a random non-zero byte. Returns the file's name, or nullopt if it finds none.
   std::optional<std::string> flip_random_bit();
+  [[nodiscard]] uint64_t get_flipped_bit_count() const { return flipped_bit_count_; }
 
   Future<Result<OpenedFile>> open_file(std::string name, OpenMode mode) override;
   Future<Status> remove_file(std::string name) override;
@@ -82,6 +83,7 @@ class SimulatedDisk : public Disk {
   uint64_t synced_change_count_ = 0;
   std::map<uint64_t, absl::AnyInvocable<void(Outcome)>> operations_;
   uint64_t next_operation_id_ = 0;
+  uint64_t flipped_bit_count_ = 0;
   bool is_hanging_ = false;
   std::vector<uint64_t> hanging_ids_;
 };

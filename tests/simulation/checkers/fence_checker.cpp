@@ -53,6 +53,9 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
       revoke_ticket(*ticket, kWholeFile, pb::IOMODE_READ, "eviction");
     }
   });
+  monitor.observe_requests<pb::LayoutRecall>([this](const auto& request, auto&) {
+    layouts_[request.layout_id()].last_recall_time = simulator_.get_time();
+  });
   monitor.observe_requests<pb::LayoutReturn>([this](const auto& request, auto&) {
     if (request.retained_iomode() != pb::IOMODE_WRITE) return;
     layouts_[request.layout_id()].downgraded.raise_iomode(decode_range(request.range()),
@@ -121,9 +124,12 @@ void FenceChecker::record_recall(const ObservedCall& call, const pb::Recall::Req
   const FileId file_id = request.location().path().empty() ? request.location().base_id() : 0;
   const ByteRange range = request.has_range() ? decode_range(request.range()) : kWholeFile;
   for (IssuedTicket* ticket : unexpired_tickets_) {
-    const bool is_covered = request.client_id() != 0
-                                ? ticket->fields.client_id() == request.client_id()
-                                : ticket->fields.file_id() == file_id;
+    // The recall of a client covers the layouts that are open when the request arrives.
+    const bool is_covered =
+        request.client_id() == 0
+            ? ticket->fields.file_id() == file_id
+            : ticket->fields.client_id() == request.client_id() && call.receive_count == 1 &&
+                  layouts_[ticket->fields.layout_id()].last_recall_time >= *call.receive_time;
     if (is_covered && ticket->issue_time < call.send_time) {
       revoke_ticket(*ticket, range, pb::IOMODE_READ, "a completed recall");
     }

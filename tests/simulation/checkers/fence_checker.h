@@ -56,6 +56,7 @@ class FenceChecker {
     SegmentSet segments;
     // The ranges that it has ever lowered from IOMODE_EXCLUSIVE to IOMODE_WRITE.
     SegmentSet downgraded;
+    SimulatedTime last_recall_time{};
   };
 
   void record_layout(const pb::Layout& layout);

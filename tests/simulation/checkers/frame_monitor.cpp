@@ -71,8 +71,9 @@ FrameMonitor::FrameMonitor(Simulator& simulator, SimulatedNetwork& network)
     : simulator_(simulator) {
   network.add_send_observer([this](const FrameEvent& event) { record_sent_frame(event); });
   network.add_receive_observer([this](const FrameEvent& event) {
+    if (event.frame.kind != rpc::FrameKind::kRequest) return;
     ObservedCall& call = calls_.at(get_call_key(event));
-    if (!call.receive_time) call.receive_time = simulator_.get_time();
+    if (++call.receive_count == 1) call.receive_time = simulator_.get_time();
   });
 }
 

@@ -14,6 +14,7 @@ struct ObservedCall {
   std::string body;
   SimulatedTime send_time{};
   std::optional<SimulatedTime> receive_time;  // Of the first copy.
+  uint32_t receive_count = 0;
 };
 
 template <typename Message>

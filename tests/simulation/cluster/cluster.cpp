@@ -6,6 +6,7 @@ namespace leasefs::simulation {
 namespace {
 
 constexpr TicketKey kTicketKey{1, 2, 3};
+constexpr Duration kRestartDelay = 1s;
 constexpr Duration kStatusInterval = 250ms;
 
 std::vector<std::string> make_names(std::string_view prefix, size_t count) {
@@ -73,9 +74,24 @@ DataMachine::DataMachine(Simulator& simulator, SimulatedNetwork& network,
 void DataMachine::create_process() {
   server_ = data::DataServer::start(get_node(), get_network(), disk_, metrics_.emplace(), options_)
                 .value();
+  scope_.spawn(supervise_startup());
+}
+
+Task<> DataMachine::supervise_startup() {
+  const Status status = co_await server_->wait_until_ready();
+  if (status) co_return;
+  // A server survives one flipped bit. After more, the operator may have to replace its disk.
+  const bool needs_new_disk =
+      has_error(status, ErrorCode::kCorrupt) && disk_.get_flipped_bit_count() > 1;
+  restart_timer_ = Timer(get_node(), kRestartDelay, [this, needs_new_disk] {
+    crash_process();
+    if (needs_new_disk) disk_.wipe_files();
+    start_process();
+  });
 }
 
 void DataMachine::destroy_process(CrashKind kind) {
+  scope_.cancel_all();
   server_.reset();
   if (kind == CrashKind::kKill) {
     disk_.kill_process();

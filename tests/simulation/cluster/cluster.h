@@ -68,6 +68,7 @@ class MetadataMachine : public Machine {
   std::unique_ptr<metadata::MetadataServer> server_;
 };
 
+// Like a service manager, it restarts a server that exits because it cannot start.
 class DataMachine : public Machine {
  public:
   DataMachine(Simulator& simulator, SimulatedNetwork& network, data::DataServerOptions options);
@@ -77,11 +78,14 @@ class DataMachine : public Machine {
  private:
   void create_process() override;
   void destroy_process(CrashKind kind) override;
+  Task<> supervise_startup();
 
   SimulatedDisk disk_;
   data::DataServerOptions options_;
   std::optional<prometheus::Registry> metrics_;
   std::unique_ptr<data::DataServer> server_;
+  Timer restart_timer_;
+  TaskScope scope_;
 };
 
 // Its process connects a Session, then runs the application.
