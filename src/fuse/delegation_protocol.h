@@ -19,8 +19,9 @@
 namespace leasefs::fuse {
 
 struct DelegationId {
-  uint64_t socket_token = 0;  // Random; names the process's socket.
-  uint64_t sequence = 0;      // Unique within the process.
+  int64_t server_thread_id = 0;  // The thread that accepts commands.
+  uint64_t socket_token = 0;     // Random; names the process's socket.
+  uint64_t sequence = 0;         // Unique within the process.
 
   bool operator==(const DelegationId&) const = default;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "fuse/descriptor.h"
 #include "fuse/open_files.h"
@@ -19,7 +20,19 @@ constexpr Duration kCommitTimeout = 150s;
 constexpr Duration kQueryTimeout = 1s;
 constexpr size_t kMaxDelegationCount = 4096;  // For one file.
 
-// Fails with kNotFound if the process has exited, which ends its delegations.
+constexpr std::chrono::milliseconds kExitCheckInterval = 10ms;
+
+// A killed process waits for the replies to its FLUSH requests before the kernel releases its
+// sockets, so they still accept connections. Its threads have given up their memory by then.
+bool is_running(const Delegation& delegation) {
+  std::ifstream statistics(
+      fmt::format("/proc/{}/task/{}/statm", delegation.process_id, delegation.id.server_thread_id));
+  uint64_t page_count = 0;
+  statistics >> page_count;
+  return page_count > 0;
+}
+
+// Fails with kNotFound if the process has closed its socket, which it does after its last commit.
 Result<Descriptor> send_command(const Delegation& delegation, DelegationAction action) {
   Descriptor connection(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   if (!connection.is_open()) return make_system_error(errno, "socket");
@@ -37,11 +50,15 @@ Result<Descriptor> send_command(const Delegation& delegation, DelegationAction a
   return connection;
 }
 
-Result<DelegationReply> receive_reply(const Descriptor& connection, Clock::time_point deadline) {
-  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+Result<DelegationReply> receive_reply(const Delegation& delegation, const Descriptor& connection,
+                                      Clock::time_point deadline) {
   pollfd event{.fd = connection.get_number(), .events = POLLIN};
-  if (TEMP_FAILURE_RETRY(poll(&event, 1, std::max<int>(timeout.count(), 0))) <= 0) {
-    return make_error(ErrorCode::kTimeout, "a preloaded process did not answer the mount");
+  while (poll(&event, 1, kExitCheckInterval.count()) <= 0) {
+    // A process that exits normally closes its socket first.
+    if (!is_running(delegation) && poll(&event, 1, 0) <= 0) {
+      return make_error(ErrorCode::kDataLost, "it was killed");
+    }
+    if (Clock::now() >= deadline) return make_error(ErrorCode::kTimeout, "it does not answer");
   }
   DelegationReply reply;
   if (recv(event.fd, &reply, sizeof(reply), 0) != sizeof(reply)) {
@@ -60,8 +77,9 @@ std::vector<Result<DelegationReply>> run_command(const std::vector<Delegation>& 
   const Clock::time_point deadline = Clock::now() + timeout;
   std::vector<Result<DelegationReply>> replies;
   replies.reserve(delegations.size());
-  for (const Result<Descriptor>& connection : connections) {
-    replies.push_back(connection ? receive_reply(*connection, deadline)
+  for (size_t index = 0; index < delegations.size(); ++index) {
+    const Result<Descriptor>& connection = connections[index];
+    replies.push_back(connection ? receive_reply(delegations[index], *connection, deadline)
                                  : tl::unexpected(connection.error()));
   }
   return replies;
@@ -72,6 +90,7 @@ Status commit_delegations(const std::vector<Delegation>& delegations, Delegation
   Status status;
   for (size_t index = 0; index < replies.size(); ++index) {
     const Result<DelegationReply>& reply = replies[index];
+    if (!delegations[index].is_writable) continue;
     if (reply ? reply->has_lost_writes == 0 : has_error(reply, ErrorCode::kNotFound)) continue;
     delegations[index].handle->has_lost_writes = true;
     status = make_error(ErrorCode::kDataLost, "process {} did not commit its writes: {}",
@@ -88,6 +107,10 @@ bool Delegation::is_held_by(pid_t thread_id) const {
 }
 
 Status Delegations::grant(Delegation delegation) {
+  if (!is_running(delegation)) {
+    return make_error(ErrorCode::kNotPermitted, "/proc does not show process {}",
+                      delegation.process_id);
+  }
   const std::scoped_lock lock(mutex_);
   if (is_disabled_ || (!delegation.is_writable && writer_count_ > 0) ||
       delegations_.size() >= kMaxDelegationCount) {

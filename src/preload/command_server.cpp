@@ -46,14 +46,18 @@ CommandServer::CommandServer(fuse::Descriptor listener, uint64_t socket_token, H
     : listener_(std::move(listener)),
       socket_token_(socket_token),
       handler_(std::move(handler)),
-      thread_(start_background_thread("leasefs-recall", [this] { accept_connections(); })) {}
+      thread_(start_background_thread("leasefs-recall", [this] { accept_connections(); })) {
+  thread_id_.wait(0);
+}
 
 CommandServer::~CommandServer() {
   shutdown(listener_.get_number(), SHUT_RDWR);
   thread_.join();
 }
 
-void CommandServer::accept_connections() const {
+void CommandServer::accept_connections() {
+  thread_id_ = gettid();
+  thread_id_.notify_one();
   // A blocked accept4() would reserve the lowest free descriptor, which the program may expect.
   pollfd event{.fd = listener_.get_number(), .events = POLLIN};
   while (TEMP_FAILURE_RETRY(poll(&event, 1, -1)) == 1 && (event.revents & POLLHUP) == 0) {

@@ -1,6 +1,7 @@
 // Receives the commands that mounts send to this process's delegations.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <thread>
 
@@ -19,14 +20,17 @@ class CommandServer {
   CommandServer(fuse::Descriptor listener, uint64_t socket_token, Handler handler);
   ~CommandServer();
 
-  [[nodiscard]] uint64_t get_socket_token() const { return socket_token_; }
+  [[nodiscard]] fuse::DelegationId make_id(uint64_t sequence) const {
+    return {thread_id_, socket_token_, sequence};
+  }
 
  private:
-  void accept_connections() const;
+  void accept_connections();
 
   fuse::Descriptor listener_;
   uint64_t socket_token_;
   Handler handler_;
+  std::atomic<pid_t> thread_id_ = 0;
   std::thread thread_;
 };
 

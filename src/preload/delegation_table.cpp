@@ -75,7 +75,7 @@ Result<fuse::DelegationId> DelegationTable::allocate_id() {
     ASSIGN_OR_RETURN(command_server_, CommandServer::start(std::bind_front(
                                           &DelegationTable::execute_command, this)));
   }
-  return fuse::DelegationId{command_server_->get_socket_token(), ++last_sequence_};
+  return command_server_->make_id(++last_sequence_);
 }
 
 fuse::DelegationReply DelegationTable::execute_command(fuse::DelegationCommand command,

@@ -1,12 +1,13 @@
 """What is particular to libleasefs_preload.so."""
 
+import errno
 import os
 import re
 import subprocess
 
 import pytest
 
-from applications.system_calls import start_script
+from applications.system_calls import expect_error, start_script
 from support.build import BINARY, PRELOAD_LIBRARY, REPOSITORY
 from support.processes import pause_process
 
@@ -23,8 +24,9 @@ for line in sys.stdin:
 """
 
 
-def start_interpreter(path, **variables):
+def start_interpreter(path, inherited_descriptors=(), **variables):
     return start_script(INTERPRETER, path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                        pass_fds=inherited_descriptors,
                         env={**os.environ, "LD_PRELOAD": str(PRELOAD_LIBRARY), **variables})
 
 
@@ -83,12 +85,16 @@ def test_expired_process_gets_errors_and_continues(start_cluster, first_call):
     assert path.read_bytes() == b"new lease"
 
 
-def test_killed_process_does_not_block_the_mount(start_cluster):
+def test_killed_process_fails_the_shared_descriptor(start_cluster):
     path = start_cluster(lease="3s").mount().path / "file"
-    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
-        assert execute_line(interpreter, "os.write(descriptor, b'a'); os.fsync(descriptor)") == "ok"
-        assert execute_line(interpreter, "os.write(descriptor, b'lost')") == "ok"
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    with start_interpreter(path, [descriptor], LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        for line in [f"os.write({descriptor}, b'a')", f"os.fsync({descriptor})",
+                     f"os.write({descriptor}, b'lost')"]:
+            assert execute_line(interpreter, line) == "ok"
         interpreter.kill()
+    with expect_error(errno.EIO):
+        os.close(descriptor)
     assert path.read_bytes() == b"a"
     path.write_bytes(b"next")
     assert path.read_bytes() == b"next"
