@@ -42,7 +42,7 @@ void write_header(Header header, char* target) {
 template <typename Header>
 Result<Header> read_header(std::string_view bytes) {
   Header header{};
-  if (bytes.size() >= sizeof(header)) std::memcpy(&header, bytes.data(), sizeof(header));
+  if (bytes.size() >= sizeof(header)) bytes.copy(reinterpret_cast<char*>(&header), sizeof(header));
   if (header.prefix.magic != Header::kMagic ||
       header.prefix.checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::kCorrupt, "invalid header");

@@ -10,9 +10,8 @@ std::string ReplicaKey::get_log_name() const {
 
 std::optional<ReplicaKey> ReplicaKey::parse_log_name(std::string_view name) {
   ReplicaKey key;
-  const char* end = name.data() + name.size();
-  const char* separator = std::from_chars(name.data(), end, key.file_id).ptr;
-  if (separator != end) std::from_chars(separator + 1, end, key.stripe);
+  const char* separator = std::from_chars(name.begin(), name.end(), key.file_id).ptr;
+  if (separator != name.end()) std::from_chars(separator + 1, name.end(), key.stripe);
   if (key.stripe >= kMaxStripeCount || key.get_log_name() != name) return std::nullopt;
   return key;
 }

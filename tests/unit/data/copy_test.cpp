@@ -130,7 +130,7 @@ TEST_F(CopyTest, RateLimitedCopyResumesFromAnotherPeer) {
   hosts_[1].node.set_paused(true);
   place_replica(2, pb::REPLICA_SYNCING);
   EXPECT_FALSE(wait_until_complete(2, 4s));
-  EXPECT_NEAR(get_state(2).heartbeat.copied_bytes(), 4 * kMiB, kMiB / 2);
+  EXPECT_NEAR(get_state(2).heartbeat.copied_bytes(), 4 * kMiB, 512 * kKiB);
   cut_power(0);
   hosts_[1].node.set_paused(false);
   ASSERT_TRUE(wait_until_complete(2));
