@@ -135,6 +135,8 @@ Task<> DataServerLink::monitor_write_channel() {
       close_channels();
       co_return;
     }
+    // A server that has rebooted answers on a new channel, and resets this one only if it is used.
+    std::ignore = write_channel_->call<pb::Ping>({}, kPingTimeout);
     const LocalTime ping_time = runtime_.get_time();
     const bool is_alive =
         (co_await call<pb::Ping>(read_channel_, {}, kPingTimeout)).has_value() ||

@@ -47,11 +47,11 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
     : file_(std::move(parameters.file)),
       budgets_(parameters.budgets),
       is_writable_(parameters.is_writable),
-      on_end_(std::move(parameters.on_end)),
+      on_retired_(std::move(parameters.on_retired)),
       open_time_(parameters.runtime.get_time()),
       layout_(parameters.runtime, parameters.pool, std::move(parameters.lease), file_->view,
               parameters.operation_timeout, file_id, layout_id),
-      writer_(layout_, budgets_.write_buffer, parameters.options),
+      writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_settled(); }),
       read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
   file_->handles.push_back(this);
   layout_.set_change_callback([this] { handle_layout_change(); });
@@ -59,13 +59,21 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
 
 Handle::~Handle() {
   layout_.end({ErrorCode::kBadHandle, "the handle was released without close"});
+  retire();
 }
 
 void Handle::handle_layout_change() {
   writer_.handle_layout_change();
-  if (layout_.get_status()) return;
-  std::erase(file_->handles, this);
-  on_end_(*this);
+  retire_if_settled();
+}
+
+// Readers must keep waiting for a running commit: it may succeed although the layout has ended.
+void Handle::retire_if_settled() {
+  if (!layout_.get_status() && !writer_.is_commit_running()) retire();
+}
+
+void Handle::retire() {
+  if (std::erase(file_->handles, this) > 0) on_retired_(*this);
 }
 
 Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange range) {

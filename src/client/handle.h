@@ -11,7 +11,7 @@ class Handle;
 // What the handles of one file in one Session share.
 struct SharedFile {
   FileView view;
-  std::vector<Handle*> handles;  // Those whose layout has not ended.
+  std::vector<Handle*> handles;  // Those that are not retired.
   uint64_t lock_loss_count = 0;  // Increases when locks on the file end with their lease.
 
   // The committed size, extended by the handles' uncommitted writes.
@@ -44,7 +44,8 @@ class Handle : public std::enable_shared_from_this<Handle> {
     Duration operation_timeout;
     bool is_writable;
     OpenOptions options;
-    std::function<void(Handle&)> on_end;  // Invoked once, when the layout ends.
+    // Invoked once, when the layout has ended and the outcome of its commits is known.
+    std::function<void(Handle&)> on_retired;
   };
 
   Handle(Parameters parameters, FileId file_id, LayoutId layout_id);
@@ -68,13 +69,15 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
  private:
   void handle_layout_change();
+  void retire_if_settled();
+  void retire();
   Task<Status> release_rights(LayoutRelease release);
   Task<> complete_recall(LayoutRelease release);
 
   std::shared_ptr<SharedFile> file_;
   MemoryBudgets& budgets_;
   bool is_writable_;
-  std::function<void(Handle&)> on_end_;
+  std::function<void(Handle&)> on_retired_;
   LocalTime open_time_;
   Layout layout_;
   Writer writer_;

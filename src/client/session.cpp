@@ -93,8 +93,12 @@ class ConnectedSession final : public Session {
 
   Task<> refresh_view(FileId file_id) {
     const auto file = state_.find_file(file_id);
-    if (!file || file->handles.empty()) co_return;
-    const std::shared_ptr<Handle> handle = file->handles.front()->shared_from_this();
+    if (!file) co_return;
+    const auto found = std::ranges::find_if(file->handles, [](Handle* handle) {
+      return handle->get_layout().get_status().has_value();
+    });
+    if (found == file->handles.end()) co_return;
+    const std::shared_ptr<Handle> handle = (*found)->shared_from_this();
     // If the layout has ended, the handle gets the view when it reopens.
     std::ignore = co_await handle->get_layout().refresh();
   }

@@ -78,7 +78,7 @@ void SessionState::handle_expiry(const Lease& lease) {
   }
   const Error cause{ErrorCode::kExpired,
                     fmt::format("the lease of client {} has ended", lease.get_client_id())};
-  while (!handles_.empty()) handles_.begin()->second->get_layout().end(cause);
+  for (const auto& [layout_id, handle] : std::map(handles_)) handle->get_layout().end(cause);
 }
 
 Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Request request,

@@ -60,7 +60,7 @@ class SessionState {
   MemoryBudgets budgets_;
   LockTable locks_;
   std::map<FileId, std::weak_ptr<SharedFile>> files_;
-  std::map<LayoutId, Handle*> handles_;  // Those whose layout has not ended.
+  std::map<LayoutId, Handle*> handles_;  // Those that are not retired.
   std::set<LayoutId> discarding_layouts_;
   std::set<LayoutId> unknown_layouts_;  // Listed by the last renewal, and without a handle.
   size_t outstanding_open_count_ = 0;

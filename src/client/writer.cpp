@@ -45,10 +45,11 @@ struct Writer::WriteCall {
   }
 };
 
-Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options)
+Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end)
     : layout_(layout),
       buffer_(buffer),
       options_(options),
+      on_commit_end_(std::move(on_commit_end)),
       open_(std::make_shared<Transaction>(Transaction{.number = 1})),
       changed_(layout.get_runtime()),
       commit_mutex_(layout.get_runtime(), 1),
@@ -227,7 +228,11 @@ Task<Status> Writer::commit(CommitMode mode) {
   const auto permit = co_await commit_mutex_.acquire();
   if (committing_) co_return describe_loss();
   if (!close && (!includes_open || open_->number > open_number)) co_return Status();
-  co_return co_await commit_open_transaction(close);
+  is_commit_running_ = true;
+  Status status = co_await commit_open_transaction(close);
+  is_commit_running_ = false;
+  on_commit_end_();
+  co_return status;
 }
 
 Task<Status> Writer::commit_open_transaction(bool close) {

@@ -28,7 +28,8 @@ class Writer {
     Writer& writer_;
   };
 
-  Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options);
+  // `on_commit_end` is invoked whenever is_commit_running() becomes false.
+  Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end);
 
   // `range` is the hull of `pieces`, and is not empty.
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range);
@@ -41,6 +42,8 @@ class Writer {
   [[nodiscard]] ByteRange get_uncommitted_range() const;
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
+  // While this is true, writes may still be saved although the layout has ended.
+  [[nodiscard]] bool is_commit_running() const { return is_commit_running_; }
   // Must be called after the placement has changed or the layout has ended.
   void handle_layout_change();
 
@@ -61,8 +64,10 @@ class Writer {
   Layout& layout_;
   WriteBuffer& buffer_;
   OpenOptions options_;
+  Callback on_commit_end_;
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
+  bool is_commit_running_ = false;
   Stamp last_stamp_;
   // Since `sole_stamp_`, every write to the file was a call on this layout that overlapped no
   // other.

@@ -152,6 +152,37 @@ TEST_F(FailureTest, CommitWithALostReplyLearnsItsOutcomeEvenAfterExpiry) {
   EXPECT_EQ(commits[0].context().request_id(), commits[1].context().request_id());
 }
 
+TEST_F(FailureTest, ReadersWaitForACommitThatOutlivesItsLayout) {
+  const Handle reader = open_file(session, false);
+  intercept_frame<pb::LayoutCommit>(rpc::FrameKind::kRequest, simulation::FrameAction::kHold);
+  auto sync = start_task(handle->sync());
+  wait_for_interception();
+  metadata.failures[pb::LayoutGet::ID] = ErrorCode::kBadStateid;
+  auto grant = start_task(handle->acquire_layout(kWholeFile, pb::IOMODE_EXCLUSIVE));
+  simulator.run_for(10ms);
+  metadata.failures.clear();
+
+  auto flush = metadata.send_flush(handle.layout_id, kWholeFile);
+  auto read = start_task(read_bytes(reader, 0, 10));
+  simulator.run_for(1s);
+  EXPECT_FALSE(flush.is_ready());
+  network.release_held_frames();
+  EXPECT_THAT(run_task(std::move(sync)), is_ok());
+  EXPECT_THAT(run_task(std::move(flush)), is_ok());
+  EXPECT_EQ(run_task(std::move(read)).value(), bytes.substr(0, 10));
+}
+
+TEST_F(FailureTest, HalfOpenConnectionIsDetectedWellWithinALease) {
+  get_server(1).node.set_paused(true);
+  simulator.run_for(500ms);
+  network.abandon_connections(get_server(1).node);
+  get_server(1).close_channels();
+  get_server(1).node.crash();
+  const auto start_time = simulator.get_time();
+  expect_close_to_save_bytes();
+  EXPECT_LT(simulator.get_time() - start_time, 3s);
+}
+
 TEST_F(FailureTest, TransactionSurvivesFailoverAndStampingWaitsForPermission) {
   metadata.may_stamp = false;
   metadata.start_next_term();
