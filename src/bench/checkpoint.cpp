@@ -41,6 +41,9 @@ class CheckpointProgram {
     if (options_.verify_only) return verify_checkpoint(rank, options_.repeat_count);
     if (has_readers_) RETURN_IF_ERROR(write_analysis_checkpoint(rank));
     for (uint32_t generation = 1; generation <= options_.repeat_count; ++generation) {
+      // Held here, so that the write and the verification generate it only once.
+      const auto content =
+          rank.get_role() == Role::kWriter ? rank.get_content(generation) : nullptr;
       RETURN_IF_ERROR(run_timed_checkpoint(rank, generation));
       rank.wait_for_barriers();
       if (rank.get_role() == Role::kWriter) RETURN_IF_ERROR(rank.connect_new_client());
