@@ -51,7 +51,11 @@ Census::FileCondition Census::count_file(const File& file) {
     }
     const bool is_degraded =
         bytes > 0 && servers_.count_available_replicas(stripe) < file.mirror_count;
-    if (is_degraded) ++result_.degraded_stripe_count;
+    if (is_degraded) {
+      ++result_.degraded_stripe_count;
+    } else if (stripe.replicas.size() > file.mirror_count) {
+      ++result_.moving_stripe_count;
+    }
     condition.needs_repair |= is_degraded || stripe.replicas.size() != file.mirror_count;
   }
   return condition;

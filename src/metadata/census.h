@@ -29,6 +29,7 @@ struct CensusResult {
   std::vector<ServerLoad> loads;
   uint64_t degraded_stripe_count = 0;
   uint64_t syncing_replica_count = 0;
+  uint64_t moving_stripe_count = 0;  // With a full set of replicas, and more.
   // Files whose placement may have to change, the most urgent first: those with missing or extra
   // replicas, then idle files on draining servers, then written ones.
   std::vector<FileId> irregular_file_ids;

@@ -124,10 +124,7 @@ Task<> Rebalancer::run_rebalance() {
       return file == nullptr || count_syncing_replicas(*file) == 0;
     });
     if (queued_moves_.empty()) {
-      if (!running_moves_.empty() || repair_.has_running_copies() || !census_.may_scan() ||
-          servers_.count_servers(Health::kConnecting) > 0) {
-        continue;
-      }
+      if (!is_ready_to_plan()) continue;
       // A plan of which no move could start would only be planned again.
       if (std::exchange(has_made_progress, false)) plan_moves();
     }
@@ -143,8 +140,14 @@ Task<> Rebalancer::run_rebalance() {
   }
 }
 
+// A moving stripe would count twice. After a failover, Repair first ends the interrupted moves.
+bool Rebalancer::is_ready_to_plan() {
+  return running_moves_.empty() && servers_.count_servers(Health::kConnecting) == 0 &&
+         census_.may_scan() && census_.refresh_result().moving_stripe_count == 0;
+}
+
 void Rebalancer::plan_moves() {
-  Balance balance(servers_, census_.refresh_result());
+  Balance balance(servers_, census_.get_last_result());
   for (const bool is_written : {false, true}) {
     for (const auto& [file_id, file] : term_.state.files) {
       if (queued_moves_.size() == kMaxQueuedFileCount) return;

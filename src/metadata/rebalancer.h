@@ -22,6 +22,7 @@ class Rebalancer {
   class Balance;
 
   Task<> run_rebalance();
+  bool is_ready_to_plan();
   void plan_moves();
   void start_queued_moves();
 

@@ -23,7 +23,6 @@ class Repair {
   // Starts rebalance moves, by stripe.
   void start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves);
   [[nodiscard]] bool can_start_copy() const;
-  [[nodiscard]] bool has_running_copies() const { return !copying_files_.empty(); }
   // True if a replica on the server has recently found no target.
   [[nodiscard]] bool is_stuck(ServerId server_id) const;
 
