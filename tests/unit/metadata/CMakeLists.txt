@@ -1,0 +1,1 @@
+leasefs_add_test(metadata leasefs_metadata leasefs_simulation)

@@ -1,0 +1,142 @@
+#include "unit/metadata/cluster_fixture.h"
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+std::vector<std::string> get_addresses() {
+  return {"mds0", "mds1"};
+}
+
+}  // namespace
+
+ClusterFixture::ClusterFixture(int data_server_count) {
+  // Frequent snapshots make a restarted server restore one.
+  options_.journal.snapshot_entry_count = 10;
+  for (const std::string& name : get_addresses()) {
+    start_metadata_server(metadata_nodes_.emplace_back(simulator_.add_node(name)));
+  }
+  for (int index = 0; index < data_server_count; ++index) add_data_server().start_process();
+  operator_ = &add_client(rpc::Role::kOperator);
+  wait_for_data_servers();
+}
+
+void ClusterFixture::start_metadata_server(MetadataNode& node) {
+  MetadataServerOptions options = options_;
+  options.name = options.listen_address = node.node.get_name();
+  node.server = get_value(
+      MetadataServer::start(node.node, network_.attach_node(node.node, rpc::Role::kServer),
+                            store_.attach_node(node.node), node.metrics, options));
+}
+
+FakeDataServer& ClusterFixture::add_data_server() {
+  return data_servers_.emplace_back(
+      network_, simulator_.add_node(fmt::format("ds{}", data_servers_.size())), get_addresses());
+}
+
+FakeDataServer& ClusterFixture::get_data_server(ServerId id) {
+  return *std::ranges::find(data_servers_, id, &FakeDataServer::id);
+}
+
+ScriptedClient& ClusterFixture::add_client(rpc::Role role, std::optional<uint32_t> key_user_id) {
+  simulation::Node& node = simulator_.add_node(fmt::format("client{}", clients_.size()));
+  ScriptedClient& client =
+      clients_.emplace_back(node, network_.attach_node(node, role, key_user_id), get_addresses());
+  client.wait_for_channel();
+  return client;
+}
+
+ScriptedClient& ClusterFixture::add_user(uint32_t user_id, std::vector<uint32_t> group_ids) {
+  ScriptedClient& client = add_client();
+  client.credentials.set_user_id(user_id);
+  client.credentials.mutable_group_ids()->Assign(group_ids.begin(), group_ids.end());
+  return client;
+}
+
+ClusterFixture::MetadataNode& ClusterFixture::get_active_node() {
+  const auto is_active = [](const MetadataNode& node) { return node.server->is_active(); };
+  LEASEFS_CHECK(
+      simulator_.run_until([&] { return std::ranges::any_of(metadata_nodes_, is_active); }));
+  return *std::ranges::find_if(metadata_nodes_, is_active);
+}
+
+void ClusterFixture::fail_over() {
+  MetadataNode& node = get_active_node();
+  network_.close_connections(node.node);
+  node.server.reset();
+  node.node.crash();
+  start_metadata_server(node);
+  get_active_node();
+  simulator_.run_for(10ms);
+}
+
+void ClusterFixture::wait_for_data_servers() {
+  const auto count_up_servers = [&] {
+    return std::ranges::count(get_status().data_servers(), "up", &pb::DataServerStatus::state);
+  };
+  for (int attempt = 0; count_up_servers() != std::ssize(data_servers_); ++attempt) {
+    LEASEFS_CHECK(attempt < 100);
+    simulator_.run_for(50ms);
+  }
+}
+
+pb::LayoutCommit::Request ClusterFixture::make_commit_request(const pb::Layout& layout,
+                                                              uint64_t transaction,
+                                                              uint64_t end_offset) {
+  pb::LayoutCommit::Request request;
+  request.set_layout_id(layout.layout_id());
+  request.set_transaction(transaction);
+  request.set_end_offset(end_offset);
+  request.set_known_epoch(layout.epoch());
+  for (int stripe = 0; stripe < layout.view().stripe_versions_size(); ++stripe) {
+    request.add_stripes(stripe);
+    request.add_batch_counts(1);
+  }
+  for (const FakeDataServer& server : data_servers_) {
+    request.add_server_ids(server.id);
+    request.add_incarnations(server.incarnation);
+  }
+  return request;
+}
+
+FileId ClusterFixture::write_file(std::string_view path, uint64_t size) {
+  const pb::Layout layout = operator_->open_file(path);
+  pb::LayoutCommit::Request request = make_commit_request(layout, 1, size);
+  request.set_close(true);
+  LEASEFS_CHECK(get_value(operator_->call<pb::LayoutCommit>(request)).is_applied());
+  return layout.file_id();
+}
+
+pb::GetStatus::Reply ClusterFixture::get_status() {
+  return get_value(operator_->call<pb::GetStatus>());
+}
+
+pb::DataServerStatus ClusterFixture::get_server_status(const FakeDataServer& server) {
+  const pb::GetStatus::Reply status = get_status();
+  return *std::ranges::find(status.data_servers(), server.id, &pb::DataServerStatus::server_id);
+}
+
+Placement ClusterFixture::get_placement(std::string_view path) {
+  pb::DescribeLayout::Request request;
+  *request.mutable_location() = make_location(path);
+  return get_value(
+      decode_placement(get_value(operator_->call<pb::DescribeLayout>(request)).placement()));
+}
+
+int ClusterFixture::count_replicas(std::string_view path, const FakeDataServer& server,
+                                   pb::ReplicaState state) {
+  int count = 0;
+  for (const StripePlacement& stripe : get_placement(path).stripes) {
+    count += std::ranges::count(stripe.replicas, ReplicaPlacement{server.id, state});
+  }
+  return count;
+}
+
+Duration ClusterFixture::measure_time(const std::function<void()>& action) {
+  const Duration start_time = simulator_.get_time();
+  action();
+  return simulator_.get_time() - start_time;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,65 @@
+// A data server without data: it speaks the control protocol and records what it is told.
+#pragma once
+
+#include <map>
+
+#include "protocol/control.pb.h"
+#include "protocol/limits.h"
+#include "rpc/metadata_link.h"
+#include "simulation/network.h"
+
+namespace leasefs::metadata {
+
+class FakeDataServer {
+ public:
+  struct Replica {
+    pb::ReplicaUpdate update;  // The last one.
+    std::vector<pb::RecordKind> record_kinds;
+  };
+
+  FakeDataServer(simulation::SimulatedNetwork& network, simulation::Node& node,
+                 std::vector<std::string> addresses);
+
+  void start_process();
+  void kill_process();
+  // Sends the report with the next heartbeat.
+  void queue_report(pb::ReplicaReport report);
+
+  simulation::Node& node;
+  ServerId id = 0;
+  uint64_t incarnation = 0;
+
+  // Behavior that tests change.
+  std::string failure_domain;
+  pb::Heartbeat::Request heartbeat;
+  bool acknowledges_fences = true;
+  bool finishes_copies = true;
+  bool has_lost_data = false;  // Reports every replica with data as incomplete until it syncs.
+  std::optional<LocalTime> stall_start_time;
+
+  // What the metadata server has sent.
+  std::map<FileId, std::map<uint32_t, Replica>> files;
+  std::vector<pb::Fence> fences;
+  std::vector<FileId> deleted_file_ids;
+  size_t update_count = 0;
+
+ private:
+  Task<Status> register_server(rpc::ChannelPointer channel);
+  Task<> send_heartbeats();
+  Task<Result<rpc::Response<pb::ApplyFences>>> apply_fences(rpc::Call<pb::ApplyFences> call);
+  Task<Result<rpc::Response<pb::UpdateReplicas>>> update_replicas(
+      rpc::Call<pb::UpdateReplicas> call);
+  void update_file(const pb::FileUpdate& file);
+
+  simulation::SimulatedNetwork& network_;
+  rpc::Network& interface_;
+  std::vector<std::string> addresses_;
+  uint64_t boot_id_ = 0;
+  uint64_t report_number_ = 0;
+  bool has_listing_ = false;
+  rpc::Dispatcher dispatcher_;
+  std::optional<rpc::MetadataLink> link_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

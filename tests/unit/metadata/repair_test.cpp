@@ -1,0 +1,226 @@
+#include "unit/metadata/cluster_fixture.h"
+
+namespace leasefs::metadata {
+namespace {
+
+using testing::HasSubstr;
+
+class RepairTest : public ClusterFixture {
+ protected:
+  RepairTest() : ClusterFixture(6) {}
+
+  void set_copies_finishing(bool finishes_copies) {
+    for (FakeDataServer& server : data_servers_) server.finishes_copies = finishes_copies;
+  }
+  void set_draining(const FakeDataServer& server, bool is_draining = true) {
+    pb::SetDraining::Request request;
+    request.set_server_name(server.node.get_name());
+    request.set_is_draining(is_draining);
+    get_value(operator_->call<pb::SetDraining>(request));
+  }
+  Result<pb::LayoutError::Reply> report_error(const pb::Layout& layout,
+                                              const FakeDataServer& server, bool is_full) {
+    pb::LayoutError::Request request;
+    request.set_layout_id(layout.layout_id());
+    request.set_server_id(server.id);
+    request.set_is_full(is_full);
+    return client_.call<pb::LayoutError>(request);
+  }
+  void expect_regular_placement(std::string_view path) {
+    for (const StripePlacement& stripe : get_placement(path).stripes) {
+      ASSERT_EQ(stripe.replicas.size(), 2);
+      EXPECT_EQ(stripe.replicas[0].state, pb::REPLICA_IN_SYNC);
+      EXPECT_EQ(stripe.replicas[1].state, pb::REPLICA_IN_SYNC);
+    }
+  }
+  int count_in_sync(std::string_view path, const FakeDataServer& server) {
+    return count_replicas(path, server, pb::REPLICA_IN_SYNC);
+  }
+
+  ScriptedClient& client_ = add_client();
+  FakeDataServer& victim_ = data_servers_[0];
+};
+
+TEST_F(RepairTest, WrittenFileLeavesKilledServerInOneEpochAndCommitWaitsForCopy) {
+  const pb::Layout layout = client_.open_file("/file");
+  set_copies_finishing(false);
+  victim_.kill_process();
+  simulator_.run_for(450ms);
+  EXPECT_EQ(count_replicas("/file", victim_, pb::REPLICA_RETIRED), 2);
+  ASSERT_EQ(client_.changes.size(), 1);
+  EXPECT_EQ(client_.changes[0].epoch(), layout.epoch() + 1);
+  EXPECT_FALSE(
+      get_value(client_.call<pb::LayoutCommit>(make_commit_request(layout, 1, 1))).is_applied());
+
+  pb::LayoutCommit::Request request = make_commit_request(client_.refresh_layout(layout), 1, 1);
+  const auto refusal = client_.call<pb::LayoutCommit>(request);
+  ASSERT_EQ(get_error_code(refusal), ErrorCode::kRetryLater);
+  EXPECT_THAT(refusal.error().message, HasSubstr("ds0 is down"));
+  set_copies_finishing(true);
+  EXPECT_TRUE(get_value(client_.call<pb::LayoutCommit>(request)).is_applied());
+  simulator_.run_for(100ms);
+  expect_regular_placement("/file");
+}
+
+TEST_F(RepairTest, IdleFileIsRepairedOnlyAfterRepairDelay) {
+  write_file("/file");
+  const Placement placement = get_placement("/file");
+  victim_.kill_process();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 2);
+  victim_.start_process();
+  simulator_.run_for(options_.repair_delay);
+  EXPECT_EQ(get_placement("/file"), placement);
+
+  victim_.kill_process();
+  simulator_.run_for(options_.repair_delay + 2s);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 0);
+  EXPECT_EQ(count_in_sync("/file", victim_), 0);
+  expect_regular_placement("/file");
+}
+
+TEST_F(RepairTest, EmptyStripesMoveWithoutCopyWhenOpenedForWriting) {
+  client_.close_layout(client_.open_file("/file"));
+  set_copies_finishing(false);
+  victim_.kill_process();
+  simulator_.run_for(1s);
+  client_.open_file("/file");
+  EXPECT_EQ(count_in_sync("/file", victim_), 0);
+  expect_regular_placement("/file");
+}
+
+TEST_F(RepairTest, ReplacesDeadTargetAndNeverRetiresLastInSyncReplica) {
+  pb::Open::Request request = make_open_request("/file");
+  request.mutable_striping()->set_stripe_count(1);
+  get_value(client_.call<pb::Open>(request));
+  const auto get_replicas = [&] { return get_placement("/file").stripes[0].replicas; };
+  set_copies_finishing(false);
+  for (const size_t index : {0, 2, 1}) {
+    get_data_server(get_replicas().at(index).server_id).kill_process();
+    simulator_.run_for(1s);
+  }
+  const auto replicas = get_replicas();
+  EXPECT_EQ(replicas[0].state, pb::REPLICA_RETIRED);
+  EXPECT_EQ(replicas[1].state, pb::REPLICA_IN_SYNC);
+  EXPECT_EQ(replicas[2].state, pb::REPLICA_RETIRED);
+  EXPECT_EQ(replicas.at(3).state, pb::REPLICA_SYNCING);
+
+  get_data_server(replicas[0].server_id).start_process();
+  set_copies_finishing(true);
+  simulator_.run_for(3s);
+  expect_regular_placement("/file");
+}
+
+TEST_F(RepairTest, ServerWithEmptyDiskIsNotReliedOnUntilItHasCopied) {
+  write_file("/file");
+  victim_.kill_process();
+  victim_.has_lost_data = true;
+  victim_.finishes_copies = false;
+  victim_.start_process();
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_replicas("/file", victim_, pb::REPLICA_SYNCING), 2);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 2);
+  victim_.finishes_copies = true;
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_in_sync("/file", victim_), 2);
+}
+
+TEST_F(RepairTest, OneStalledDiskIsFailureAndManyAreLoad) {
+  for (FakeDataServer& server : data_servers_) server.stall_start_time = server.node.get_time();
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_server_status(victim_).state(), "up");
+  for (FakeDataServer& server : data_servers_) server.stall_start_time.reset();
+  simulator_.run_for(1s);
+
+  victim_.stall_start_time = victim_.node.get_time();
+  simulator_.run_for(options_.failure_timeout + 200ms);
+  EXPECT_EQ(get_server_status(victim_).state(), "down");
+  EXPECT_THAT(get_server_status(victim_).problem(), HasSubstr("disk"));
+}
+
+TEST_F(RepairTest, FailoverChangesNoPlacementAndMakesNoNarrowOne) {
+  client_.open_file("/file");
+  const Placement placement = get_placement("/file");
+  network_.set_isolated(victim_.node, true);
+  fail_over();
+  pb::Open::Request request = make_open_request("/new");
+  EXPECT_EQ(get_error_code(client_.call<pb::Open>(request)), ErrorCode::kRetryLater);
+  network_.heal_partitions();
+  wait_for_data_servers();
+  EXPECT_EQ(get_value(client_.call<pb::Open>(request)).layout().view().stripe_versions_size(), 6);
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_placement("/file"), placement);
+}
+
+TEST_F(RepairTest, ClientThatIsCutOffMovesFileFromAtMostTwoServers) {
+  const pb::Layout layout = client_.open_file("/file");
+  int vacated_count = 0;
+  for (const FakeDataServer& server : data_servers_) {
+    get_value(report_error(layout, server, false));
+    simulator_.run_for(1s);
+    vacated_count += count_in_sync("/file", server) == 0 ? 1 : 0;
+  }
+  EXPECT_EQ(vacated_count, 2);
+  expect_regular_placement("/file");
+}
+
+TEST_F(RepairTest, FullServerIsReplacedAndFullClusterHasNoSpace) {
+  const pb::Layout layout = client_.open_file("/file");
+  victim_.heartbeat.set_is_full(true);
+  EXPECT_TRUE(report_error(layout, victim_, true));
+  EXPECT_EQ(count_in_sync("/file", victim_), 0);
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_is_full(true);
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_error_code(report_error(layout, data_servers_[1], true)), ErrorCode::kNoSpace);
+  EXPECT_EQ(get_error_code(client_.call<pb::Open>(make_open_request("/new"))), ErrorCode::kNoSpace);
+}
+
+TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
+  for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index));
+  set_copies_finishing(false);
+  set_draining(victim_);
+  simulator_.run_for(3s);
+  EXPECT_EQ(get_status().syncing_replica_count(), 4 * data_servers_.size());
+  EXPECT_EQ(get_status().degraded_stripe_count(), 0);
+  EXPECT_EQ(get_server_status(victim_).state(), "draining");
+  EXPECT_THAT(victim_.deleted_file_ids, testing::IsEmpty());
+
+  fail_over();
+  set_copies_finishing(true);
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+  EXPECT_THAT(victim_.files, testing::IsEmpty());
+}
+
+TEST_F(RepairTest, DrainWithoutRoomSaysSoUntilThereIsRoom) {
+  write_file("/file");
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_free_bytes(kMiB);
+  simulator_.run_for(1s);
+  set_draining(victim_);
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_server_status(victim_).state(), "draining");
+  EXPECT_THAT(get_server_status(victim_).problem(), HasSubstr("room"));
+  add_data_server().start_process();
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+}
+
+TEST_F(RepairTest, RebalanceFillsNewServerAndEndsAcrossFailover) {
+  for (int index = 0; index < 14; ++index) write_file(fmt::format("/{}", index), 60 * kMiB);
+  add_data_server().start_process();
+  wait_for_data_servers();
+  set_copies_finishing(false);
+  get_value(operator_->call<pb::Rebalance>());
+  simulator_.run_for(1s);
+  EXPECT_GT(get_status().rebalance_remaining_bytes(), 0);
+  fail_over();
+  set_copies_finishing(true);
+  simulator_.run_for(20s);
+  EXPECT_FALSE(get_status().is_rebalancing());
+  for (const FakeDataServer& server : data_servers_) {
+    EXPECT_NEAR(get_server_status(server).replica_count(), 24, 1);
+  }
+}
+
+}  // namespace
+}  // namespace leasefs::metadata
