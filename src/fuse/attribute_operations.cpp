@@ -82,13 +82,8 @@ Status truncate_handle(const Request& request, Handle& handle, uint64_t size) {
 
 Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* info) {
-  const bool sets_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  if (const auto open_inode = request.get_file_system().open_files.find_inode(inode)) {
-    // A later commit would undo the new size or time. A failure belongs to the writer's handle.
-    std::ignore = sets_size ? open_inode->delegations.recall(select_all)
-                            : open_inode->delegations.sync(select_writable);
-  }
-  if (sets_size && info != nullptr) {
+  commit_local_writes(request, inode);
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0 && info != nullptr) {
     return truncate_handle(request, get_handle(info), values->st_size);
   }
   ASSIGN_OR_RETURN(const auto reply,

@@ -30,6 +30,11 @@ Task<Result<std::shared_ptr<client::File>>> open_with_attributes(client::Session
   co_return file;
 }
 
+Task<Status> flush_if_open(Handle& handle) {
+  const std::shared_ptr<client::File> file = handle.file;
+  co_return file ? co_await file->flush() : Status();
+}
+
 // Opens the file and stores its new handle in `info`.
 Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Request& message,
                                    fuse_file_info& info) {
@@ -54,8 +59,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
 Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
-  const auto open_inode = message.truncate() ? file_system.open_files.find_inode(inode) : nullptr;
-  if (open_inode) std::ignore = open_inode->delegations.recall(select_all);
+  if (message.truncate()) commit_local_writes(request, inode);
   RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
   extend_next_open_reply();
   if (fuse_reply_open(request.get_raw(), info) != 0) close_handle(file_system, get_handle(info));
@@ -134,6 +138,15 @@ Status control_file(const Request& request, fuse_ino_t /*inode*/, unsigned comma
 }
 
 }  // namespace
+
+void commit_local_writes(const Request& request, FileId file_id) {
+  const auto handles = request.get_file_system().open_files.list_handles(file_id);
+  if (handles.empty()) return;
+  std::ignore = handles.front()->inode->delegations.recall(select_all);
+  for (const auto& handle : handles) {
+    if (handle->is_writable) std::ignore = request.run_task(flush_if_open(*handle));
+  }
+}
 
 Status check_delegated_writes(const Handle& handle) {
   if (!handle.has_lost_writes) return {};

@@ -98,7 +98,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
 
   FileSystem file_system{context, *session, resolved_options.config_path};
   const Status status = serve_kernel(file_system, resolved_options, on_mounted);
-  for (const auto& handle : file_system.open_files.list_handles()) {
+  for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);
   }
   const Status disconnect_status = context.run_task(session->disconnect());

@@ -30,7 +30,14 @@ std::shared_ptr<OpenInode> OpenFiles::find_inode(FileId file_id) {
   return position == entries_.end() ? nullptr : position->second.inode;
 }
 
-std::vector<std::shared_ptr<Handle>> OpenFiles::list_handles() {
+std::vector<std::shared_ptr<Handle>> OpenFiles::list_handles(FileId file_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = entries_.find(file_id);
+  if (position == entries_.end()) return {};
+  return {position->second.handles.begin(), position->second.handles.end()};
+}
+
+std::vector<std::shared_ptr<Handle>> OpenFiles::list_all_handles() {
   const std::scoped_lock lock(mutex_);
   std::vector<std::shared_ptr<Handle>> handles;
   for (const auto& [file_id, entry] : entries_) {

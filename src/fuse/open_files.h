@@ -26,6 +26,7 @@ struct OpenInode {
 // One open file description.
 struct Handle : std::enable_shared_from_this<Handle> {
   FileId file_id = 0;
+  // Reset on the client's runtime when the handle closes.
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
@@ -49,7 +50,8 @@ class OpenFiles {
   void remove_handle(Handle& handle);
   // Returns null if the file is not open.
   std::shared_ptr<OpenInode> find_inode(FileId file_id);
-  std::vector<std::shared_ptr<Handle>> list_handles();
+  std::vector<std::shared_ptr<Handle>> list_handles(FileId file_id);
+  std::vector<std::shared_ptr<Handle>> list_all_handles();
 
  private:
   struct Entry {

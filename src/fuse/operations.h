@@ -16,6 +16,10 @@ void add_lock_operations(fuse_lowlevel_ops& operations);
 // delegations.
 Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location);
 
+// Commits this mount's writes to the file, and those of its delegations, so that they cannot undo a
+// later change of the size or times. A failure is reported by the handle that made the writes.
+void commit_local_writes(const Request& request, FileId file_id);
+
 // Commits and releases `handle`, with its locks and delegations. Errors are logged.
 void close_handle(FileSystem& file_system, Handle& handle);
 // Fails if a delegation of `handle` has lost writes.

@@ -32,7 +32,8 @@ def test_cp_tar_and_rsync(machines, source_tree):
     assert_same_tree(machines, source_tree, "copy")
 
     machines.run_command("tar", "--create", "--file", "tree.tar", "copy", mount_index=2)
-    machines.run_command("tar", "--extract", "--file", "tree.tar", "--one-top-level=extracted")
+    machines.run_command("mkdir", "extracted", mount_index=1)
+    machines.run_command("tar", "--extract", "--file", "tree.tar", "--directory", "extracted")
     assert_same_tree(machines, source_tree, "extracted/copy")
 
     with open(source_tree / "large", "r+b") as file:
@@ -62,12 +63,14 @@ def test_git(machines, source_tree):
 
 
 def test_fio_with_verification(machines):
-    for engine, block_sizes in [("psync", "1000-301000"), ("vsync", "4k-64k"), ("mmap", "4k-64k"),
-                                ("libaio", "4k-256k"), ("posixaio", "4k-256k")]:
+    # The mmap engine of fio 3.33 ignores a job's offset, also on ext4, so it runs as one job.
+    for engine, block_sizes, job_count in [("mmap", "4k-64k", 1), ("vsync", "4k-64k", 3),
+                                           ("libaio", "4k-256k", 3), ("posixaio", "4k-256k", 3),
+                                           ("psync", "1000-301000", 3)]:
         job = ["fio", "--name=job", f"--filename={engine}", f"--ioengine={engine}", "--iodepth=8",
-               "--rw=randwrite", f"--bsrange={block_sizes}", "--size=8M", "--numjobs=3",
+               "--rw=randwrite", f"--bsrange={block_sizes}", "--size=8M", f"--numjobs={job_count}",
                "--offset_increment=8M", "--verify=crc32c", "--verify_state_save=0",
-               "--end_fsync=1"]
+               "--end_fsync=1", "--output-format=terse"]
         # fio deletes a file that is too short for a job.
         machines.run_command("truncate", "--size=24M", engine)
         machines.run_command(*job)

@@ -74,11 +74,14 @@ def check_truncate_and_holes(first, second):
     assert (first / "file").read_bytes() == b"01\0\0\0\0"
 
 
-def check_truncating_open_discards_uncommitted_writes(first, second):
+def check_truncation_discards_writes_of_other_handles(first, second):
     with open_descriptor(first / "file") as descriptor:
         os.write(descriptor, b"a long first version")
         (first / "file").write_bytes(b"second")
-    assert (second / "file").read_bytes() == b"second"
+        os.pwrite(descriptor, b" version", 6)
+        with open_descriptor(first / "file") as other_descriptor:
+            os.ftruncate(other_descriptor, 8)
+    assert (second / "file").read_bytes() == b"second v"
 
 
 def check_very_large_offset(first, second):
