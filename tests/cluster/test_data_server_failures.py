@@ -20,6 +20,12 @@ def list_mirrors(cluster, path, stripe=0):
     return [server["name"] for server in placement[stripe]]
 
 
+def list_copied_byte_counts(cluster):
+    cluster.wait_until_healthy()
+    status = Protocol(cluster.start_client()).call_metadata_server("GetStatus", {})
+    return [int(server["copied_bytes"]) for server in status["data_servers"]]
+
+
 def corrupt_bytes(cluster, node, stored_bytes):
     """Flips a bit where the disk holds `stored_bytes`, and restarts the node to drop its cache."""
     cluster.kill_nodes(node)
@@ -85,8 +91,8 @@ def test_idle_files_are_repaired_by_many_servers(start_cluster):
     files = ExpectedFiles(cluster).write_files(count=12)
     cluster.wipe_disk("ds0")
     cluster.wait_for_server_state("ds0", "down")
-    servers = cluster.wait_until_healthy()["data_servers"]
-    assert sum(server["copied_bytes"] > 0 for server in servers) >= 3, servers
+    wait_until(lambda: sum(map(bool, list_copied_byte_counts(cluster))) >= 3,
+               "three servers have copied data")
     files.verify_without_each_server()
 
 
@@ -95,8 +101,7 @@ def test_short_restart_copies_nothing(cluster):
     cluster.kill_nodes("ds0")
     cluster.wait_for_server_state("ds0", "down")
     cluster.start_node("ds0")
-    servers = cluster.wait_until_healthy()["data_servers"]
-    assert [server["copied_bytes"] for server in servers] == [0] * 4
+    assert list_copied_byte_counts(cluster) == [0] * 4
     files.verify_files()
 
 
@@ -116,7 +121,7 @@ def test_flipped_bit_is_repaired(cluster, detector):
     files.verify_files()
 
 
-def test_flipped_bits_in_any_stored_structure_cause_no_wrong_byte(cluster):
+def test_flipped_bits_in_logs_and_indexes_cause_no_wrong_byte(cluster):
     files = ExpectedFiles(cluster).write_files()
     cluster.stop_node("ds0")
     assert cluster.flip_bits("ds0", lambda data: [
@@ -126,6 +131,19 @@ def test_flipped_bits_in_any_stored_structure_cause_no_wrong_byte(cluster):
     files.verify_files()
     cluster.wait_for_server_state("ds0", "up")
     cluster.run_command("scrub", "--wait")
+    files.verify_without_each_server()
+
+
+def test_server_with_a_damaged_identity_refuses_to_start(cluster):
+    files = ExpectedFiles(cluster).write_files(count=1)
+    cluster.kill_nodes("ds0")
+    identity_path = cluster.get_disk_path("ds0") / "identity"
+    identity_path.write_bytes(bytes(byte ^ 1 for byte in identity_path.read_bytes()))
+    cluster.run_command("cluster", "start", "--dir", cluster.directory, "ds0", check=False)
+    wait_until(lambda: "'identity'" in cluster.read_log("ds0"), "the log names the file")
+    files.verify_files()
+    cluster.wipe_disk("ds0")
+    cluster.start_node("ds0")
     files.verify_without_each_server()
 
 

@@ -1,5 +1,6 @@
 """The metadata server or its journal fails."""
 
+import concurrent.futures
 import signal
 import time
 
@@ -147,9 +148,12 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     files.write_files(count=2)
     cluster.kill_nodes("etcd1", *cluster.list_nodes("mds"))
     (cluster.wipe_disk if disk == "empty" else cluster.restore_disk)("etcd0")
-    cluster.start_nodes(["etcd0", "etcd2", *cluster.list_nodes("mds")])
+    cluster.start_nodes(["etcd2", *cluster.list_nodes("mds")])
+    rejoining = concurrent.futures.ThreadPoolExecutor(1).submit(cluster.start_node, "etcd0")
     time.sleep(8)
+    assert cluster.run_etcdctl("get", "any").returncode != 0
     cluster.start_node("etcd1")
+    rejoining.result()
     cluster.get_active_metadata_server()
     files.verify_files()
 

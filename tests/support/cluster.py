@@ -273,11 +273,12 @@ class Cluster:
         return False
 
     def flip_bits(self, node, find_offsets):
-        """Flips a bit at each of find_offsets(content) in each file. Returns the number of bits."""
+        """Flips a bit at each of find_offsets(content) in each file of a replica; counts them."""
         flipped_count = 0
         for path in self._list_disk_files(node):
             with contextlib.suppress(FileNotFoundError):
-                flipped_count += _flip_file_bits(path, find_offsets)
+                if path.name != "identity":
+                    flipped_count += _flip_file_bits(path, find_offsets)
         return flipped_count
 
     def _list_disk_files(self, node):

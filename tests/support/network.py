@@ -11,6 +11,7 @@ import itertools
 import os
 import re
 import subprocess
+import threading
 
 CLONE_NEWNET = 0x40000000
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -61,17 +62,18 @@ class Firewall:
         self._group_ids = {}
         self._ports = {}
         self._chain_numbers = itertools.count()
-        self._apply_rules("""
-            table inet partitions {
-                chain mark_initiator {
-                    type filter hook output priority 0
-                    ct state new ct mark set meta skgid
-                }
-            }""")
+        self._lock = threading.Lock()
+        self._apply_rules("add table inet partitions\n"
+                          "add chain inet partitions marks { type filter hook output priority 0; }")
 
     def get_group_id(self, name):
         """Returns the group id under which the processes of endpoint `name` must run."""
-        return self._group_ids.setdefault(name, self.FIRST_GROUP_ID + len(self._group_ids))
+        with self._lock:
+            if name not in self._group_ids:
+                group_id = self._group_ids[name] = self.FIRST_GROUP_ID + len(self._group_ids)
+                self._apply_rules(f"add rule inet partitions marks ct direction original "
+                                  f"meta skgid {group_id} ct mark set {group_id}")
+            return self._group_ids[name]
 
     def list_other_endpoints(self, name):
         return [other for other in list(self._group_ids) if other != name]
