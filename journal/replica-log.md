@@ -47,3 +47,25 @@ rewrite acknowledged blocks after every crash, which is the more common risk.
 Chunk checksums (0.1% of the data) stay in memory while a replica is loaded. Reading them from the
 group descriptors would double the disk reads of a strided file, where a 1 MiB unit comes from 22
 batches. At 20 GB per server they take 20 MB.
+
+## Building the index
+
+With 64-byte strided records, a profile of the data servers put 45% of their time into B-tree inserts at
+the first read. Batches of different ranks interleave, so each insert missed the cache. Ranks alone
+decide overlaps, so the extents of consecutive commits can be sorted by offset first. Two million
+extents, CPU nanoseconds per extent, three alternating runs on a heavily loaded machine:
+
+| Interleaved writers | Batch by batch | Sorted |
+| --- | --- | --- |
+| 1 | 176, 161, 141 | 173, 166, 166 |
+| 32 | 608, 586, 630 | 223, 223, 227 |
+| 4,000 | 1,369, 1,826, 1,595 | 401, 423, 277 |
+
+The tree's nodes also end up fuller: 56 instead of 70 bytes per extent.
+
+## Checking the tests
+
+Six deliberate defects: no sync before the acknowledgement, no wait for the directory sync, no
+truncation of the torn tail, no sync in recovery, no verification of the tail's payloads, no drain at a
+copy's source. The tests caught five. The directory sync usually wins its race with the first write, so
+it got its own test over 100 seeds, which catches it.

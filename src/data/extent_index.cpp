@@ -23,7 +23,8 @@ uint64_t get_total_length(const StoredExtents& extents) {
 
 void ExtentIndex::insert(const StoredExtent& extent) {
   const ByteRange range = extent.get_range();
-  const auto next = extents_.upper_bound(range.offset);
+  const auto next =
+      range.offset >= get_end_offset() ? extents_.end() : extents_.upper_bound(range.offset);
   if (next == extents_.end() || next->offset >= range.end) {
     extents_.insert(next, extent);
     visible_bytes_ += extent.length;

@@ -44,7 +44,7 @@ struct DiskRead {
 class PlanExecution {
  public:
   explicit PlanExecution(ReadPlan plan) : size_(plan.get_size()), parts_(plan.take_parts()) {
-    std::ranges::sort(parts_, {}, get_position);
+    std::ranges::sort(parts_, {}, [](const Part& part) { return get_position(part); });
     uint64_t stored_size = 0;
     for (const Part& part : parts_) stored_size += part.length;
     has_holes_ = stored_size < size_;

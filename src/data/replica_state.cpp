@@ -1,6 +1,49 @@
 #include "data/replica_state.h"
 
 namespace leasefs::data {
+namespace {
+
+// Inserts the extents of many batches in offset order, which is several times faster than batch by
+// batch when they interleave. Ranks alone decide overlaps, so the order does not affect the result.
+class SortedInserter {
+ public:
+  explicit SortedInserter(ExtentIndex& index) : index_(index) {}
+
+  // `batch` must outlive the next insert_extents().
+  void add_batch(const StoredBatch& batch) {
+    uint32_t extent_index = 0;
+    uint32_t payload_offset = 0;
+    for (const Extent& extent : batch.extents) {
+      entries_.push_back({extent.offset, &batch, extent_index++, payload_offset});
+      payload_offset += extent.length;
+    }
+    if (entries_.size() >= kMaxEntryCount) insert_extents();
+  }
+
+  void insert_extents() {
+    std::ranges::sort(
+        entries_, [](const Entry& left, const Entry& right) { return left.offset < right.offset; });
+    for (const Entry& entry : entries_) {
+      index_.insert(entry.batch->get_stored_extent(entry.extent_index, entry.payload_offset));
+    }
+    entries_.clear();
+  }
+
+ private:
+  static constexpr size_t kMaxEntryCount = size_t{1} << 21;
+
+  struct Entry {
+    uint64_t offset;
+    const StoredBatch* batch;
+    uint32_t extent_index;
+    uint32_t payload_offset;
+  };
+
+  ExtentIndex& index_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace
 
 Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, uint64_t position,
                                          uint32_t size) {
@@ -16,28 +59,36 @@ pb::Batch StoredBatch::encode() const {
   return encode_batch(id, extents, payload->chunk_checksums);
 }
 
+StoredExtent StoredBatch::get_stored_extent(size_t index, uint32_t payload_offset) const {
+  const Extent& extent = extents[index];
+  return {extent.offset, extent.length, payload_offset, extent.stamp, id.layout_id, payload};
+}
+
 StoredExtents StoredBatch::get_stored_extents() const {
   StoredExtents stored;
   stored.reserve(extents.size());
   uint32_t payload_offset = 0;
-  for (const Extent& extent : extents) {
-    stored.push_back(
-        {extent.offset, extent.length, payload_offset, extent.stamp, id.layout_id, payload});
-    payload_offset += extent.length;
+  for (size_t i = 0; i < extents.size(); ++i) {
+    payload_offset += stored.emplace_back(get_stored_extent(i, payload_offset)).length;
   }
   return stored;
 }
 
 void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index) {
+  SortedInserter inserter(index);
   for (const IndexChange& change : changes) {
     if (const auto* batch = std::get_if<BatchPointer>(&change)) {
-      for (const StoredExtent& extent : (*batch)->get_stored_extents()) index.insert(extent);
-    } else if (const auto* truncation = std::get_if<Truncation>(&change)) {
+      inserter.add_batch(**batch);
+      continue;
+    }
+    inserter.insert_extents();
+    if (const auto* truncation = std::get_if<Truncation>(&change)) {
       index.truncate(truncation->size);
     } else {
       for (const auto& extent : std::get<Relocation>(change).extents) index.relocate(extent);
     }
   }
+  inserter.insert_extents();
 }
 
 uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {

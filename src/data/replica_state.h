@@ -20,6 +20,8 @@ struct StoredBatch {
   static Result<std::shared_ptr<const StoredBatch>> decode(const pb::Batch& message,
                                                            uint64_t position, uint32_t size);
   [[nodiscard]] pb::Batch encode() const;
+  // `payload_offset` is the total length of the extents before `index`.
+  [[nodiscard]] StoredExtent get_stored_extent(size_t index, uint32_t payload_offset) const;
   [[nodiscard]] StoredExtents get_stored_extents() const;
 };
 using BatchPointer = std::shared_ptr<const StoredBatch>;
