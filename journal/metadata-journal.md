@@ -29,16 +29,16 @@ the deadline only between attempts, which with a 3 s call timeout made it 6 s.
 
 ## Snapshots
 
-The leader's state is ahead of the log. So the state is serialized together with the count of appended
-records, the next entries stop at exactly that count, and the snapshot is saved in the background once
-that entry is stored. Waiting for an empty queue instead would never finish under overload.
+The first version took snapshots on the leader. Serialization blocks the MDS, and a state that needs
+more than the 1 s leader lease would have made that a permanent outage: a standby takes over, finds a
+snapshot due, blocks, and is deposed in turn. Announcing a longer lease first would keep the term but
+still stall every client. So standbys take the snapshots, each at its own random threshold, and the
+leader learns of them by polling the manifest and passes them on in its entries.
 
-Entries carry the index and size of the last saved snapshot. Without that, a long-running standby
-would count from its own start and take a snapshot in the middle of its takeover.
-
-Serialization blocks the MDS. If it ever takes longer than the leader lease, a standby takes over;
-the fix would be to take snapshots on standbys, which needs a way for the leader to notice that none
-does.
+The leader takes one only at four times the threshold, which keeps the log of a lone MDS bounded. Its
+state is ahead of the log. So the state is serialized together with the count of appended records, the
+next entries stop at exactly that count, and the snapshot is saved once that entry is stored. Waiting
+for an empty queue instead would never finish under overload.
 
 ## The etcd store
 

@@ -99,6 +99,7 @@ Task<Result<Manifest>> upload_chunks(Client& client, const Snapshot& snapshot,
                                      std::string upload_id) {
   Manifest manifest;
   manifest.set_index(snapshot.index);
+  manifest.set_size(snapshot.bytes.size());
   for (size_t offset = 0; offset < snapshot.bytes.size(); offset += kChunkSize) {
     std::string chunk = snapshot.bytes.substr(offset, kChunkSize);
     manifest.set_checksum(compute_crc32c(chunk, manifest.checksum()));
@@ -209,6 +210,13 @@ Future<Status> Store::save_snapshot(Snapshot snapshot) {
 
 Future<Result<Snapshot>> Store::load_snapshot() {
   return start_task(read_snapshot(client_));
+}
+
+Task<Result<journal::SnapshotInfo>> Store::describe_snapshot() {
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
+                      co_await run_transaction(client_, {.on_success = {make_get(kManifestKey)}}));
+  CO_ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(outcome.get_first_pair(0)));
+  co_return journal::SnapshotInfo{manifest.index(), manifest.size()};
 }
 
 Task<Result<uint64_t>> Store::read_last_index() {

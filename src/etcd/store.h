@@ -24,6 +24,7 @@ class Store final : public journal::Store {
   // Fails with kRetryLater if a concurrent save displaces this one.
   Future<Status> save_snapshot(journal::Snapshot snapshot) override;
   Future<Result<journal::Snapshot>> load_snapshot() override;
+  Task<Result<journal::SnapshotInfo>> describe_snapshot() override;
 
   // Returns 0 for an empty journal.
   Task<Result<uint64_t>> read_last_index();

@@ -67,9 +67,8 @@ void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
   index = entry.index();
   term = entry.term();
   leader_lease = Duration(entry.leader_lease_ns());
-  if (entry.snapshot_index() > snapshot_index) {
-    snapshot_index = entry.snapshot_index();
-    snapshot_size = entry.snapshot_size();
+  if (entry.snapshot_index() > snapshot.index) {
+    snapshot = {entry.snapshot_index(), entry.snapshot_size()};
     bytes_since_snapshot = 0;
   }
   bytes_since_snapshot += stored_size;
@@ -110,8 +109,7 @@ Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot) {
   return DecodedSnapshot{{.index = footer.index,
                           .term = footer.term,
                           .leader_lease = Duration(footer.leader_lease_ns),
-                          .snapshot_index = footer.index,
-                          .snapshot_size = snapshot.bytes.size()},
+                          .snapshot = {footer.index, snapshot.bytes.size()}},
                          state};
 }
 

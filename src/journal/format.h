@@ -14,8 +14,7 @@ struct LogPosition {
   uint64_t index = 0;
   uint64_t term = 0;
   Duration leader_lease{};
-  uint64_t snapshot_index = 0;
-  uint64_t snapshot_size = 0;
+  SnapshotInfo snapshot;
   uint64_t bytes_since_snapshot = 0;
 
   void advance_to(const Entry& entry, size_t stored_size);

@@ -24,7 +24,8 @@ class Journal::Implementation {
         store_(store),
         state_machine_(state_machine),
         options_(options),
-        replayer_(store, state_machine) {
+        replayer_(store, state_machine),
+        snapshotter_(runtime, store, options) {
     scope_.spawn(run_roles());
   }
 
@@ -50,7 +51,8 @@ class Journal::Implementation {
   Task<Status> follow_until_elected() {
     while (true) {
       CO_RETURN_IF_ERROR(co_await follow_until_lease_ends());
-      leader_.emplace(runtime_, store_, state_machine_, options_, replayer_.get_position());
+      leader_.emplace(runtime_, store_, state_machine_, snapshotter_, options_,
+                      replayer_.get_position());
       if (co_await leader_->win_election()) co_return {};
       leader_.reset();
     }
@@ -71,9 +73,17 @@ class Journal::Implementation {
       }
       if (entry_count != size_t{0}) {
         silence_start = runtime_.get_time();
+        if (entry_count) save_snapshot_if_due();
       } else if (runtime_.get_time() >= lease_end) {
         co_return {};
       }
+    }
+  }
+
+  void save_snapshot_if_due() {
+    const LogPosition& position = replayer_.get_position();
+    if (replayer_.is_between_records() && snapshotter_.is_due_on_standby(position)) {
+      snapshotter_.start_saving(position, state_machine_.serialize_state());
     }
   }
 
@@ -100,6 +110,7 @@ class Journal::Implementation {
   StateMachine& state_machine_;
   JournalOptions options_;
   Replayer replayer_;
+  Snapshotter snapshotter_;
   std::optional<Leader> leader_;
   std::optional<LocalTime> last_log_time_;
   TaskScope scope_;

@@ -17,6 +17,7 @@ class StateMachine {
 
   // Applies a record that a leader appended. Not called for this node's own records.
   virtual Status apply_record(std::string_view record) = 0;
+  // Called on standbys too.
   virtual std::string serialize_state() = 0;
   // Replaces the whole state. Empty `bytes` stand for the initial state.
   virtual Status restore_state(std::string_view bytes) = 0;
@@ -34,8 +35,8 @@ struct JournalOptions {
   // A leader that cannot store an entry for this long ends its term, so that its clients look for
   // a successor.
   Duration resign_timeout = 3s;
-  // A snapshot is saved after this many entries, or after this many bytes and at least the size of
-  // the previous snapshot.
+  // A standby saves a snapshot after this many entries or bytes; after proportionally more if the
+  // previous snapshot was large.
   uint64_t snapshot_entry_count = 20'000;
   uint64_t snapshot_bytes = 32 * kMiB;
 };

@@ -1,6 +1,6 @@
 #include "journal/leader.h"
 
-#include <spdlog/spdlog.h>
+#include <algorithm>
 
 namespace leasefs::journal {
 namespace {
@@ -10,21 +10,19 @@ constexpr size_t kEntryOverhead = 128;
 constexpr size_t kFragmentOverhead = 4;
 
 constexpr Duration kAppendRetryDelay = 20ms;
-constexpr Duration kSnapshotRetryDelay = 5s;
 
 }  // namespace
 
 Leader::Leader(Runtime& runtime, Store& store, StateMachine& state_machine,
-               const JournalOptions& options, const LogPosition& position)
+               Snapshotter& snapshotter, const JournalOptions& options, const LogPosition& position)
     : runtime_(runtime),
       store_(store),
       state_machine_(state_machine),
+      snapshotter_(snapshotter),
       options_(options),
       position_(position),
       term_(position.term + 1),
       writer_id_(runtime.generate_random()),
-      saved_snapshot_index_(position.snapshot_index),
-      saved_snapshot_size_(position.snapshot_size),
       record_queued_(runtime),
       entry_stored_(runtime) {
   scope_.spawn(resume_waiters());
@@ -38,13 +36,12 @@ Task<Error> Leader::run_term() {
   while (true) {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
     if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
-    if (is_snapshot_due()) {
-      is_saving_snapshot_ = true;
+    if (!captured_state_ && snapshotter_.is_due_on_leader(position_)) {
       captured_state_ = {appended_record_count_, state_machine_.serialize_state()};
     }
     if (Status status = co_await append_entry(build_entry()); !status) co_return status.error();
     if (captured_state_ && captured_state_->record_count == stored_record_count_) {
-      scope_.spawn(save_snapshot(encode_snapshot(position_, std::move(captured_state_->bytes))));
+      snapshotter_.start_saving(position_, std::move(captured_state_->bytes));
       captured_state_.reset();
     }
   }
@@ -72,8 +69,10 @@ Entry Leader::build_entry() {
   entry.set_term(term_);
   entry.set_writer_id(writer_id_);
   entry.set_leader_lease_ns(options_.leader_lease.count());
-  entry.set_snapshot_index(saved_snapshot_index_);
-  entry.set_snapshot_size(saved_snapshot_size_);
+  SnapshotInfo snapshot =
+      std::ranges::max(position_.snapshot, snapshotter_.get_latest(), {}, &SnapshotInfo::index);
+  entry.set_snapshot_index(snapshot.index);
+  entry.set_snapshot_size(snapshot.size);
 
   uint64_t record_count =
       captured_state_ ? captured_state_->record_count - stored_record_count_ : queue_.size();
@@ -140,27 +139,6 @@ Task<> Leader::resume_waiters() {
       waiter->resume();
     }
   }
-}
-
-bool Leader::is_snapshot_due() const {
-  if (is_saving_snapshot_ || position_.snapshot_index < saved_snapshot_index_) return false;
-  return position_.index - position_.snapshot_index >= options_.snapshot_entry_count ||
-         position_.bytes_since_snapshot >=
-             std::max(options_.snapshot_bytes, position_.snapshot_size);
-}
-
-Task<> Leader::save_snapshot(Snapshot snapshot) {
-  uint64_t index = snapshot.index;
-  uint64_t size = snapshot.bytes.size();
-  if (Status status = co_await store_.save_snapshot(std::move(snapshot))) {
-    spdlog::info("saved journal snapshot {} ({})", index, format_size(size));
-    saved_snapshot_index_ = index;
-    saved_snapshot_size_ = size;
-  } else {
-    spdlog::warn("cannot save journal snapshot {}: {}", index, status.error().message);
-    co_await sleep_for(runtime_, kSnapshotRetryDelay);
-  }
-  is_saving_snapshot_ = false;
 }
 
 }  // namespace leasefs::journal

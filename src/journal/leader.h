@@ -3,16 +3,15 @@
 
 #include <deque>
 
-#include "journal/format.h"
-#include "journal/journal.h"
+#include "journal/snapshotter.h"
 
 namespace leasefs::journal {
 
 class Leader {
  public:
   // `position` is the end of the log, and the leader lease of that entry has ended.
-  Leader(Runtime& runtime, Store& store, StateMachine& state_machine, const JournalOptions& options,
-         const LogPosition& position);
+  Leader(Runtime& runtime, Store& store, StateMachine& state_machine, Snapshotter& snapshotter,
+         const JournalOptions& options, const LogPosition& position);
 
   // Appends the first entry of the term, or fails like run_term().
   Task<Status> win_election();
@@ -45,12 +44,11 @@ class Leader {
   Task<Result<bool>> retry_append(uint64_t index, const std::string& bytes, LocalTime deadline);
   [[nodiscard]] bool is_satisfied(const Barrier& barrier) const;
   Task<> resume_waiters();
-  [[nodiscard]] bool is_snapshot_due() const;
-  Task<> save_snapshot(Snapshot snapshot);
 
   Runtime& runtime_;
   Store& store_;
   StateMachine& state_machine_;
+  Snapshotter& snapshotter_;
   JournalOptions options_;
   LogPosition position_;
   uint64_t term_;
@@ -65,9 +63,6 @@ class Leader {
   std::deque<Barrier> barriers_;
 
   std::optional<CapturedState> captured_state_;
-  bool is_saving_snapshot_ = false;
-  uint64_t saved_snapshot_index_;
-  uint64_t saved_snapshot_size_;
 
   Condition record_queued_;
   Condition entry_stored_;

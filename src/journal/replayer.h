@@ -20,6 +20,8 @@ class Replayer {
   // an error that is not transient, load_snapshot() must come first.
   Task<Result<size_t>> replay_entries(Duration wait);
 
+  // True if the state is the result of whole entries, with no record that the next one continues.
+  [[nodiscard]] bool is_between_records() const { return partial_record_.empty(); }
   [[nodiscard]] const LogPosition& get_position() const { return position_; }
 
  private:

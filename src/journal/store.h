@@ -13,6 +13,11 @@ struct Snapshot {
   std::string bytes;
 };
 
+struct SnapshotInfo {
+  uint64_t index = 0;
+  uint64_t size = 0;
+};
+
 // A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or
 // kDisconnected; a change may then still take effect at any later time.
 class Store {
@@ -32,6 +37,11 @@ class Store {
   // previous snapshot included.
   virtual Future<Status> save_snapshot(Snapshot snapshot) = 0;
   virtual Future<Result<Snapshot>> load_snapshot() = 0;
+  // Describes the latest snapshot. A Store overrides it if loading is expensive.
+  virtual Task<Result<SnapshotInfo>> describe_snapshot() {
+    CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot());
+    co_return SnapshotInfo{snapshot.index, snapshot.bytes.size()};
+  }
 };
 
 }  // namespace leasefs::journal

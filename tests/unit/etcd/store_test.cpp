@@ -73,6 +73,8 @@ TEST_F(StoreTest, SnapshotTrimsWhatThePreviousOneIncluded) {
   ASSERT_TRUE(save_snapshot(latest));
   ASSERT_TRUE(save_snapshot({3, "outdated"}));
   EXPECT_TRUE(load_snapshot()->bytes == latest.bytes);
+  EXPECT_EQ(run_until_answered([&] { return store->describe_snapshot(); })->size,
+            latest.bytes.size());
   EXPECT_EQ(list_chunks().size(), 19);
   EXPECT_TRUE(has_error(read_entries(2), ErrorCode::kTrimmed));
   EXPECT_EQ(read_entries(3)->size(), 3);

@@ -45,6 +45,7 @@ class Server final : public StateMachine {
   Journal& get_journal() { return *journal_; }
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] const std::string& get_state() const { return state_; }
+  [[nodiscard]] uint64_t get_snapshot_count() const { return snapshot_count_; }
   [[nodiscard]] size_t get_waiter_count() const { return scope_.get_task_count(); }
 
   Status apply_record(std::string_view record) override {
@@ -52,7 +53,10 @@ class Server final : public StateMachine {
     state_.append(record).append(";");
     return {};
   }
-  std::string serialize_state() override { return state_; }
+  std::string serialize_state() override {
+    ++snapshot_count_;
+    return state_;
+  }
   Status restore_state(std::string_view bytes) override {
     state_ = bytes;
     return {};
@@ -79,6 +83,7 @@ class Server final : public StateMachine {
   std::string& revealed_state_;
   std::string state_;
   uint64_t term_ = 0;
+  uint64_t snapshot_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t last_completed_request_ = 0;
   std::optional<Journal> journal_;
@@ -232,17 +237,30 @@ TEST(JournalTest, SnapshotsBoundTheLogAndATrimmedStandbyReloads) {
   cluster.expect_convergence();
 }
 
-TEST(JournalTest, SnapshotMatchesItsIndexWhileTheQueueNeverEmpties) {
+TEST(JournalTest, LeaderLeavesSnapshotsToStandbys) {
+  Cluster cluster({.snapshot_entry_count = 10});
+  Server& leader = cluster.wait_for_leader();
+  cluster.simulator.run_for(60s);
+  EXPECT_LT(cluster.store.get_entry_count(), 50);
+  EXPECT_EQ(leader.get_snapshot_count(), 0);
+}
+
+class SnapshotTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasStandbys, SnapshotTest, testing::Bool());
+
+TEST_P(SnapshotTest, MatchesItsIndexWhileRecordsSpanEntries) {
   Cluster cluster({.snapshot_bytes = kMiB});
   Server& leader = cluster.wait_for_leader();
+  for (Server& server : cluster.servers)
+    server.get_node().set_paused(!GetParam() && &server != &leader);
   for (int index = 0; index < 30; ++index) {
     leader.submit_request(std::string(700 * kKiB, static_cast<char>('A' + index % 26)));
     cluster.simulator.run_for(500us);
   }
   cluster.commit_record(leader, "last");
-  ASSERT_GT(cluster.store.get_snapshot().index, 0);
-  cluster.get_standby_of(leader).start(cluster.options);
-  cluster.simulator.run_for(1s);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return cluster.store.get_snapshot().index > 0; }));
+  for (Server& server : cluster.servers) server.start(cluster.options);
+  cluster.wait_for_leader(2);
   cluster.expect_convergence();
 }
 

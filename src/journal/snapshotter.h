@@ -1,0 +1,43 @@
+// Decides when this node takes a snapshot, and saves it in the background.
+//
+// Serializing a large state blocks a node for longer than the leader lease, so standbys take the
+// snapshots. The leader does only when they are long overdue.
+#pragma once
+
+#include "journal/format.h"
+#include "journal/journal.h"
+
+namespace leasefs::journal {
+
+class Snapshotter {
+ public:
+  Snapshotter(Runtime& runtime, Store& store, const JournalOptions& options);
+
+  [[nodiscard]] bool is_due_on_standby(const LogPosition& position) const;
+  // Also polls the Store for the snapshots of standbys.
+  bool is_due_on_leader(const LogPosition& position);
+
+  // `state` is the result of exactly the stored entries up to `position`.
+  void start_saving(const LogPosition& position, std::string state);
+
+  // The latest snapshot that this node has saved or seen while polling.
+  [[nodiscard]] const SnapshotInfo& get_latest() const { return latest_; }
+
+ private:
+  // Returns the growth of the log since its snapshot; at 1, the next one is due.
+  [[nodiscard]] double measure_growth(const LogPosition& position) const;
+  void record_snapshot(const SnapshotInfo& info);
+  Task<> save_snapshot(Snapshot snapshot);
+  Task<> poll_store();
+
+  Runtime& runtime_;
+  Store& store_;
+  JournalOptions options_;
+  double standby_growth_limit_;
+  SnapshotInfo latest_;
+  bool is_saving_ = false;
+  bool is_polling_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::journal
