@@ -69,3 +69,13 @@ Six deliberate defects: no sync before the acknowledgement, no wait for the dire
 truncation of the torn tail, no sync in recovery, no verification of the tail's payloads, no drain at a
 copy's source. The tests caught five. The directory sync usually wins its race with the first write, so
 it got its own test over 100 seeds, which catches it.
+
+## A compaction that lost a batch
+
+Compaction first decided that a replica was unchanged by comparing the log's size. The size includes
+groups that are still being written, but the state gains a batch only once it is durable. A WRITE in
+flight at the start of a compaction was therefore in the size and not in the image, and the new log
+lacked it; both mirrors compact at the same moment, so committed data was lost. The cluster simulator
+found it in 4 of 8,000 seeds; the unit tests had interrupted compactions only with crashes. The store
+now counts changes of its state, which is the thing that the image copies, and
+`CompactionKeepsBatchThatArrivesAtAnyInstant` sweeps a write across the whole maintenance.

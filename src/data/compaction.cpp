@@ -28,10 +28,10 @@ uint64_t estimate_compacted_size(const ReplicaImage& image) {
 
 class Compaction {
  public:
-  Compaction(ServerContext& server, ReplicaStore& source, uint64_t source_size, LogFile log)
+  Compaction(ServerContext& server, ReplicaStore& source, uint64_t change_count, LogFile log)
       : server_(server),
         source_(source),
-        source_size_(source_size),
+        change_count_(change_count),
         target_(server.storage, {.log = std::move(log)}) {}
 
   // Writes and seals the new log.
@@ -54,9 +54,7 @@ class Compaction {
  private:
   Task<Result<ChecksummedData>> read_source(ReadPlan plan) {
     co_await server_.write_load.pace_maintenance(plan.get_size());
-    if (!source_.is_clean() || source_.get_log().get_size() != source_size_) {
-      co_return make_error(ErrorCode::kRetryLater, "the replica has changed");
-    }
+    CO_RETURN_IF_ERROR(source_.check_unchanged(change_count_));
     co_return co_await source_.read(std::move(plan));
   }
 
@@ -79,7 +77,7 @@ class Compaction {
 
   ServerContext& server_;
   ReplicaStore& source_;
-  uint64_t source_size_;
+  uint64_t change_count_;  // Of the source, before its image was captured.
   ReplicaStore target_;
   std::shared_ptr<ExtentIndex> index_ = std::make_shared<ExtentIndex>();
 };
@@ -92,6 +90,7 @@ Task<Status> compact_replica(ServerContext& server, Replica& replica, StorePoint
   const uint64_t min_garbage_bytes =
       std::max(server.options.compaction_min_garbage_bytes, old_size / kLogBytesPerGarbageByte);
   if (old_size <= min_garbage_bytes) co_return Status();
+  const uint64_t change_count = store->get_change_count();
   const ReplicaImage image = co_await store->capture_image();
   const uint64_t max_new_size = estimate_compacted_size(image);
   if (max_new_size + min_garbage_bytes > old_size) co_return Status();
@@ -102,8 +101,8 @@ Task<Status> compact_replica(ServerContext& server, Replica& replica, StorePoint
 
   LogFile log = LogFile::make_empty(server.runtime, replica.get_key());
   log.name += kTemporarySuffix;
-  Status status = co_await Compaction(server, *store, old_size, log).write_log(image);
-  if (status) status = co_await replica.replace_log(*store, old_size, log.name);
+  Status status = co_await Compaction(server, *store, change_count, log).write_log(image);
+  if (status) status = co_await replica.replace_log(*store, change_count, log.name);
   if (status) {
     const uint64_t new_size = std::min(replica.get_stored_bytes(), old_size);
     server.metrics.reclaimed_bytes.Increment(old_size - new_size);

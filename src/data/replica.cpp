@@ -82,11 +82,10 @@ bool Replica::try_unload() {
   return !store_;
 }
 
-Task<Status> Replica::replace_log(ReplicaStore& store, uint64_t log_size, std::string name) {
+Task<Status> Replica::replace_log(ReplicaStore& store, uint64_t change_count, std::string name) {
   const auto permit = co_await file_mutex_.acquire();
-  if (store_.get() != &store || !store.is_clean() || stored_bytes_ != log_size) {
-    co_return make_error(ErrorCode::kRetryLater, "the replica has changed");
-  }
+  // Only the current store is open, and a closed one is never clean.
+  CO_RETURN_IF_ERROR(store.check_unchanged(change_count));
   release_store();
   co_await store.get_log().wait_until_stopped();
   Storage& storage = context_.storage;

@@ -52,8 +52,8 @@ class Replica {
   Task<Result<StorePointer>> wait_for_version(uint64_t version, Duration timeout);
   // Frees the store if it is clean and no task holds it.
   bool try_unload();
-  // Renames `name` over the log, provided that `store` is current, clean and `log_size` bytes long.
-  Task<Status> replace_log(ReplicaStore& store, uint64_t log_size, std::string name);
+  // Renames `name` over the log, provided that `store` is open and unchanged at `change_count`.
+  Task<Status> replace_log(ReplicaStore& store, uint64_t change_count, std::string name);
   // Asks for maintenance as if the replica had just changed.
   void postpone_maintenance();
   // Deletes the log and forgets the assignment. The replica is then as if it were new.

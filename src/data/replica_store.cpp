@@ -81,6 +81,7 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
                 location->position = *position;
                 extent_count_ += stored->extents.size();
                 state_.add_batch(stored);
+                ++change_count_;
                 promise.set_value({});
               });
   return promise.get_future();
@@ -113,6 +114,7 @@ Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
 
 bool ReplicaStore::apply_record(const StripeRecord& record) {
   if (!state_.apply_record(record, index_changes_)) return false;
+  ++change_count_;
   unsynced_records_.push_back(record);
   schedule_record_flush();
   return true;
@@ -257,6 +259,7 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
     state_.set_summary(std::move(summary));
     index_ = std::move(index);
     index_changes_.clear();
+    ++change_count_;
     extent_count_ = index_->get_extent_count() + count_extents(state_);
   }
   advance_durable_version(version);
@@ -266,6 +269,7 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
 
 Task<Status> ReplicaStore::relocate_extents(StoredExtents extents) {
   index_changes_.emplace_back(Relocation{std::move(extents)});
+  ++change_count_;
   return write_snapshot();
 }
 
@@ -321,6 +325,11 @@ bool ReplicaStore::has_batch(BatchId id) const {
 bool ReplicaStore::is_intact(const StoredPayload& payload) const {
   const auto chunk = corrupt_chunks_.lower_bound(payload.position);
   return chunk == corrupt_chunks_.end() || *chunk >= payload.position + payload.size;
+}
+
+Status ReplicaStore::check_unchanged(uint64_t change_count) const {
+  if (is_clean() && change_count_ == change_count) return {};
+  return make_error(ErrorCode::kRetryLater, "log {} has changed", log_.get_name());
 }
 
 uint64_t ReplicaStore::estimate_memory_bytes() const {

@@ -70,6 +70,10 @@ class ReplicaStore {
   [[nodiscard]] LogWriter& get_log() { return log_; }
   // True if a recovery of the log would give the present state.
   [[nodiscard]] bool is_clean() const { return log_.is_idle() && unsynced_records_.empty(); }
+  // Increases with every change of what capture_image() returns.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
+  // Fails with kRetryLater unless the store is clean and still at `change_count`.
+  [[nodiscard]] Status check_unchanged(uint64_t change_count) const;
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 
  private:
@@ -90,6 +94,7 @@ class ReplicaStore {
   std::shared_ptr<const ExtentIndex> index_;
   std::vector<IndexChange> index_changes_;
   uint64_t extent_count_;  // In the index, its changes and the batches; an upper estimate.
+  uint64_t change_count_ = 0;
   uint64_t durable_version_;
   uint64_t appended_version_;                  // The records up to it are in the log's queue.
   std::deque<StripeRecord> unsynced_records_;  // Those after durable_version_.

@@ -224,6 +224,30 @@ TEST_F(DataServerTest, CompactionKeepsVisibleAndUncommittedBytesThroughPowerLoss
   EXPECT_TRUE(has_bytes(read_content(0), content_.replace(10, 3, "abc")));
 }
 
+TEST_F(DataServerTest, CompactionKeepsBatchThatArrivesAtAnyInstant) {
+  hosts_[0].options.compaction_delay = 100ms;
+  hosts_[0].options.compaction_min_garbage_bytes = 1;
+  hosts_[0].disk.get_options().latency = {1ms, 1ms};
+  for (int i = 0; i < 4; ++i) commit_bytes(0, 50000);
+  trim_records();
+  cut_power(1);
+  const auto files = hosts_[0].disk.take_snapshot();
+  int compacted_count = 0;
+  // The delays span the maintenance that follows a start, from its sealing to its rename.
+  for (Duration delay = 0ms; delay < 300ms; delay += 250us) {
+    cut_power(0);
+    hosts_[0].disk.restore_snapshot(files);
+    get_value(start_server(0));
+    simulator_.run_for(delay);
+    compacted_count += hosts_[0].disk.get_used_bytes() < 100000 ? 1 : 0;
+    get_value(write_batch(0, batch_));
+    simulator_.run_for(50ms);
+    ASSERT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 1)), std::nullopt) << delay.count();
+  }
+  EXPECT_GT(compacted_count, 0);
+  EXPECT_LT(compacted_count, 1000);
+}
+
 TEST_F(DataServerTest, ServesMoreReplicasThanOpenLogs) {
   constexpr FileId kFileCount = 5000;
   pb::Ticket ticket = make_ticket();
