@@ -62,7 +62,7 @@ lint: build-all
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8 --max-line-length 100 --extend-exclude build,dist .
 	$(PYTHON) -m mypy --strict --ignore-missing-imports $(call find_files,tools examples spec,*.py)
-	shellcheck .ci/run $$(find packaging -type f -executable)
+	shellcheck --external-sources .ci/run $$(find packaging -type f -executable)
 	run-clang-tidy-19 -quiet -j $(CORE_COUNT) -p $(BUILD_DIRECTORY) '^$(CURDIR)/(src|tests|examples)/.*\.(c|cpp)$$'
 
 format:
