@@ -228,12 +228,14 @@ TEST_F(DataServerTest, CompactionKeepsBatchThatArrivesAtAnyInstant) {
   hosts_[0].options.compaction_delay = 100ms;
   hosts_[0].options.compaction_min_garbage_bytes = 1;
   hosts_[0].disk.get_options().latency = {1ms, 1ms};
-  for (int i = 0; i < 4; ++i) commit_bytes(0, 50000);
+  // Enough entries for a snapshot to precede the compaction, and nothing visible for it to read.
+  for (int i = 0; i < 64; ++i) commit_bytes(0, 1);
+  add_record({pb::RECORD_TRUNCATE, 0, 0, ++metadata_.epoch});
   trim_records();
   cut_power(1);
   const auto files = hosts_[0].disk.take_snapshot();
   int compacted_count = 0;
-  // The delays span the maintenance that follows a start, from its sealing to its rename.
+  // The delays span the maintenance that follows a start, from its snapshot to its rename.
   for (Duration delay = 0ms; delay < 300ms; delay += 250us) {
     cut_power(0);
     hosts_[0].disk.restore_snapshot(files);
