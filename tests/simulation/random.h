@@ -1,6 +1,7 @@
 // The seeded random number generator behind every choice of a simulation.
 #pragma once
 
+#include <cstring>
 #include <iterator>
 #include <random>
 
@@ -37,8 +38,12 @@ class Random {
     return draw_element(values);
   }
   std::string draw_bytes(size_t size) {
-    std::string bytes(size, '\0');
-    for (char& byte : bytes) byte = static_cast<char>(engine_());
+    std::string bytes(round_up(size, sizeof(uint64_t)), '\0');
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      const uint64_t bits = engine_();
+      std::memcpy(&bytes[offset], &bits, sizeof(bits));
+    }
+    bytes.resize(size);
     return bytes;
   }
 

@@ -11,40 +11,49 @@ namespace {
 constexpr Duration kFaultPhaseDuration = 15s;
 constexpr Duration kRecoveryTimeout = 120s;
 
-// In a tolerable run the faults are short and sequential, and no application call may fail.
-ClusterOptions draw_cluster_options(Random& random, bool is_tolerable) {
+struct RunKind {
+  // The faults are short and sequential, and no application call may fail.
+  bool is_tolerable;
+  // Few calls of megabytes, which reach the paths for credits, parallel copies and preallocation.
+  bool has_large_files;
+};
+
+ClusterOptions draw_cluster_options(Random& random, RunKind kind) {
   ClusterOptions options;
   auto& metadata = options.metadata;
   metadata.mirror_count = random.draw_value({2, 2, 2, 3});
-  metadata.stripe_unit = random.draw_value({64, 256, 4096});
+  metadata.stripe_unit = kind.has_large_files ? random.draw_value({64 * kKiB, kMiB})
+                                              : random.draw_value({64, 256, 4096});
   metadata.repair_delay = random.draw_value<Duration>({500ms, 3s, 30s});
   metadata.journal.snapshot_entry_count = random.draw_value({10, 100, 20'000});
   options.metadata_server_count = random.draw_integer(1, 3);
-  options.data_server_count = metadata.mirror_count + random.draw_integer(is_tolerable ? 2 : 0, 3);
+  options.data_server_count =
+      metadata.mirror_count + random.draw_integer(kind.is_tolerable ? 2 : 0, 3);
   options.data.compaction_delay = random.draw_value<Duration>({50ms, 1s, 5s});
   options.data.compaction_min_garbage_bytes = random.draw_value<uint64_t>({1, 8 * kKiB, kMiB});
   options.session.write_buffer_bytes = random.draw_value({16 * kKiB, kMiB, 128 * kMiB});
-  if (!is_tolerable) {
+  if (!kind.is_tolerable) {
     metadata.lease = random.draw_value<Duration>({2s, 3s, 10s});
     options.session.operation_timeout = random.draw_value<Duration>({5s, 30s, 120s});
   }
   return options;
 }
 
-WorkloadOptions draw_workload_options(Random& random, bool is_tolerable) {
+WorkloadOptions draw_workload_options(Random& random, RunKind kind) {
   using enum FileOperation;
   WorkloadOptions options{.operations = {kWrite, kWrite, kWrite, kRead, kRead, kSync}};
-  for (FileOperation operation :
-       {kFlush, kAppend, kTruncate, kAcquireLayout, kReturnLayout, kLock, kConcurrentCalls}) {
+  for (FileOperation operation : {kSequentialReads, kFlush, kAppend, kTruncate, kAcquireLayout,
+                                  kReturnLayout, kLock, kConcurrentCalls}) {
     if (random.draw_boolean()) options.operations.push_back(operation);
   }
   options.path_count = random.draw_integer(1, 3);
-  options.max_offset = random.draw_value({200, 2000, 20'000});
+  options.max_offset = kind.has_large_files ? 2 * kMiB : random.draw_value({200, 2000, 20'000});
   options.max_length = options.max_offset / random.draw_value({2, 8});
-  options.think_time.max = random.draw_value<Duration>({150ms, 400ms, 1500ms});
+  options.think_time.max =
+      kind.has_large_files ? 3s : random.draw_value<Duration>({150ms, 400ms, 1500ms});
   options.relaxed_probability = random.draw_value({0.0, 0.3});
   options.removal_probability = random.draw_value({0.0, 0.0, 0.1});
-  options.expects_no_errors = is_tolerable;
+  options.expects_no_errors = kind.is_tolerable;
   return options;
 }
 
@@ -76,14 +85,14 @@ class RandomRun {
   explicit RandomRun(uint64_t seed)
       : simulator_(seed),
         random_(simulator_.get_random()),
-        is_tolerable_(random_.draw_boolean(0.3)),
-        cluster_(simulator_, draw_cluster_options(random_, is_tolerable_)),
+        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03)},
+        cluster_(simulator_, draw_cluster_options(random_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
-                  draw_workload_options(random_, is_tolerable_)) {}
+                  draw_workload_options(random_, kind_)) {}
 
   RunResult run_phases() {
     const ClusterOptions& options = cluster_.get_options();
-    spdlog::info("tolerable={} lease={}s mirror_count={} operation_timeout={}s", is_tolerable_,
+    spdlog::info("tolerable={} lease={}s mirror_count={} operation_timeout={}s", kind_.is_tolerable,
                  convert_to_seconds(options.metadata.lease), options.metadata.mirror_count,
                  convert_to_seconds(options.session.operation_timeout));
     Report& report = cluster_.get_report();
@@ -118,11 +127,11 @@ class RandomRun {
 
   Status run_workload_with_faults() {
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
-    draw_latencies(cluster_, random_, is_tolerable_);
+    draw_latencies(cluster_, random_, kind_.is_tolerable);
     for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
       cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
     }
-    FaultInjector injector(cluster_, workload_, draw_fault_options(random_, is_tolerable_));
+    FaultInjector injector(cluster_, workload_, draw_fault_options(random_, kind_.is_tolerable));
     simulator_.run_task(injector.inject_faults(kFaultPhaseDuration));
     cluster_.get_network().set_options({});
     cluster_.get_store().get_options() = {};
@@ -145,6 +154,8 @@ class RandomRun {
   }
 
   Status check_redundancy() {
+    // Long enough for the data servers to unload idle replicas.
+    if (random_.draw_boolean(0.05)) simulator_.run_for(70s);
     RETURN_IF_ERROR(scrub_replicas(cluster_));
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     for (const auto& [path, history] : recorder_.get_histories()) {
@@ -187,7 +198,7 @@ class RandomRun {
 
   Simulator simulator_;
   Random& random_;
-  bool is_tolerable_;
+  RunKind kind_;
   Recorder recorder_;
   Cluster cluster_;
   Workload workload_;

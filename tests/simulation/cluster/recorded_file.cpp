@@ -47,6 +47,20 @@ Task<Status> stat_file(RecordedSession session, std::string path) {
   co_return {};
 }
 
+Task<Status> truncate_path(RecordedSession session, std::string path, uint64_t size) {
+  pb::SetAttributes::Request request;
+  *request.mutable_location() = client::make_location(path);
+  request.set_size(size);
+  const Call call{.session_id = session.id, .start = session.recorder.advance_tick()};
+  spdlog::debug("tick {}: truncate {} to {}", call.start, path, size);
+  Mutation& mutation =
+      session.recorder.get_history(path).add_mutation({Mutation::Kind::kTruncate, call, size});
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await session.session.call(request));
+  mutation.call.file_id = reply.attributes().file_id();
+  mutation.call.end = session.recorder.advance_tick();
+  co_return {};
+}
+
 Task<Result<RecordedFile>> RecordedFile::open_file(RecordedSession session,
                                                    pb::Open::Request request,
                                                    client::OpenOptions options) {

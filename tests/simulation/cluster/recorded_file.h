@@ -31,6 +31,8 @@ struct RecordedSession {
 
 // Records the size that STAT returns for `path`.
 Task<Status> stat_file(RecordedSession session, std::string path);
+// Sets the size of `path` without a handle.
+Task<Status> truncate_path(RecordedSession session, std::string path, uint64_t size);
 
 class RecordedFile {
  public:

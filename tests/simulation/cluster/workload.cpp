@@ -81,11 +81,18 @@ ByteRange Workload::draw_range() {
   return {offset, offset + random_.draw_integer(1, options_.max_length)};
 }
 
+bool Workload::has_operation(FileOperation operation) const {
+  return std::ranges::count(options_.operations, operation) > 0;
+}
+
 Task<> Workload::run_file_calls(Node& node, RecordedSession session) {
   while (!is_stopping_) {
     co_await sleep_for(node, random_.draw_duration(options_.think_time));
     if (random_.draw_boolean(options_.removal_probability)) {
       check_outcome(node, ignore_missing_path(co_await remove_path(session, draw_path())));
+    } else if (has_operation(FileOperation::kTruncate) && random_.draw_boolean(0.05)) {
+      const uint64_t size = draw_range().offset;
+      check_outcome(node, ignore_missing_path(co_await truncate_path(session, draw_path(), size)));
     } else if (random_.draw_boolean(0.2)) {
       check_outcome(node, ignore_missing_path(co_await stat_file(session, draw_path())));
     } else {
@@ -96,8 +103,8 @@ Task<> Workload::run_file_calls(Node& node, RecordedSession session) {
 
 Task<Status> Workload::use_handle(Node& node, RecordedSession session) {
   pb::Open::Request request = make_open_request(draw_path(), random_.draw_boolean(0.7));
-  const bool may_truncate = std::ranges::count(options_.operations, FileOperation::kTruncate) > 0;
-  request.set_truncate(request.write() && may_truncate && random_.draw_boolean(0.05));
+  request.set_truncate(request.write() && has_operation(FileOperation::kTruncate) &&
+                       random_.draw_boolean(0.05));
   request.mutable_striping()->set_stripe_count(random_.draw_integer(0, 3));
   if (random_.draw_boolean(0.2)) request.set_iomode(pb::IOMODE_READ);
   const client::OpenOptions open_options{random_.draw_boolean(options_.relaxed_probability)};
@@ -129,6 +136,8 @@ Task<Status> Workload::run_operation(Node& node, RecordedFile& file, FileOperati
       if (random_.draw_boolean(0.2)) return file.read_ranges({{0, 2 * options_.max_offset}});
       if (random_.draw_boolean(0.3)) return file.read_ranges({range, draw_range()});
       return file.read_ranges({range});
+    case FileOperation::kSequentialReads:
+      return read_sequentially(node, file);
     case FileOperation::kSync:
       return file.sync_file();
     case FileOperation::kFlush:
@@ -176,6 +185,19 @@ Task<Status> Workload::write_random_pieces(RecordedFile& file) {
     std::ranges::replace(bytes, '\0', '\1');
   }
   return file.write_pieces(std::move(writes));
+}
+
+// Triggers read-ahead, whose data a sync must invalidate.
+Task<Status> Workload::read_sequentially(Node& node, RecordedFile& file) {
+  const uint64_t length = random_.draw_integer(1, options_.max_offset / 8);
+  uint64_t offset = random_.draw_integer(0, 2) * length;
+  for (uint64_t count = random_.draw_integer(2, 6); count > 0; --count, offset += length) {
+    CO_RETURN_IF_ERROR(co_await file.read_ranges({{offset, offset + length}}));
+    if (!random_.draw_boolean(0.3)) continue;
+    co_await sleep_for(node, random_.draw_duration(options_.think_time));
+    CO_RETURN_IF_ERROR(co_await file.sync_file());
+  }
+  co_return {};
 }
 
 Task<Status> Workload::remove_path(RecordedSession session, std::string path) {

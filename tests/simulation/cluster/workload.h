@@ -9,6 +9,7 @@ namespace leasefs::simulation {
 enum class FileOperation {
   kWrite,
   kRead,
+  kSequentialReads,
   kSync,
   kFlush,
   kAppend,
@@ -45,11 +46,13 @@ class Workload {
   ByteRange draw_range();
 
  private:
+  [[nodiscard]] bool has_operation(FileOperation operation) const;
   Task<> run_file_calls(Node& node, RecordedSession session);
   Task<Status> use_handle(Node& node, RecordedSession session);
   Task<Status> run_operation(Node& node, RecordedFile& file, FileOperation operation);
   Task<Status> run_nested_operation(Node& node, RecordedFile& file);
   Task<Status> write_random_pieces(RecordedFile& file);
+  Task<Status> read_sequentially(Node& node, RecordedFile& file);
   Task<Status> remove_path(RecordedSession session, std::string path);
   Task<> run_namespace_calls(Node& node, RecordedSession session);
   void check_outcome(const Node& node, const Status& status);
