@@ -1,0 +1,74 @@
+"""The source edits that disable each protocol rule."""
+
+import dataclasses
+
+
+@dataclasses.dataclass
+class Edit:
+    """Replaces the first occurrence of `old_text` in `path`."""
+
+    path: str
+    old_text: str
+    new_text: str
+
+
+@dataclasses.dataclass
+class Mutation:
+    edits: list[Edit]
+    model_mutation: str | None = None  # The same change in spec/layouts.pml.
+
+
+MUTATIONS = {
+    # A data server admits tickets of an earlier epoch.
+    "fence_check": Mutation(
+        [Edit("src/data/admission.cpp", "ticket.epoch() < epoch)", "false)")], "FENCE_CHECK"
+    ),
+    # A client adopts a layout state that a recall or a return has overtaken.
+    "stale_grant_barrier": Mutation(
+        [Edit("src/client/layout.cpp", "if (version < barrier_)", "if (false)")], "BARRIER"
+    ),
+    # The commit of an expired client or a revoked layout is acknowledged.
+    "commit_lease_check": Mutation(
+        [
+            Edit("src/metadata/sessions.cpp", "RETURN_IF_ERROR(check_caller(caller));", ""),
+            Edit(
+                "src/metadata/commit_service.cpp",
+                "CO_RETURN_IF_ERROR(sessions_.check_caller(caller));",
+                "if (term_.state.find_layout(request.layout_id()) == nullptr) break;",
+            ),
+        ],
+        "COMMIT_LEASE_CHECK",
+    ),
+    # A new metadata server expires clients without waiting for their tickets.
+    "grace_period": Mutation(
+        [
+            Edit(
+                "src/metadata/lease_service.cpp",
+                ": term.get_ticket_horizon();",
+                ": term.get_time();",
+            )
+        ],
+        "GRACE_PERIOD",
+    ),
+    # Clients stamp in a new term while other writers may still use the old term's clock.
+    "grace_stamp_rule": Mutation(
+        [Edit("src/metadata/grace.h", "!unreclaimed_writers_.contains(file_id)", "true")],
+        "GRACE_STAMP",
+    ),
+    # A fence counts as complete before the data servers have acknowledged it.
+    "fence_wait": Mutation(
+        [Edit("src/metadata/fences.h", "fence_id <= complete_id_", "true")], "FENCE_WAIT"
+    ),
+    # A commit counts acknowledgements from an earlier run of a data server.
+    "commit_incarnation_check": Mutation(
+        [Edit("src/metadata/commit_service.cpp", "is_current ?", "true ?")]
+    ),
+    # A write returns before every later stamp is known to outrank it.
+    "write_ordering_wait": Mutation(
+        [Edit("src/client/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
+    ),
+    # A replica answers a read before it has reached the required version.
+    "read_version_check": Mutation(
+        [Edit("src/data/client_service.cpp", "< request.min_version()", "< 0")]
+    ),
+}
