@@ -37,7 +37,7 @@ inline constexpr unsigned kDelegateIoctl = _IOWR('L', 0xf5, DelegationRequest);
 
 enum class DelegationAction : uint64_t {
   kGetUncommittedEnd,
-  kSync,    // Commits, and refreshes the size and versions.
+  kSync,    // Commits a writable delegation, and refreshes the view of a read-only one.
   kRecall,  // Commits and ends the delegation.
 };
 

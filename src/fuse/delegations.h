@@ -63,8 +63,5 @@ inline bool select_all(const Delegation& /*delegation*/) {
 inline bool select_writable(const Delegation& delegation) {
   return delegation.is_writable;
 }
-inline Delegations::Filter select_process(pid_t thread_id) {
-  return [thread_id](const Delegation& delegation) { return delegation.is_held_by(thread_id); };
-}
 
 }  // namespace leasefs::fuse

@@ -45,6 +45,8 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   Handle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
+  handle.was_only_writer = handle.is_writable && attributes.open_transaction_count() <= 1;
+  handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
   // A read-only delegation sees neither a new writer's data nor what a new open must see.
   std::ignore = handle.inode->delegations.recall([&](const Delegation& delegation) {
@@ -86,7 +88,9 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   Handle& handle = get_handle(info);
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {
-      handle.inode->delegations.recall(select_process(request.get_thread_id())),
+      handle.inode->delegations.recall([&](const Delegation& delegation) {
+        return delegation.is_held_by(request.get_thread_id());
+      }),
       check_delegated_writes(handle), request.run_task(handle.file->flush()),
       release_descriptor_locks(request.get_file_system(), handle, info->lock_owner)};
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
@@ -118,6 +122,9 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
     return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
   }
   RETURN_IF_ERROR(check_delegated_writes(handle));
+  // Lets the delegation become the file's only writer, which skips ordering waits and SYNCREAD.
+  if (handle.was_only_writer)
+    RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
   message.mount_user_id = geteuid();
   message.config_path = {};

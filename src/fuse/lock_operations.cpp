@@ -49,13 +49,16 @@ Status set_without_waiting(FileSystem& file_system, Handle& handle, pb::FileLock
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
 
-// Commits and refreshes the caller's data that bypasses the handle: delegations and mapped pages.
-Status sync_bypassing_data(const Request& request, Handle& handle) {
+// Commits or refreshes the caller's data that bypasses the handle: mapped pages, and delegations
+// with the given `is_writable`.
+Status sync_bypassing_data(const Request& request, Handle& handle, bool is_writable) {
   if (handle.inode->has_cached_pages) {
     fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0,
                                      0);
   }
-  return handle.inode->delegations.sync(select_process(request.get_thread_id()));
+  return handle.inode->delegations.sync([&](const Delegation& delegation) {
+    return delegation.is_writable == is_writable && delegation.is_held_by(request.get_thread_id());
+  });
 }
 
 // A wait that passes `deadline` fails with kWouldBlock.
@@ -63,7 +66,9 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
                    Clock::time_point deadline = Clock::time_point::max()) {
   // The request may release or downgrade a lock. A failed commit must not keep the lock.
   Status commit_status;
-  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) commit_status = sync_bypassing_data(request, handle);
+  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) {
+    commit_status = sync_bypassing_data(request, handle, /*is_writable=*/true);
+  }
   const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 || Clock::now() >= deadline ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
@@ -73,8 +78,7 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
   }
   RETURN_IF_ERROR(status);
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return commit_status;
-  std::ignore = sync_bypassing_data(request, handle);  // The next write or close reports it.
-  return {};
+  return sync_bypassing_data(request, handle, /*is_writable=*/false);
 }
 
 Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,

@@ -30,9 +30,12 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
+  bool was_only_writer = false;  // At open.
 
   std::atomic<bool> has_lost_writes = false;  // Those of a delegation; `file` tracks its own.
   std::atomic<bool> has_failed_write = false;
+  // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
+  std::atomic<bool> has_set_id_bits = false;
   // A read-only handle's view is at least as new as these values of its inode.
   std::atomic<uint64_t> change_count = 0;
   std::atomic<uint64_t> delegation_generation = 0;

@@ -63,7 +63,8 @@ Status write_directly(const Request& request, Handle& handle, client::WritePiece
   } else {
     RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
   }
-  return (flags & O_DSYNC) != 0 ? request.run_task(handle.file->flush()) : Status();
+  const bool must_commit = handle.has_set_id_bits.exchange(false) || (flags & O_DSYNC) != 0;
+  return must_commit ? request.run_task(handle.file->flush()) : Status();
 }
 
 Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,

@@ -159,8 +159,9 @@ std::optional<ssize_t> try_transfer(Transfer transfer) {
 void prepare_sync(int descriptor) {
   const LibraryScope scope;
   const std::optional<FileKey> key = scope.is_nested() ? std::nullopt : identify_file(descriptor);
+  if (!key || key->access_mode == O_RDONLY) return;
   // The mount's own command reports a failure.
-  if (const auto file = key ? find_delegated_file(*key) : nullptr) std::ignore = file->flush();
+  if (const auto file = find_delegated_file(*key)) std::ignore = file->sync();
 }
 
 void prepare_mapping(int descriptor) {

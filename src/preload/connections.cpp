@@ -14,7 +14,7 @@ Result<DelegatedFile::Handle> Connections::open_file(const std::string& config_p
   request.set_write(access_mode != O_RDONLY);
   ASSIGN_OR_RETURN(auto file,
                    connection->context->run_task(connection->session->open(std::move(request))));
-  return DelegatedFile::Handle{connection->context.get(), std::move(file)};
+  return DelegatedFile::Handle{connection->context.get(), std::move(file), access_mode != O_RDONLY};
 }
 
 void Connections::disconnect_all() {

@@ -3,8 +3,6 @@
 #include <absl/container/inlined_vector.h>
 #include <unistd.h>
 
-#include <mutex>
-
 namespace leasefs::preload {
 namespace {
 
@@ -21,17 +19,17 @@ absl::InlinedVector<Piece, 1> make_pieces(std::span<const iovec> buffers, uint64
 }  // namespace
 
 void DelegatedFile::set_handle(Handle handle) {
-  const std::unique_lock lock(mutex_, std::adopt_lock);
+  const std::scoped_lock lock(std::adopt_lock, transfer_mutex_, query_mutex_);
   handle_ = std::move(handle);
 }
 
 bool DelegatedFile::is_mounted_by(uid_t user_id) {
-  const std::shared_lock lock(mutex_);
+  const std::scoped_lock lock(query_mutex_);
   return user_id == handle_.mount_user_id;
 }
 
 std::optional<Result<size_t>> DelegatedFile::run_transfer(const Transfer& transfer) {
-  const std::shared_lock lock(mutex_);
+  const std::shared_lock lock(transfer_mutex_);
   if (!close_status_) return Result<size_t>(tl::unexpected(close_status_.error()));
   if (!handle_.file) return std::nullopt;
   if (transfer.offset) return transfer_at(transfer, *transfer.offset);
@@ -56,7 +54,7 @@ Result<size_t> DelegatedFile::transfer_at(const Transfer& transfer, uint64_t off
 }
 
 uint64_t DelegatedFile::get_uncommitted_end() {
-  const std::shared_lock lock(mutex_);
+  const std::scoped_lock lock(query_mutex_);
   uint64_t end = 0;
   if (handle_.file) {
     handle_.context->get_runtime().run_locked([&] { end = handle_.file->get_uncommitted_end(); });
@@ -64,24 +62,19 @@ uint64_t DelegatedFile::get_uncommitted_end() {
   return end;
 }
 
-Status DelegatedFile::flush() {
-  const std::shared_lock lock(mutex_);
-  return handle_.file ? handle_.context->run_task(handle_.file->flush()) : close_status_;
-}
-
 Status DelegatedFile::sync() {
-  const std::shared_lock lock(mutex_);
-  return handle_.file ? handle_.context->run_task(handle_.file->sync()) : close_status_;
+  const std::shared_lock lock(transfer_mutex_);
+  if (!handle_.file) return close_status_;
+  return handle_.context->run_task(handle_.is_writable ? handle_.file->flush()
+                                                       : handle_.file->sync());
 }
 
 Status DelegatedFile::close() {
-  // The commit happens first, under the shared lock, so that it does not delay size queries.
-  std::ignore = flush();
-  const std::unique_lock lock(mutex_);
-  if (handle_.file) {
-    close_status_ = handle_.context->run_task(handle_.file->close());
-    handle_.context->release(handle_.file);
-  }
+  const std::unique_lock transfer_lock(transfer_mutex_);
+  if (!handle_.file) return close_status_;
+  close_status_ = handle_.context->run_task(handle_.file->close());
+  const std::scoped_lock query_lock(query_mutex_);
+  handle_.context->release(handle_.file);
   return close_status_;
 }
 

@@ -3,6 +3,7 @@
 
 #include <sys/uio.h>
 
+#include <mutex>
 #include <shared_mutex>
 
 #include "client/context.h"
@@ -25,10 +26,13 @@ class DelegatedFile {
   struct Handle {
     client::Context* context = nullptr;
     std::shared_ptr<client::File> file;
+    bool is_writable = false;
     uid_t mount_user_id = 0;
   };
 
-  explicit DelegatedFile(uint64_t sequence) : sequence_(sequence) { mutex_.lock(); }
+  explicit DelegatedFile(uint64_t sequence) : sequence_(sequence) {
+    std::lock(transfer_mutex_, query_mutex_);
+  }
   // Call it once, on the constructing thread; the other methods block until then.
   void set_handle(Handle handle);
 
@@ -38,8 +42,7 @@ class DelegatedFile {
   // Returns nothing without a handle.
   std::optional<Result<size_t>> run_transfer(const Transfer& transfer);
   uint64_t get_uncommitted_end();
-  // These methods fail if writes were lost, also after the handle is closed.
-  Status flush();
+  // These methods fail if writes were lost, also after the handle is closed. See DelegationAction.
   Status sync();
   Status close();
 
@@ -47,9 +50,11 @@ class DelegatedFile {
   Result<size_t> transfer_at(const Transfer& transfer, uint64_t offset);
 
   uint64_t sequence_;
-  std::shared_mutex mutex_;  // Exclusive to change the following members.
+  // Either mutex allows reading `handle_`. With the second, a query does not wait for a commit.
+  std::shared_mutex transfer_mutex_;
+  std::mutex query_mutex_;
   Handle handle_;
-  Status close_status_;
+  Status close_status_;  // Guarded by `transfer_mutex_`.
 };
 
 }  // namespace leasefs::preload
