@@ -13,7 +13,7 @@ constexpr Duration kRestoreTimeGap = std::chrono::years(2);
 Status remove_all_clients(State& state) {
   stored::Record record;
   record.set_format_version(kFormatVersion);
-  for (const auto& [client_id, client] : state.clients) {
+  for (ClientId client_id : state.get_sorted_client_ids()) {
     record.add_mutations()->mutable_end_lease()->set_client_id(client_id);
     record.add_mutations()->set_remove_client(client_id);
   }

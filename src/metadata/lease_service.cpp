@@ -170,6 +170,7 @@ Task<> LeaseService::expire_leases() {
       session.deadline += stall;
       if (now > session.deadline) overdue_ids.push_back(client_id);
     }
+    std::ranges::sort(overdue_ids);
     for (ClientId client_id : overdue_ids) {
       const Client& client = term_.state.clients.at(client_id);
       if (client.identity.is_expired()) {

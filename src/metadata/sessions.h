@@ -53,7 +53,7 @@ class Sessions {
   // Returns null if the client has no open channel.
   [[nodiscard]] rpc::ChannelPointer find_channel(ClientId client_id) const;
   // One entry for each client of the state.
-  std::map<ClientId, Session>& get_sessions() { return sessions_; }
+  absl::node_hash_map<ClientId, Session>& get_sessions() { return sessions_; }
   [[nodiscard]] const Session& get_session(ClientId id) const { return sessions_.at(id); }
 
  private:
@@ -61,7 +61,7 @@ class Sessions {
   Status start_attempt(Caller& caller, Session& session);
 
   Term& term_;
-  std::map<ClientId, Session> sessions_;
+  absl::node_hash_map<ClientId, Session> sessions_;
 };
 
 }  // namespace leasefs::metadata

@@ -107,7 +107,8 @@ void encode_layout(const State& state, const Layout& layout, stored::Layout& mes
 }
 
 void write_clients(const State& state, SnapshotWriter& writer) {
-  for (const auto& [client_id, client] : state.clients) {
+  for (ClientId client_id : state.get_sorted_client_ids()) {
+    const Client& client = state.clients.at(client_id);
     *writer.add_mutation().mutable_add_client() = client.identity;
     for (const auto& [request_id, subject_id] : client.outcomes) {
       stored::Outcome& outcome = *writer.add_mutation().mutable_add_outcome();

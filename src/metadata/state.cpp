@@ -1,5 +1,7 @@
 #include "metadata/state.h"
 
+#include <algorithm>
+
 #include "metadata/record_applier.h"
 
 namespace leasefs::metadata {
@@ -10,6 +12,14 @@ State::State() {
   root.attributes.set_mode(S_IFDIR | 01777);
   root.link_count = 2;
   root.parent_id = kRootId;
+}
+
+std::vector<ClientId> State::get_sorted_client_ids() const {
+  std::vector<ClientId> client_ids;
+  client_ids.reserve(clients.size());
+  for (const auto& [client_id, client] : clients) client_ids.push_back(client_id);
+  std::ranges::sort(client_ids);
+  return client_ids;
 }
 
 Result<Effects> apply_record(State& state, const stored::Record& record) {

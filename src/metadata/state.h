@@ -121,6 +121,7 @@ struct State {
   [[nodiscard]] const Client* find_client(ClientId id) const { return find_value(clients, id); }
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
   [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
+  [[nodiscard]] std::vector<ClientId> get_sorted_client_ids() const;
 
   stored::Settings settings;
   // The source of file, client, layout and fence ids, and of incarnations.
@@ -130,7 +131,7 @@ struct State {
   std::map<FileId, File> files;
   absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
   absl::node_hash_map<LayoutId, Layout> layouts;
-  std::map<ClientId, Client> clients;
+  absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;
   std::map<FileId, LockTable> locks;
   std::deque<stored::Fence> fences;  // In ascending order of fence_id.

@@ -90,7 +90,8 @@ std::string StatusService::describe_problem(const DataServer& server, bool is_dr
 }
 
 void StatusService::list_clients(pb::GetStatus::Reply& reply) const {
-  for (const auto& [client_id, client] : term_.state.clients) {
+  for (ClientId client_id : term_.state.get_sorted_client_ids()) {
+    const Client& client = term_.state.clients.at(client_id);
     if (client.identity.is_expired()) continue;
     pb::ClientStatus& status = *reply.add_clients();
     status.set_client_id(client_id);
