@@ -1,19 +1,22 @@
 #include "metadata/snapshot.h"
 
-#include <limits>
+#include <google/protobuf/io/coded_stream.h>
 
 #include "metadata/state.h"
 
 namespace leasefs::metadata {
 namespace {
 
-constexpr int kMutationsPerRecord = 1024;
+namespace io = google::protobuf::io;
 
-// Collects mutations into records of bounded size, so that no message holds the whole state.
+constexpr int kMutationsPerRecord = 1024;
+constexpr size_t kLengthSize = sizeof(uint32_t);
+
+// Collects mutations into records of bounded size, each after its length. One message for the whole
+// state would be limited to 2 GiB.
 class SnapshotWriter {
  public:
   explicit SnapshotWriter(uint64_t next_id) {
-    snapshot_.set_format_version(kFormatVersion);
     record_.set_format_version(kFormatVersion);
     record_.set_next_id(next_id);
   }
@@ -25,16 +28,19 @@ class SnapshotWriter {
 
   std::string finish_snapshot() {
     flush_record();
-    return snapshot_.SerializeAsString();
+    return std::move(bytes_);
   }
 
  private:
   void flush_record() {
-    snapshot_.add_records(record_.SerializeAsString());
+    uint8_t length[kLengthSize];
+    io::CodedOutputStream::WriteLittleEndian32ToArray(record_.ByteSizeLong(), length);
+    bytes_.append(std::begin(length), std::end(length));
+    LEASEFS_CHECK(record_.AppendToString(&bytes_));
     record_.clear_mutations();
   }
 
-  stored::Snapshot snapshot_;
+  std::string bytes_;
   stored::Record record_;
 };
 
@@ -156,18 +162,18 @@ std::string serialize_snapshot(const State& state) {
 
 Status restore_snapshot(std::string_view bytes, State& state) {
   state = State();
-  if (bytes.empty()) return {};
-  stored::Snapshot snapshot;
-  if (bytes.size() > std::numeric_limits<int>::max() ||
-      !snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kCorrupt, "malformed snapshot of {} bytes", bytes.size());
-  }
-  if (snapshot.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "the snapshot has format version {}; expected {}",
-                      snapshot.format_version(), kFormatVersion);
-  }
-  for (const std::string& record : snapshot.records()) {
-    RETURN_IF_ERROR(apply_serialized_record(state, record));
+  while (!bytes.empty()) {
+    uint32_t length = 0;
+    if (bytes.size() >= kLengthSize) {
+      io::CodedInputStream::ReadLittleEndian32FromArray(
+          reinterpret_cast<const uint8_t*>(bytes.data()), &length);
+    }
+    if (kLengthSize + length > bytes.size()) {
+      return make_error(ErrorCode::kCorrupt, "the snapshot ends within a record of {} bytes",
+                        length);
+    }
+    RETURN_IF_ERROR(apply_serialized_record(state, bytes.substr(kLengthSize, length)));
+    bytes.remove_prefix(kLengthSize + length);
   }
   return {};
 }

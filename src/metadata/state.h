@@ -19,7 +19,6 @@
 
 namespace leasefs::metadata {
 
-// Of records and snapshots.
 inline constexpr uint32_t kFormatVersion = 1;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;

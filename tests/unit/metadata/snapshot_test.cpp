@@ -128,11 +128,12 @@ TEST(SnapshotTest, RefusesOtherVersionsAndRecordsThatDoNotFit) {
         has_error(apply_serialized_record(state, serialize_record(text)), ErrorCode::kCorrupt))
         << text;
   }
-  stored::Snapshot snapshot;
-  snapshot.set_format_version(kFormatVersion + 1);
   State state;
-  EXPECT_TRUE(
-      has_error(restore_snapshot(snapshot.SerializeAsString(), state), ErrorCode::kCorrupt));
+  const std::string snapshot = serialize_snapshot(state);
+  for (size_t length = 1; length < snapshot.size(); ++length) {
+    EXPECT_TRUE(
+        has_error(restore_snapshot(snapshot.substr(0, length), state), ErrorCode::kCorrupt));
+  }
 }
 
 TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
