@@ -1,16 +1,19 @@
 """The metadata server or its journal fails."""
 
 import concurrent.futures
+import random
 import signal
+import subprocess
+import threading
 import time
 
 import pytest
 
-from cluster.workloads import (MIB, Checkpoint, ExpectedFiles, expect_error, generate_bytes,
-                               run_benchmark, scale_count)
+from cluster.workloads import (MIB, Checkpoint, ExpectedFiles, assert_same_bytes, expect_error,
+                               generate_bytes, run_benchmark, scale_count)
 from support import failures
 from support.client import ErrorCode, make_location
-from support.processes import pause_process
+from support.processes import pause_process, wait_until
 from support.protocol import ManualSession, Protocol
 
 
@@ -163,6 +166,26 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     files.verify_files()
 
 
+def test_etcd_member_that_is_rolled_back_in_place_rejoins(cluster):
+    """The directory keeps its inodes, as after the rollback of a block device."""
+    files = ExpectedFiles(cluster)
+    disk_path = cluster.get_disk_path("etcd0")
+    cluster.copy_disk("etcd0")
+    cluster.start_node("etcd0")
+    cluster.wait_until_etcd_is_healthy()
+    cluster.kill_nodes("etcd2")
+    files.write_files(count=2)
+    cluster.start_node("etcd2")
+    cluster.wait_until_etcd_is_healthy()
+    cluster.kill_nodes("etcd0")
+    subprocess.run(["cp", "-aT", disk_path.with_suffix(".old"), disk_path], check=True)
+    cluster.start_node("etcd0")
+    cluster.wait_until_etcd_is_healthy()
+    cluster.kill_nodes("etcd1")
+    files.write_range("/late", 0, 100)
+    files.verify_files()
+
+
 def test_lock_survives_a_failover_and_ends_with_the_lease(start_cluster):
     cluster = start_cluster(lease="4s")
     holder = cluster.start_client()
@@ -173,3 +196,44 @@ def test_lock_survives_a_failover_and_ends_with_the_lease(start_cluster):
         contender.lock(wait=False)
     holder.process.kill()
     contender.lock()
+
+
+def test_renamed_checkpoint_is_always_whole_through_failovers(cluster):
+    """The reader keeps its handle while the file is replaced, and so unlinked."""
+    writer, reader = cluster.start_client(), cluster.start_client()
+    is_finished = threading.Event()
+    published_versions = []
+
+    def generate_version(version):
+        return version.to_bytes(8, "little") + random.Random(version).randbytes(2 * MIB + version)
+
+    def publish_version():
+        version = len(published_versions)
+        writer.write_file("/temporary", generate_version(version), must_create=True)
+        writer.rename_file("/temporary", "/checkpoint")
+        published_versions.append(version)
+
+    def verify_version():
+        min_version = published_versions[-1]
+        data = reader.read_file("/checkpoint")
+        version = int.from_bytes(data[:8], "little")
+        assert min_version <= version <= len(published_versions)
+        assert_same_bytes(data, generate_version(version), f"version {version}")
+
+    def repeat_call(function):
+        while not is_finished.is_set():
+            function()
+
+    publish_version()
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        futures = [pool.submit(repeat_call, call) for call in (publish_version, verify_version)]
+        try:
+            for _ in range(6):
+                time.sleep(0.5)
+                fail_over(cluster)
+        finally:
+            is_finished.set()
+    for future in futures:
+        future.result()
+    assert len(published_versions) > 1
+    wait_until(lambda: cluster.get_disk_usage() < 12 * MIB, "the replaced files are freed")

@@ -150,3 +150,28 @@ def test_du_sums_a_directory_tree(cluster):
     for path, size in (("/a/one", 1000), ("/a/b/two", 234), ("/outside", 50000)):
         client.write_file(path, bytes(size))
     assert re.search(r"\b1234\b", cluster.run_command("du", "/a", "--json").stdout)
+
+
+def test_file_that_was_written_after_the_backup_accepts_writes_after_the_restore(cluster, work_directory):
+    files = ExpectedFiles(cluster).write_files(count=3)
+    arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
+    cluster.run_command("metadata", "backup", *arguments)
+    for offset in range(3):
+        files.write_range("/file0", offset, 3 * MIB)
+    cluster.run_command("fsck")  # Waits until every replica has applied the commits.
+    ExpectedFiles(cluster).write_range("/later", 0, 4 * MIB)
+
+    cluster.kill_nodes(*cluster.list_nodes())
+    for node in cluster.list_nodes("etcd"):
+        cluster.wipe_disk(node)
+        cluster.run_command("etcd", "init", "--config", cluster.directory / node / "config.toml")
+    cluster.start_nodes(cluster.list_nodes("etcd"))
+    cluster.run_command("metadata", "restore", *arguments)
+    cluster.start_all_nodes()
+    files.verify_files()
+    assert cluster.start_client().list_directory("") == list(files.contents)
+
+    files.write_range("/file0", 200, 3 * MIB)
+    files.write_range("/new", MIB, MIB)
+    files.verify_without_each_server()
+    cluster.run_command("fsck")

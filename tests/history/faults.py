@@ -99,6 +99,12 @@ class DataServerFaults(DiskFaults):
     def inject_partition_from_metadata_servers(self, node):
         self.hold_failure(failures.partition_from_metadata_servers, node)
 
+    def inject_kill_of_all(self, node):
+        nodes = self.cluster.list_nodes("ds")
+        self.cluster.kill_nodes(*nodes)
+        self.cluster.start_nodes(nodes)
+        self.wait_for_recovery(node)
+
     def inject_flipped_bits(self, node):
         def choose_offsets(data):
             size = len(data.rstrip(b"\0"))

@@ -20,6 +20,8 @@ from support.processes import is_process_running, kill_processes, wait_until
 
 CRASH_PATTERN = re.compile(
     r"Sanitizer|runtime error:|check failed|terminate called|^panic: |\*\*\* SIG", re.IGNORECASE)
+# How the trial run of an etcd member reports an old disk, before the member rejoins.
+ETCD_ROLLBACK_REPORT = "Was the raft log corrupted, truncated, or lost?"
 
 
 class Cluster:
@@ -301,7 +303,7 @@ class Cluster:
         return [f"{path}: {line}"
                 for path in [*self.directory.glob("*/log"), *self.directory.glob("*.log")]
                 for line in path.read_text(errors="replace").splitlines()
-                if CRASH_PATTERN.search(line)]
+                if CRASH_PATTERN.search(line) and ETCD_ROLLBACK_REPORT not in line]
 
     def shut_down(self):
         try:
