@@ -79,3 +79,9 @@ lacked it; both mirrors compact at the same moment, so committed data was lost. 
 found it in 4 of 8,000 seeds; the unit tests had interrupted compactions only with crashes. The store
 now counts changes of its state, which is the thing that the image copies, and
 `CompactionKeepsBatchThatArrivesAtAnyInstant` sweeps a write across the whole maintenance.
+
+## Preallocation
+
+The first version doubled every log. A server with 512 MiB of replicas then occupied 634 to 930 MiB until
+its logs went idle, and the disk reports that excess as used, so a checkpoint that fits could get
+`kNoSpace`. Beyond 16 MiB a log now grows by a quarter. The effect on throughput was not measured.

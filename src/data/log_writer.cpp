@@ -13,9 +13,11 @@ constexpr size_t kMaxRunningWriteCount = 8;
 
 // Smaller logs are not preallocated, so a small file costs no extra disk operation.
 constexpr uint64_t kMinPreallocatedLogSize = 256 * kKiB;
+// A log doubles up to this step, and then grows by a quarter, which bounds the unused space.
+constexpr uint64_t kMaxDoublingBytes = 4 * kMiB;
 constexpr uint64_t kMaxPreallocationBytes = 128 * kMiB;
 // One preallocation takes at most this fraction of the free space.
-constexpr uint64_t kFreeBytesPerPreallocatedByte = 256;
+constexpr uint64_t kFreeBytesPerPreallocatedByte = 1024;
 
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
@@ -112,7 +114,7 @@ LogWriter::GroupWrite LogWriter::form_group() {
 // File systems serialize direct writes that extend a file, but not those into allocated space.
 Task<> LogWriter::preallocate() {
   const uint64_t excess =
-      std::min({size_, kMaxPreallocationBytes,
+      std::min({size_, std::max(kMaxDoublingBytes, size_ / 4), kMaxPreallocationBytes,
                 storage_.get_disk_free_bytes() / kFreeBytesPerPreallocatedByte});
   const uint64_t start = std::exchange(allocated_size_, size_);
   if (excess < kMinPreallocatedLogSize) co_return;
