@@ -146,7 +146,11 @@ void FenceChecker::revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomo
   for (const auto& segment : ticket.segments.get_segments()) {
     const ByteRange overlap = segment.range.intersect(range);
     if (overlap.is_empty() || segment.iomode < iomode) continue;
-    node_.post([=, this, &ticket] { replay_ticket(ticket, overlap.offset, segment.iomode); });
+    // A later replay reaches data servers that have restarted, or that follow a new term.
+    Random& random = simulator_.get_random();
+    const Duration delay = random.draw_boolean() ? 0s : random.draw_duration({0s, options_.lease});
+    node_.schedule_timer(
+        delay, [=, this, &ticket] { replay_ticket(ticket, overlap.offset, segment.iomode); });
     return;
   }
 }

@@ -77,6 +77,16 @@ void DataMachine::create_process() {
   scope_.spawn(supervise_startup());
 }
 
+void DataMachine::begin_shutdown() {
+  if (is_running()) scope_.spawn(shut_down_server());
+}
+
+Task<> DataMachine::shut_down_server() {
+  co_await sleep_for(get_node(), 0s);  // A paused process handles the signal when it resumes.
+  co_await server_->shut_down();
+  exit_timer_ = Timer(get_node(), 0s, [this] { crash_process(); });
+}
+
 Task<> DataMachine::supervise_startup() {
   const Status status = co_await server_->wait_until_ready();
   if (status) co_return;
@@ -186,14 +196,14 @@ std::vector<Machine*> Cluster::list_servers() const {
 }
 
 Status Cluster::wait_until_healthy(Duration timeout) {
+  const size_t running_count = std::ranges::count_if(data_machines_, &Machine::is_running);
   return wait_for_status(
-      [this](const pb::GetStatus::Reply& status) {
+      [&](const pb::GetStatus::Reply& status) {
         const size_t up_count = std::ranges::count_if(status.data_servers(), [](auto& server) {
           return server.state() == "up" && server.problem().empty();
         });
-        return up_count == data_machines_.size() && !status.in_grace() &&
-               !status.is_rebalancing() && status.degraded_stripe_count() == 0 &&
-               status.syncing_replica_count() == 0;
+        return up_count == running_count && !status.in_grace() && !status.is_rebalancing() &&
+               status.degraded_stripe_count() == 0 && status.syncing_replica_count() == 0;
       },
       timeout);
 }

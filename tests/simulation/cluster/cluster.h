@@ -74,17 +74,21 @@ class DataMachine : public Machine {
   DataMachine(Simulator& simulator, SimulatedNetwork& network, data::DataServerOptions options);
 
   SimulatedDisk& get_disk() { return disk_; }
+  // As SIGTERM: the process exits once the server has shut down.
+  void begin_shutdown();
 
  private:
   void create_process() override;
   void destroy_process(CrashKind kind) override;
   Task<> supervise_startup();
+  Task<> shut_down_server();
 
   SimulatedDisk disk_;
   data::DataServerOptions options_;
   std::optional<prometheus::Registry> metrics_;
   std::unique_ptr<data::DataServer> server_;
   Timer restart_timer_;
+  Timer exit_timer_;
   TaskScope scope_;
 };
 
@@ -124,7 +128,7 @@ class Cluster {
   // Null if no server is active. A paused server does not count.
   [[nodiscard]] MetadataMachine* find_active_server() const;
   [[nodiscard]] std::vector<Machine*> list_servers() const;
-  // Runs until every data server is up and every stripe is fully redundant, outside grace.
+  // Runs until every running data server is up and every stripe is fully redundant, outside grace.
   Status wait_until_healthy(Duration timeout);
 
   template <typename M>

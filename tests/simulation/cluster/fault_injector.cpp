@@ -1,9 +1,18 @@
 #include "simulation/cluster/fault_injector.h"
 
+#include <algorithm>
+
+#include "data/peer.pb.h"
+
 namespace leasefs::simulation {
 namespace {
 
 constexpr Duration kPollInterval = 20ms;
+constexpr auto kTriggerMethods = std::to_array<uint16_t>(
+    {pb::Write::ID, pb::Confirm::ID, pb::Connect::ID, pb::Open::ID, pb::SetAttributes::ID,
+     pb::LayoutGet::ID, pb::LayoutCommit::ID, pb::LayoutRecall::ID, pb::LayoutReturn::ID,
+     pb::Register::ID, pb::ApplyFences::ID, pb::UpdateReplicas::ID, pb::OpenCopy::ID,
+     pb::FetchExtents::ID});
 
 template <typename T>
 std::vector<Machine*> list_pointers(const std::vector<std::unique_ptr<T>>& machines) {
@@ -20,8 +29,11 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
       workload_(workload),
       options_(options),
       random_(cluster.get_simulator().get_random()),
-      node_(cluster.get_operator_node()),
-      unreliable_machine_(draw_data_machine()) {
+      node_(cluster.get_operator_node()) {
+  for (uint32_t count = 1; count < cluster.get_options().metadata.mirror_count; ++count) {
+    unreliable_machines_.push_back(&draw_data_machine());
+  }
+  cluster.get_network().add_send_observer(std::bind_front(&FaultInjector::check_trigger, this));
 #define FAULT(name)             \
   Fault {                       \
     #name, &FaultInjector::name \
@@ -35,6 +47,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
       FAULT(disconnect_metadata_server_from_store),
       FAULT(stop_store),
       FAULT(crash_data_server),
+      FAULT(restart_data_server),
       FAULT(pause_data_server),
       FAULT(isolate_data_server),
       FAULT(block_data_server_from_metadata_servers),
@@ -71,6 +84,7 @@ Task<> FaultInjector::inject_faults(Duration duration) {
   const LocalTime deadline = node_.get_time() + duration;
   while (node_.get_time() < deadline) {
     co_await sleep_for(node_, random_.draw_duration(options_.gap));
+    if (random_.draw_boolean()) co_await wait_for_random_frame();
     if (options_.is_tolerable) {
       co_await run_fault(random_.draw_element(faults_));
     } else {
@@ -78,6 +92,41 @@ Task<> FaultInjector::inject_faults(Duration duration) {
     }
   }
   while (scope_.get_task_count() > 0) co_await sleep_for(node_, kPollInterval);
+}
+
+void FaultInjector::check_trigger(const FrameEvent& event) {
+  if (!trigger_ || event.source.get_index() == node_.get_index() ||
+      cluster_.get_monitor().get_call(event).method != trigger_->method || random_.draw_boolean()) {
+    return;
+  }
+  preferred_nodes_ = {&event.source, &event.destination};
+  std::exchange(trigger_, std::nullopt)->has_fired.set_value(true);
+}
+
+// Most windows in which a fault does harm last for microseconds, around one message.
+Task<> FaultInjector::wait_for_random_frame() {
+  trigger_ = Trigger{random_.draw_element(kTriggerMethods), Promise<bool>(node_)};
+  Future<bool> has_fired = trigger_->has_fired.get_future();
+  co_await has_fired.wait_until_ready(node_, 500ms);
+  trigger_.reset();
+  const auto max_delay = random_.draw_value<Duration>({0s, 1ms, 20ms});
+  co_await sleep_for(node_, random_.draw_duration({0s, max_delay}));
+}
+
+template <typename T>
+T& FaultInjector::draw_machine(const std::vector<std::unique_ptr<T>>& machines) {
+  std::vector<T*> preferred_machines;
+  for (const auto& machine : machines) {
+    if (std::ranges::count(preferred_nodes_, &machine->get_node()) == 0) continue;
+    preferred_machines.push_back(machine.get());
+  }
+  preferred_nodes_.clear();
+  return preferred_machines.empty() ? *random_.draw_element(machines)
+                                    : *random_.draw_element(preferred_machines);
+}
+
+DataMachine& FaultInjector::draw_unreliable_machine() {
+  return *random_.draw_element(unreliable_machines_);
 }
 
 Task<> FaultInjector::run_fault(Fault fault) {
@@ -99,11 +148,11 @@ Machine& FaultInjector::draw_metadata_machine() {
 }
 
 DataMachine& FaultInjector::draw_data_machine() {
-  return *random_.draw_element(cluster_.get_data_machines());
+  return draw_machine(cluster_.get_data_machines());
 }
 
 Machine& FaultInjector::draw_client_machine() {
-  return *random_.draw_element(cluster_.get_client_machines());
+  return draw_machine(cluster_.get_client_machines());
 }
 
 CrashKind FaultInjector::draw_crash_kind() {
@@ -195,6 +244,14 @@ Task<> FaultInjector::crash_data_server() {
   return crash_machines({&draw_data_machine()});
 }
 
+Task<> FaultInjector::restart_data_server() {
+  DataMachine& machine = draw_data_machine();
+  machine.begin_shutdown();
+  co_await sleep_for_fault_duration();
+  machine.crash_process();
+  machine.start_process();
+}
+
 Task<> FaultInjector::pause_data_server() {
   return pause_machine(draw_data_machine());
 }
@@ -228,38 +285,39 @@ Task<> FaultInjector::fill_disk() {
 }
 
 Task<> FaultInjector::fail_disk_operations() {
-  spdlog::info("the disk of {} returns errors", unreliable_machine_.get_name());
-  unreliable_machine_.get_disk().get_options().error_probability =
-      random_.draw_value({0.02, 0.2, 1.0});
+  DataMachine& machine = draw_unreliable_machine();
+  spdlog::info("the disk of {} returns errors", machine.get_name());
+  machine.get_disk().get_options().error_probability = random_.draw_value({0.02, 0.2, 1.0});
   co_await sleep_for_fault_duration();
-  unreliable_machine_.get_disk().get_options().error_probability = 0;
+  machine.get_disk().get_options().error_probability = 0;
 }
 
 Task<> FaultInjector::flip_bits() {
+  DataMachine& machine = draw_unreliable_machine();
   for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
-    const auto name = unreliable_machine_.get_disk().flip_random_bit();
-    spdlog::info("flipped a bit in {} on {}", name.value_or("no file"),
-                 unreliable_machine_.get_name());
+    const auto name = machine.get_disk().flip_random_bit();
+    spdlog::info("flipped a bit in {} on {}", name.value_or("no file"), machine.get_name());
   }
   // After a restart the server also reads its own structures from the disk.
-  if (random_.draw_boolean(0.3)) co_await crash_machines({&unreliable_machine_});
+  if (random_.draw_boolean(0.3)) co_await crash_machines({&machine});
 }
 
 Task<> FaultInjector::wipe_disk() {
-  return replace_disk({});
+  return replace_disk(draw_unreliable_machine(), {});
 }
 
 Task<> FaultInjector::restore_old_disk() {
-  SimulatedDisk::Snapshot snapshot = unreliable_machine_.get_disk().take_snapshot();
+  DataMachine& machine = draw_unreliable_machine();
+  SimulatedDisk::Snapshot snapshot = machine.get_disk().take_snapshot();
   co_await sleep_for_fault_duration();
-  co_await replace_disk(std::move(snapshot));
+  co_await replace_disk(machine, std::move(snapshot));
 }
 
-Task<> FaultInjector::replace_disk(SimulatedDisk::Snapshot snapshot) {
-  unreliable_machine_.crash_process(draw_crash_kind());
-  unreliable_machine_.get_disk().restore_snapshot(snapshot);
+Task<> FaultInjector::replace_disk(DataMachine& machine, SimulatedDisk::Snapshot snapshot) {
+  machine.crash_process(draw_crash_kind());
+  machine.get_disk().restore_snapshot(snapshot);
   co_await sleep_for_fault_duration();
-  unreliable_machine_.start_process();
+  machine.start_process();
 }
 
 Task<> FaultInjector::crash_client() {

@@ -1,6 +1,6 @@
 // Injects random faults and operator actions into a Cluster.
 //
-// Faults that destroy stored data hit one data server per run, which is what P1 covers. Any number
+// Faults that destroy stored data hit fewer data servers than a stripe has mirrors. Any number
 // of machines may crash, lose power, pause or be cut off.
 #pragma once
 
@@ -17,6 +17,7 @@ struct FaultOptions {
 
 class FaultInjector {
  public:
+  // Must outlive the use of the cluster's network.
   // Enables a random subset of the faults, so that runs differ in kind and not only in order.
   FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options);
 
@@ -29,6 +30,17 @@ class FaultInjector {
     Task<> (FaultInjector::*inject)();
   };
 
+  // Waits until a frame of `method` is sent, and prefers its two ends as the next fault's target.
+  struct Trigger {
+    uint16_t method;
+    Promise<bool> has_fired;
+  };
+
+  void check_trigger(const FrameEvent& event);
+  Task<> wait_for_random_frame();
+  template <typename T>
+  T& draw_machine(const std::vector<std::unique_ptr<T>>& machines);
+  DataMachine& draw_unreliable_machine();
   Task<> run_fault(Fault fault);
   Task<> sleep_for_fault_duration();
   Machine& draw_metadata_machine();
@@ -40,7 +52,7 @@ class FaultInjector {
   Task<> pause_machine(Machine& machine);
   Task<> isolate_machine(Machine& machine);
   Task<> block_paths(Machine& machine, std::vector<Machine*> peers);
-  Task<> replace_disk(SimulatedDisk::Snapshot snapshot);
+  Task<> replace_disk(DataMachine& machine, SimulatedDisk::Snapshot snapshot);
   template <typename M>
   Task<> run_operator_call(typename M::Request request);
   template <typename M>
@@ -54,6 +66,7 @@ class FaultInjector {
   Task<> disconnect_metadata_server_from_store();
   Task<> stop_store();
   Task<> crash_data_server();
+  Task<> restart_data_server();
   Task<> pause_data_server();
   Task<> isolate_data_server();
   Task<> block_data_server_from_metadata_servers();
@@ -82,7 +95,9 @@ class FaultInjector {
   FaultOptions options_;
   Random& random_;
   Node& node_;
-  DataMachine& unreliable_machine_;
+  std::vector<DataMachine*> unreliable_machines_;
+  std::optional<Trigger> trigger_;
+  std::vector<const Node*> preferred_nodes_;
   std::vector<Fault> faults_;
   TaskScope scope_;
 };

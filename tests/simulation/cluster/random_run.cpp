@@ -131,8 +131,8 @@ class RandomRun {
     for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
       cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
     }
-    FaultInjector injector(cluster_, workload_, draw_fault_options(random_, kind_.is_tolerable));
-    simulator_.run_task(injector.inject_faults(kFaultPhaseDuration));
+    injector_.emplace(cluster_, workload_, draw_fault_options(random_, kind_.is_tolerable));
+    simulator_.run_task(injector_->inject_faults(kFaultPhaseDuration));
     cluster_.get_network().set_options({});
     cluster_.get_store().get_options() = {};
     workload_.stop_applications();
@@ -157,6 +157,13 @@ class RandomRun {
     // Long enough for the data servers to unload idle replicas.
     if (random_.draw_boolean(0.05)) simulator_.run_for(70s);
     RETURN_IF_ERROR(scrub_replicas(cluster_));
+    if (has_spare_server() && random_.draw_boolean(0.3)) {
+      RETURN_IF_ERROR(drain_server(cluster_, *random_.draw_element(cluster_.get_data_machines())));
+    }
+    return check_all_replicas();
+  }
+
+  Status check_all_replicas() {
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     for (const auto& [path, history] : recorder_.get_histories()) {
       RETURN_IF_ERROR(read_all_replicas(cluster_, get_first_client(), path));
@@ -172,7 +179,7 @@ class RandomRun {
     for (const auto& [path, history] : recorder_.get_histories()) {
       RETURN_IF_ERROR(simulator_.run_task(read_whole_file(session, path)));
     }
-    return {};
+    return has_spare_server() && random_.draw_boolean(0.3) ? check_all_replicas() : Status();
   }
 
   // One data server is still down, so it misses these deletions.
@@ -194,6 +201,9 @@ class RandomRun {
     return wait_until_empty(cluster_);
   }
 
+  [[nodiscard]] bool has_spare_server() const {
+    return cluster_.get_options().data_server_count > cluster_.get_options().metadata.mirror_count;
+  }
   ClientMachine& get_first_client() { return *cluster_.get_client_machines().front(); }
 
   Simulator simulator_;
@@ -202,6 +212,7 @@ class RandomRun {
   Recorder recorder_;
   Cluster cluster_;
   Workload workload_;
+  std::optional<FaultInjector> injector_;
 };
 
 }  // namespace

@@ -14,6 +14,10 @@ constexpr Duration kTimeout = 120s;
 // What an empty data server may store about itself.
 constexpr uint64_t kMaxEmptyDiskBytes = 2 * kBlockSize;
 
+bool is_empty(DataMachine& machine) {
+  return machine.get_disk().get_used_bytes() <= kMaxEmptyDiskBytes;
+}
+
 pb::Read::Request make_stripe_read(const Striping& striping, uint32_t stripe,
                                    const pb::FileView& view) {
   pb::Read::Request request;
@@ -89,6 +93,24 @@ Status scrub_replicas(Cluster& cluster) {
       kTimeout);
 }
 
+Status drain_server(Cluster& cluster, DataMachine& machine) {
+  Simulator& simulator = cluster.get_simulator();
+  pb::SetDraining::Request request;
+  request.set_server_name(machine.get_name());
+  request.set_is_draining(true);
+  RETURN_IF_ERROR(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)));
+  RETURN_IF_ERROR(cluster.wait_for_status(
+      [&](const pb::GetStatus::Reply& status) {
+        return is_empty(machine) && std::ranges::any_of(status.data_servers(), [&](auto& server) {
+                 return server.name() == machine.get_name() && server.state() == "drained";
+               });
+      },
+      kTimeout));
+  request.set_is_draining(false);
+  RETURN_IF_ERROR(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)));
+  return {};
+}
+
 Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path) {
   return cluster.get_simulator().run_task(read_replicas(cluster, client, path));
 }
@@ -101,17 +123,15 @@ Task<Status> read_whole_file(RecordedSession session, std::string path) {
 }
 
 Status wait_until_empty(Cluster& cluster) {
-  const auto is_empty = [](const auto& machine) {
-    return machine->get_disk().get_used_bytes() <= kMaxEmptyDiskBytes;
-  };
   const Status status = cluster.wait_for_status(
       [&](const pb::GetStatus::Reply& reply) {
         return reply.client_count() == 0 && reply.layout_count() == 0 &&
-               std::ranges::all_of(cluster.get_data_machines(), is_empty);
+               std::ranges::all_of(cluster.get_data_machines(),
+                                   [](auto& machine) { return is_empty(*machine); });
       },
       kTimeout);
   for (const auto& machine : cluster.get_data_machines()) {
-    if (is_empty(machine)) continue;
+    if (is_empty(*machine)) continue;
     std::map<std::string, uint64_t> sizes;
     for (const auto& [name, image] : machine->get_disk().take_snapshot()) {
       sizes[name] = image.get_size();

@@ -9,6 +9,9 @@ namespace leasefs::simulation {
 // Runs a scrub to completion on every data server.
 Status scrub_replicas(Cluster& cluster);
 
+// Drains `machine` until the status says so and its disk is empty, then ends the drain.
+Status drain_server(Cluster& cluster, DataMachine& machine);
+
 // Reads every byte of `path` from each of its replicas, for the ReplicaChecker to verify.
 Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path);
 
