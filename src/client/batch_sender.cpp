@@ -31,11 +31,14 @@ void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch)
 
 Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
                                  std::string ticket, Backoff& backoff) {
-  if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kIo ||
-      layout.get_pool().get_link(server_id).is_unreachable()) {
-    layout.report_server(server_id, error.code == ErrorCode::kNoSpace);
+  if (error.code == ErrorCode::kNoSpace) {
+    Status status = co_await layout.report_server(server_id, true);
+    if (has_error(status, ErrorCode::kNoSpace)) co_return status;
+  } else if (error.code == ErrorCode::kIo ||
+             layout.get_pool().get_link(server_id).is_unreachable()) {
+    layout.report_failed_server(server_id);
   }
-  return layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
+  co_return co_await layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
 }
 
 void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transaction,

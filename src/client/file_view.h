@@ -11,6 +11,9 @@ namespace leasefs::client {
 // Shared by the Session's handles of the file. Versions never decrease.
 class FileView {
  public:
+  // `close_count` is shared by the views of one Session.
+  explicit FileView(uint64_t& close_count) : close_count_(close_count) {}
+
   [[nodiscard]] uint64_t get_size() const { return view_.size(); }
   [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
   // Changes whenever data that was read earlier may have become outdated for this Session.
@@ -24,13 +27,15 @@ class FileView {
   }
 
   // The reply to a closing commit has no view, so this one stays outdated until a later request
-  // brings one: pass the value of get_unseen_mark() from before that request to clear_unseen().
+  // brings one: pass the close count from before that request to clear_unseen().
   void add_unseen_commit(uint64_t end_offset) {
-    ++unseen_mark_;
+    unseen_close_number_ = ++close_count_;
     unseen_end_ = std::max(unseen_end_, end_offset);
   }
-  [[nodiscard]] uint64_t get_unseen_mark() const { return unseen_mark_; }
-  void clear_unseen(uint64_t mark) { unseen_end_ = mark == unseen_mark_ ? 0 : unseen_end_; }
+  [[nodiscard]] uint64_t get_close_count() const { return close_count_; }
+  void clear_unseen(uint64_t close_count) {
+    if (close_count >= unseen_close_number_) unseen_end_ = 0;
+  }
   // The end of the writes of such commits; 0 if the view includes all of them.
   [[nodiscard]] uint64_t get_unseen_end() const { return unseen_end_; }
 
@@ -53,10 +58,11 @@ class FileView {
   }
 
  private:
+  uint64_t& close_count_;
   pb::FileView view_;
   absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;  // Those ahead of view_.
   uint64_t generation_ = 0;
-  uint64_t unseen_mark_ = 0;
+  uint64_t unseen_close_number_ = 0;
   uint64_t unseen_end_ = 0;
 };
 

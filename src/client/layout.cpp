@@ -218,21 +218,26 @@ Task<Status> Layout::prepare_retry(ServerId server_id, Error error, std::string 
   co_return status_;
 }
 
-void Layout::report_server(ServerId server_id, bool is_full) {
+void Layout::report_failed_server(ServerId server_id) {
   if (reported_servers_.insert(server_id).second) {
-    report_scope_.spawn(send_layout_error(server_id, is_full));
+    report_scope_.spawn(report_in_background(server_id));
   }
 }
 
-Task<> Layout::send_layout_error(ServerId server_id, bool is_full) {
+Task<> Layout::report_in_background(ServerId server_id) {
+  // If the server keeps failing, it is reported again.
+  std::ignore = co_await report_server(server_id, false);
+  co_await sleep_for(runtime_, kMinReportInterval);
+  reported_servers_.erase(server_id);
+}
+
+Task<Status> Layout::report_server(ServerId server_id, bool is_full) {
   pb::LayoutError::Request request;
   request.set_server_id(server_id);
   request.set_is_full(is_full);
-  auto reply = co_await call<pb::LayoutError>(std::move(request));
-  if (is_full && has_error(reply, ErrorCode::kNoSpace)) end(std::move(reply.error()));
-  if (reply) request_refresh();
-  co_await sleep_for(runtime_, kMinReportInterval);
-  reported_servers_.erase(server_id);
+  CO_RETURN_IF_ERROR(co_await call<pb::LayoutError>(std::move(request)));
+  request_refresh();
+  co_return Status();
 }
 
 }  // namespace leasefs::client

@@ -85,9 +85,10 @@ class Layout {
   // Reacts to the failure of a data server call that was sent with `ticket`, and returns when the
   // call may be repeated. Fails if the layout has ended or `backoff` has timed out.
   Task<Status> prepare_retry(ServerId server_id, Error error, std::string ticket, Backoff& backoff);
-  // Sends LAYOUTERROR, unless it has just been sent for `server_id`. Ends the layout if the cluster
-  // is full.
-  void report_server(ServerId server_id, bool is_full);
+  // Sends LAYOUTERROR in the background, unless it has just been sent for `server_id`.
+  void report_failed_server(ServerId server_id);
+  // Sends LAYOUTERROR. With `is_full`, fails with kNoSpace if no other server has room.
+  Task<Status> report_server(ServerId server_id, bool is_full);
 
   // Sends a request for this layout. Applies the state in the reply, and ends the layout if the
   // server no longer has it.
@@ -95,11 +96,11 @@ class Layout {
   Task<Result<typename M::Reply>> call(typename M::Request request) {
     if (!status_) co_return tl::unexpected(status_.error());
     request.set_layout_id(layout_id_);
-    const uint64_t unseen_mark = view_.get_unseen_mark();
+    const uint64_t close_count = view_.get_close_count();
     auto reply = co_await lease_->call<M>(std::move(request));
     if (!reply && is_revocation(reply.error())) end(reply.error());
     if constexpr (requires { reply->layout(); }) {
-      if (reply && reply->layout().has_view()) view_.clear_unseen(unseen_mark);
+      if (reply && reply->layout().has_view()) view_.clear_unseen(close_count);
       if (reply && reply->has_layout()) apply_state(*reply->mutable_layout());
     }
     co_return reply;
@@ -115,7 +116,7 @@ class Layout {
   [[nodiscard]] bool needs_view(const pb::Layout& state, const SegmentSet& segments) const;
   Status adopt_placement(const pb::Layout& state);
   Task<> refresh_in_background();
-  Task<> send_layout_error(ServerId server_id, bool is_full);
+  Task<> report_in_background(ServerId server_id);
 
   Runtime& runtime_;
   DataServerPool& pool_;

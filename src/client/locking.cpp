@@ -11,6 +11,7 @@ Task<Status> acquire_lock(SessionState& session, Handle& handle, pb::SetLock::Re
       (request.lock().type() == pb::LOCK_TYPE_SHARED || request.lock().is_flock())) {
     co_await handle.get_file()->commit_writes(kWholeFile);
   }
+  const uint64_t close_count = layout.get_view().get_close_count();
   Result<pb::SetLock::Reply> reply = co_await lease.call<pb::SetLock>(request);
   while (request.wait() && has_error(reply, ErrorCode::kWouldBlock)) {
     if (is_interrupted && is_interrupted()) {
@@ -18,12 +19,15 @@ Task<Status> acquire_lock(SessionState& session, Handle& handle, pb::SetLock::Re
     }
     reply = co_await lease.call<pb::SetLock>(request);
   }
+  // The server refuses a client without a handle, which a revocation causes.
+  if (has_error(reply, ErrorCode::kBadHandle)) CO_RETURN_IF_ERROR(co_await layout.refresh());
   if (lease.is_expired()) co_return make_error(ErrorCode::kExpired, "the lease has ended");
   // After a timeout the lock may be held, so a later unlock must reach the server.
   if (reply || reply.error().code == ErrorCode::kTimeout) {
     session.get_locks().apply_lock(request.file_id(), request.lock());
   }
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
+  layout.get_view().clear_unseen(close_count);
   layout.get_view().merge_view(*reply->mutable_view());
   if (reply->epoch() > layout.get_epoch()) layout.request_refresh(reply->epoch());
   co_return Status();

@@ -50,19 +50,21 @@ Task<Status> SessionState::disconnect() {
 void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time) {
   if (&lease != lease_.get()) return;
   std::set<LayoutId> listed_layouts;
-  const std::set<LayoutId> previously_unknown = std::exchange(unknown_layouts_, {});
   for (pb::Layout& layout : *state.mutable_layouts()) {
     const LayoutId layout_id = layout.layout_id();
     listed_layouts.insert(layout_id);
     if (const auto handle = find_handle(layout_id)) {
       handle->get_layout().apply_state(layout);
-    } else if (outstanding_open_count_ == 0 && !discarding_layouts_.contains(layout_id)) {
+    } else if (!discarding_layouts_.contains(layout_id)) {
       // The first listing may predate a close. A second means that an OPEN or a close timed out.
-      unknown_layouts_.insert(layout_id);
-      if (previously_unknown.contains(layout_id))
+      const bool is_repeated = unknown_layouts_.contains(layout_id);
+      if (!may_be_opening(layout_id) && is_repeated) {
         scope_.spawn(discard_layout(lease_, layout_id, true));
+      }
     }
   }
+  std::erase_if(unknown_layouts_,
+                [&](const auto& entry) { return !listed_layouts.contains(entry.first); });
   std::vector<std::shared_ptr<Handle>> missing_handles;
   for (const auto& [layout_id, handle] : handles_) {
     if (!listed_layouts.contains(layout_id) && handle->get_open_time() < request_time) {
@@ -70,6 +72,12 @@ void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime
     }
   }
   for (const auto& handle : missing_handles) handle->get_layout().request_refresh();
+}
+
+// For a layout without a handle: true while an OPEN that began before its first mention is running.
+bool SessionState::may_be_opening(LayoutId layout_id) {
+  const uint64_t limit = unknown_layouts_.try_emplace(layout_id, next_open_number_).first->second;
+  return !outstanding_opens_.empty() && *outstanding_opens_.begin() < limit;
 }
 
 void SessionState::handle_expiry(const Lease& lease) {
@@ -83,9 +91,11 @@ void SessionState::handle_expiry(const Lease& lease) {
 
 Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Request request,
                                                                  OpenOptions options) {
-  ++outstanding_open_count_;
-  const absl::Cleanup on_exit = [this] {
-    --outstanding_open_count_;
+  const uint64_t close_count = close_count_;
+  const uint64_t open_number = next_open_number_++;
+  outstanding_opens_.insert(open_number);
+  const absl::Cleanup on_exit = [&] {
+    outstanding_opens_.erase(open_number);
     open_finished_.notify_all();
   };
   std::shared_ptr<Lease> lease;
@@ -108,6 +118,7 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
       file_id, layout_id);
   handles_.emplace(layout_id, handle.get());
   Layout& layout = handle->get_layout();
+  layout.get_view().clear_unseen(close_count);
   layout.apply_state(*reply->mutable_layout());
   CO_RETURN_IF_ERROR(layout.get_status());
   // The OPEN has taken effect, so it is not repeated; the File reopens by id.
@@ -122,10 +133,11 @@ std::shared_ptr<SharedFile> SessionState::find_file(FileId file_id) const {
 
 std::shared_ptr<SharedFile> SessionState::share_file(FileId file_id) {
   if (auto file = find_file(file_id)) return file;
-  std::shared_ptr<SharedFile> file(new SharedFile(), [this, file_id](SharedFile* unused_file) {
-    files_.erase(file_id);
-    delete unused_file;
-  });
+  std::shared_ptr<SharedFile> file(new SharedFile{FileView(close_count_)},
+                                   [this, file_id](SharedFile* unused_file) {
+                                     files_.erase(file_id);
+                                     delete unused_file;
+                                   });
   files_[file_id] = file;
   return file;
 }
@@ -162,7 +174,7 @@ std::shared_ptr<Handle> SessionState::find_handle(LayoutId layout_id) const {
 
 Task<std::shared_ptr<Handle>> SessionState::wait_for_handle(LayoutId layout_id) {
   const LocalTime deadline = runtime_.get_time() + kOvertakenOpenTimeout;
-  while (!handles_.contains(layout_id) && outstanding_open_count_ > 0 &&
+  while (!handles_.contains(layout_id) && may_be_opening(layout_id) &&
          runtime_.get_time() < deadline) {
     co_await open_finished_.wait(deadline - runtime_.get_time());
   }
@@ -176,7 +188,7 @@ Task<Result<rpc::Response<pb::LayoutRecall>>> SessionState::serve_recall(
     co_await handle->accept_recall(std::move(call.request));
     co_return pb::LayoutRecall::Reply();
   }
-  if (outstanding_open_count_ > 0 || discarding_layouts_.contains(layout_id)) {
+  if (may_be_opening(layout_id) || discarding_layouts_.contains(layout_id)) {
     co_return make_error(ErrorCode::kRetryLater, "layout {} may be opening or closing", layout_id);
   }
   co_return make_error(ErrorCode::kNoMatchingLayout, "layout {} is unknown", layout_id);

@@ -42,6 +42,7 @@ class SessionState {
  private:
   std::shared_ptr<Lease> create_lease();
   void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
+  bool may_be_opening(LayoutId layout_id);
   void handle_expiry(const Lease& lease);
   std::shared_ptr<SharedFile> share_file(FileId file_id);
   void retire_handle(Handle& handle);
@@ -59,11 +60,14 @@ class SessionState {
   SessionOptions options_;
   MemoryBudgets budgets_;
   LockTable locks_;
+  uint64_t close_count_ = 0;  // See FileView.
   std::map<FileId, std::weak_ptr<SharedFile>> files_;
   std::map<LayoutId, Handle*> handles_;  // Those that are not retired.
   std::set<LayoutId> discarding_layouts_;
-  std::set<LayoutId> unknown_layouts_;  // Listed by the last renewal, and without a handle.
-  size_t outstanding_open_count_ = 0;
+  // Layouts that the server mentioned while they had no handle, with next_open_number_ at the time.
+  std::map<LayoutId, uint64_t> unknown_layouts_;
+  uint64_t next_open_number_ = 0;
+  std::set<uint64_t> outstanding_opens_;
   Condition open_finished_;
   bool is_disconnected_ = false;
   std::shared_ptr<Lease> lease_;

@@ -93,6 +93,15 @@ TEST_F(ReadTest, SizeIsClampedAgainAfterATruncateFencesTheRead) {
   expect_bytes(0, 100);
 }
 
+TEST_F(ReadTest, SizeFromAClosedHandleLastsOnlyUntilTheNextView) {
+  const Handle writer = open_file(session, true);
+  ASSERT_THAT(run_task(write_bytes(writer, 8 * kMiB, "x")), is_ok());
+  ASSERT_THAT(run_task(writer->close()), is_ok());
+  EXPECT_EQ(reader->get_attributes().size(), 8 * kMiB + 1);
+  file.view.set_size(50);
+  EXPECT_EQ(open_file(session, false)->get_attributes().size(), 50);
+}
+
 TEST_F(ReadTest, FollowerSeesGrowthAfterSync) {
   store_bytes(bytes.size(), "more");
   expect_bytes(bytes.size() - 4, 100);

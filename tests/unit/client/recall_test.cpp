@@ -144,6 +144,17 @@ TEST_F(RecallTest, UnknownLayoutIsRefusedAndLaterClosed) {
   EXPECT_TRUE(metadata.layouts.contains(handle.layout_id));
 }
 
+TEST_F(RecallTest, OpenDoesNotDelayTheRecallOfALayoutThatWasUnknownBeforeIt) {
+  metadata.layouts[999].client_id = session.get_client_id();
+  simulator.run_for(3s);
+  metadata.failures[pb::Open::ID] = ErrorCode::kRetryLater;
+  auto open = start_task(session.open({}));
+  EXPECT_THAT(run_task(metadata.send_recall(999, kWholeFile)),
+              has_error_code(ErrorCode::kNoMatchingLayout));
+  simulator.run_for(3s);
+  EXPECT_FALSE(metadata.layouts.contains(999));
+}
+
 TEST_F(RecallTest, LongWriteIsSplitAndTheCommitNamesOnlyWrittenBytes) {
   network.set_options({.delay = {5ms, 5ms}});
   const Handle slow = open_file(connect_session({.write_buffer_bytes = 128 * kKiB}), true);
