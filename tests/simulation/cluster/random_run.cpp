@@ -146,6 +146,7 @@ class RandomRun {
     }
     // By then every lease that a fault has cost is gone, and its client knows.
     simulator_.run_for(cluster_.get_options().metadata.lease + 2s);
+    RETURN_IF_ERROR(end_drains(cluster_));
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     for (const auto& machine : cluster_.get_client_machines()) {
       RETURN_IF_ERROR(simulator_.run_task(workload_.exercise_files(*machine)));

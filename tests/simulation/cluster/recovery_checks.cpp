@@ -18,6 +18,15 @@ bool is_empty(DataMachine& machine) {
   return machine.get_disk().get_used_bytes() <= kMaxEmptyDiskBytes;
 }
 
+Status set_draining(Cluster& cluster, const DataMachine& machine, bool is_draining) {
+  pb::SetDraining::Request request;
+  request.set_server_name(machine.get_name());
+  request.set_is_draining(is_draining);
+  RETURN_IF_ERROR(
+      cluster.get_simulator().run_task(cluster.call_as_operator<pb::SetDraining>(request)));
+  return {};
+}
+
 pb::Read::Request make_stripe_read(const Striping& striping, uint32_t stripe,
                                    const pb::FileView& view) {
   pb::Read::Request request;
@@ -93,12 +102,15 @@ Status scrub_replicas(Cluster& cluster) {
       kTimeout);
 }
 
+Status end_drains(Cluster& cluster) {
+  for (const auto& machine : cluster.get_data_machines()) {
+    RETURN_IF_ERROR(set_draining(cluster, *machine, false));
+  }
+  return {};
+}
+
 Status drain_server(Cluster& cluster, DataMachine& machine) {
-  Simulator& simulator = cluster.get_simulator();
-  pb::SetDraining::Request request;
-  request.set_server_name(machine.get_name());
-  request.set_is_draining(true);
-  RETURN_IF_ERROR(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)));
+  RETURN_IF_ERROR(set_draining(cluster, machine, true));
   RETURN_IF_ERROR(cluster.wait_for_status(
       [&](const pb::GetStatus::Reply& status) {
         return is_empty(machine) && std::ranges::any_of(status.data_servers(), [&](auto& server) {
@@ -106,9 +118,7 @@ Status drain_server(Cluster& cluster, DataMachine& machine) {
                });
       },
       kTimeout));
-  request.set_is_draining(false);
-  RETURN_IF_ERROR(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)));
-  return {};
+  return set_draining(cluster, machine, false);
 }
 
 Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path) {

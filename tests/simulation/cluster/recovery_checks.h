@@ -9,6 +9,9 @@ namespace leasefs::simulation {
 // Runs a scrub to completion on every data server.
 Status scrub_replicas(Cluster& cluster);
 
+// Repeats every undrain: a delayed copy of an operator's drain request may have overtaken it.
+Status end_drains(Cluster& cluster);
+
 // Drains `machine` until the status says so and its disk is empty, then ends the drain.
 Status drain_server(Cluster& cluster, DataMachine& machine);
 
