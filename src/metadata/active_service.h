@@ -1,6 +1,7 @@
 // Everything that exists only while this server is active. One instance serves one term.
 #pragma once
 
+#include "metadata/abort_flusher.h"
 #include "metadata/attribute_service.h"
 #include "metadata/commit_service.h"
 #include "metadata/control_service.h"
@@ -54,6 +55,7 @@ class ActiveService {
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_};
   ReplicaTracker tracker_{term_};
   UpdateStream updates_{term_, servers_, tracker_};
+  AbortFlusher abort_flusher_{term_};
   Census census_{term_, servers_};
   Repair repair_{term_, servers_, tracker_, census_};
   Rebalancer rebalancer_{term_, servers_, census_, repair_};

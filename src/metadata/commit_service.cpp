@@ -162,7 +162,9 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     stored::RemoveLayout& removal = *record.add_mutations()->mutable_remove_layout();
     removal.set_layout_id(layout.id);
     removal.set_is_abort(request.abort());
-    if (request.abort()) report_lost_transaction(term_, layout, "the client gave up its writes");
+    if (request.abort()) {
+      report_lost_transactions(term_, {layout.id}, "the client gave up its writes");
+    }
   }
   // A refresh of the view changes nothing, so it may be repeated and needs no outcome.
   if (!record.mutations().empty()) sessions_.write_outcome(caller, std::move(record));

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kExpiryCheckInterval = 100ms;
 constexpr Duration kOutcomeRetention = 10min;
+// Bounds the layouts that one check removes, so that the expiry of a whole job does not delay the
+// journal past the leader lease. A client costs about as much as kRemovalsPerClient layouts.
+constexpr size_t kMaxRemovalsPerInterval = 20'000;
+constexpr size_t kRemovalsPerClient = 16;
 constexpr size_t kMaxClientNameLength = 255;
 
 }  // namespace
@@ -138,9 +142,7 @@ size_t LeaseService::count_clients() const {
 
 void LeaseService::end_lease(const Client& client, std::string_view cause,
                              bool have_tickets_expired, stored::Record record) {
-  for (LayoutId layout_id : client.layout_ids) {
-    report_lost_transaction(term_, term_.state.layouts.at(layout_id), cause);
-  }
+  report_lost_transactions(term_, client.layout_ids, cause);
   stored::EndLease& change = *record.add_mutations()->mutable_end_lease();
   change.set_client_id(client.identity.client_id());
   change.set_have_tickets_expired(have_tickets_expired);
@@ -171,17 +173,24 @@ Task<> LeaseService::expire_leases() {
       if (now > session.deadline) overdue_ids.push_back(client_id);
     }
     std::ranges::sort(overdue_ids);
-    for (ClientId client_id : overdue_ids) {
-      const Client& client = term_.state.clients.at(client_id);
-      if (client.identity.is_expired()) {
-        remove_client(client_id);
-        continue;
-      }
-      spdlog::info("the lease of client {} (\"{}\") has expired", client_id,
-                   absl::CEscape(client.identity.name()));
-      term_.metrics.expired_leases.Increment();
-      end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
+    expire_clients(overdue_ids);
+  }
+}
+
+void LeaseService::expire_clients(std::span<const ClientId> client_ids) {
+  size_t removed_count = 0;
+  for (ClientId client_id : client_ids) {
+    if (removed_count >= kMaxRemovalsPerInterval) return;
+    const Client& client = term_.state.clients.at(client_id);
+    removed_count += kRemovalsPerClient + client.layout_ids.size();
+    if (client.identity.is_expired()) {
+      remove_client(client_id);
+      continue;
     }
+    spdlog::info("the lease of client {} (\"{}\") has expired", client_id,
+                 absl::CEscape(client.identity.name()));
+    term_.metrics.expired_leases.Increment();
+    end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
   }
 }
 

@@ -1,6 +1,8 @@
 // CONNECT, RENEW and DISCONNECT, and the expiry and eviction of clients.
 #pragma once
 
+#include <span>
+
 #include "metadata/data_servers.h"
 #include "metadata/layout_encoder.h"
 #include "protocol/layout.pb.h"
@@ -35,6 +37,7 @@ class LeaseService {
                  stored::Record record = {});
   void remove_client(ClientId client_id);
   Task<> expire_leases();
+  void expire_clients(std::span<const ClientId> client_ids);
 
   Term& term_;
   Sessions& sessions_;

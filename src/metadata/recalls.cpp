@@ -131,9 +131,9 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   const Layout& layout = term_.state.layouts.at(recall->layout_id);
   const ClientId client_id = layout.client_id;
   const uint64_t epoch = term_.state.files.at(layout.file_id).placement.epoch;
-  report_lost_transaction(term_, layout,
-                          recall->terms.is_flush ? "revoked: no answer to a flush within one lease"
-                                                 : "revoked: not returned within one lease");
+  report_lost_transactions(term_, {layout.id},
+                           recall->terms.is_flush ? "revoked: no answer to a flush within one lease"
+                                                  : "revoked: not returned within one lease");
   term_.metrics.revocations.Increment();
   recall->has_revoked = true;
   stored::Record record;

@@ -58,6 +58,7 @@ class RecordApplier {
   Result<Placement> decode_checked_placement(const pb::Placement& message) const;
   Status commit_transaction(const stored::Commit& commit);
   void abort_transaction(File& file, LayoutId layout_id);
+  Status flush_aborts(FileId file_id);
   Status set_size(const stored::SetSize& change);
   Status advance_epoch(FileId file_id);
   Status set_placement(const stored::SetPlacement& change);

@@ -125,6 +125,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
     }
     case Kind::kCommit:
       return commit_transaction(mutation.commit());
+    case Kind::kFlushAborts:
+      return flush_aborts(mutation.flush_aborts());
     case Kind::kSetSize:
       return set_size(mutation.set_size());
     case Kind::kAdvanceEpoch:

@@ -77,8 +77,9 @@ struct File {
   std::vector<Stripe> stripes;
 
   absl::btree_set<LayoutId> layout_ids;
-  absl::btree_set<LayoutId> writer_ids;     // Layouts with a writable segment.
-  absl::btree_set<LayoutId> exclusive_ids;  // Layouts with an exclusive segment.
+  absl::btree_set<LayoutId> writer_ids;          // Layouts with a writable segment.
+  absl::btree_set<LayoutId> exclusive_ids;       // Layouts with an exclusive segment.
+  absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t lost_transaction_count = 0;
@@ -159,6 +160,7 @@ struct Effects {
   std::vector<LayoutId> changed_layout_ids;
   std::vector<RemovedLayout> removed_layouts;
   std::vector<FileId> files_with_new_records;
+  std::vector<FileId> files_with_new_aborts;
   std::vector<ChangedStripe> changed_stripes;
   std::vector<NewEpoch> new_epochs;
   std::vector<File> deleted_files;

@@ -50,6 +50,8 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
+  file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
+                                 message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
   state_.files.emplace(file_id, std::move(file));
   return {};
@@ -90,12 +92,27 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
 }
 
 void RecordApplier::abort_transaction(File& file, LayoutId layout_id) {
-  for (Stripe& stripe : file.stripes) {
-    append_record(stripe, {.kind = pb::RECORD_ABORT, .subject = layout_id});
-  }
+  file.aborted_layout_ids.insert(layout_id);
   ++file.lost_transaction_count;
-  ++file.change_count;
-  effects_.files_with_new_records.push_back(file.id);
+  effects_.files_with_new_aborts.push_back(file.id);
+}
+
+// One record covers each run of aborted layouts that no remaining layout of the file interrupts.
+Status RecordApplier::flush_aborts(FileId file_id) {
+  ASSIGN_OR_RETURN(File * file, get_file(file_id));
+  const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
+  for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
+    const auto survivor = file->layout_ids.upper_bound(*first);
+    const auto end =
+        survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
+    const StripeRecord record{
+        .kind = pb::RECORD_ABORT, .subject = *first, .argument = *std::prev(end)};
+    for (Stripe& stripe : file->stripes) append_record(stripe, record);
+    first = end;
+  }
+  ++file->change_count;
+  effects_.files_with_new_records.push_back(file_id);
+  return {};
 }
 
 Status RecordApplier::set_size(const stored::SetSize& change) {

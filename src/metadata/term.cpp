@@ -1,6 +1,7 @@
 #include "metadata/term.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 namespace leasefs::metadata {
@@ -111,13 +112,20 @@ void Term::maintain_settings() {
   }
 }
 
-void report_lost_transaction(const Term& term, const Layout& layout, std::string_view cause) {
-  if (!layout.has_been_writable) return;
-  term.metrics.lost_transactions.Increment();
-  spdlog::warn("lost write transaction: client {} (\"{}\"), file {}, layout {}: {}",
-               layout.client_id,
-               absl::CEscape(term.state.clients.at(layout.client_id).identity.name()),
-               layout.file_id, layout.id, cause);
+void report_lost_transactions(const Term& term, const absl::btree_set<LayoutId>& layout_ids,
+                              std::string_view cause) {
+  ClientId client_id = 0;
+  std::vector<FileId> file_ids;
+  for (LayoutId layout_id : layout_ids) {
+    const Layout& layout = term.state.layouts.at(layout_id);
+    client_id = layout.client_id;
+    if (layout.has_been_writable) file_ids.push_back(layout.file_id);
+  }
+  if (file_ids.empty()) return;
+  term.metrics.lost_transactions.Increment(static_cast<double>(file_ids.size()));
+  spdlog::warn("lost write transaction: client {} (\"{}\"), file {}: {}", client_id,
+               absl::CEscape(term.state.clients.at(client_id).identity.name()),
+               absl::StrJoin(file_ids, ", "), cause);
 }
 
 }  // namespace leasefs::metadata

@@ -65,7 +65,8 @@ class Term {
   std::vector<std::function<void(const Effects&)>> observers_;
 };
 
-// Logs and counts the abort of `layout`, if it ever had a writable segment.
-void report_lost_transaction(const Term& term, const Layout& layout, std::string_view cause);
+// Logs and counts the abort of those of a client's `layout_ids` that ever had a writable segment.
+void report_lost_transactions(const Term& term, const absl::btree_set<LayoutId>& layout_ids,
+                              std::string_view cause);
 
 }  // namespace leasefs::metadata

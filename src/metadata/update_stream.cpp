@@ -21,6 +21,7 @@ constexpr size_t kMaxFilesPerPoll = 4096;
 // False if no server can store anything for the stripe.
 bool may_have_data(const File& file, uint32_t stripe) {
   return file.stripes[stripe].version > 0 || !file.writer_ids.empty() ||
+         !file.aborted_layout_ids.empty() ||
          count_syncing_replicas(file.placement.stripes[stripe]) > 0;
 }
 

@@ -88,6 +88,30 @@ TEST_F(CommitTest, ExpiryAbortsTransactionAndRefusesLateCommit) {
               ElementsAre(pb::RECORD_ABORT));
 }
 
+TEST_F(CommitTest, AbortsOfManyLayoutsShareRecordsThatSpareSurvivors) {
+  std::vector<LayoutId> layout_ids = {layout_.layout_id()};
+  for (int index = 1; index < 100; ++index) {
+    layout_ids.push_back((index == 60 ? *operator_ : client_).open_file("/file").layout_id());
+  }
+  get_value(client_.call<pb::Disconnect>());
+  fail_over();
+  simulator_.run_for(1s);
+  EXPECT_EQ(stat_file().lost_transaction_count(), 99);
+  const FakeDataServer::Replica& replica =
+      data_servers_[0].files[layout_.file_id()].begin()->second;
+  EXPECT_THAT(replica.update.records().subjects(), ElementsAre(layout_ids[0], layout_ids[61]));
+  EXPECT_THAT(replica.update.records().arguments(), ElementsAre(layout_ids[59], layout_ids[99]));
+}
+
+TEST_F(CommitTest, DeletionWithPendingAbortReachesEveryServer) {
+  get_value(operator_->remove_path("/file"));
+  get_value(client_.call<pb::Disconnect>());
+  simulator_.run_for(1s);
+  for (const FakeDataServer& server : data_servers_) {
+    EXPECT_THAT(server.deleted_file_ids, ElementsAre(layout_.file_id()));
+  }
+}
+
 TEST_F(CommitTest, RefusesForeignLayoutAndMalformedRequests) {
   pb::LayoutCommit::Request request = make_commit_request(layout_, 1, 100);
   const auto send = [](ScriptedClient& client, pb::LayoutCommit::Request copy) {
