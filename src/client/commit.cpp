@@ -125,7 +125,10 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     const uint64_t epoch = layout.get_epoch();
     CO_ASSIGN_OR_RETURN(const auto reply, co_await layout.call<pb::LayoutCommit>(
                                               build_request(transaction, evidence, epoch, close)));
-    if (reply.is_applied()) co_return Status();
+    if (reply.is_applied()) {
+      if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
+      co_return Status();
+    }
     for (const ServerId server_id : reply.stale_server_ids()) {
       discard_receipts(transaction, server_id);
     }

@@ -26,8 +26,9 @@ class FileView {
     ++generation_;
   }
 
-  // The reply to a closing commit has no view, so this one stays outdated until a later request
-  // brings one: pass the close count from before that request to clear_unseen().
+  // The reply to a commit has no view if the layout is closed or gone, so this one stays outdated
+  // until a later request brings one: pass the close count from before that request to
+  // clear_unseen().
   void add_unseen_commit(uint64_t end_offset) {
     unseen_close_number_ = ++close_count_;
     unseen_end_ = std::max(unseen_end_, end_offset);

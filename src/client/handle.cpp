@@ -95,9 +95,10 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
 }
 
 Task<Status> Handle::sync() {
-  const bool brings_view = writer_.has_unsealed_writes();
+  const bool sends_commit = writer_.has_unsealed_writes();
   CO_RETURN_IF_ERROR(co_await writer_.commit());
-  co_return brings_view ? Status() : co_await layout_.refresh();
+  if (sends_commit && file_->view.get_unseen_end() == 0) co_return Status();
+  co_return co_await layout_.refresh();
 }
 
 Task<Status> Handle::truncate(pb::SetAttributes::Request request) {

@@ -8,40 +8,62 @@
 namespace leasefs::client {
 namespace {
 
-constexpr uint64_t kMinDistance = 64 * kKiB;
-constexpr uint64_t kMaxDistance = 16 * kMiB;
+// How far prefetching runs ahead: an eighth of the run so far, within these limits. That bounds
+// the bytes that a rank fetches in vain from the next rank's segment.
+constexpr uint64_t kRunToDistanceRatio = 8;
+constexpr uint64_t kMinDistance = 128 * kKiB;
+constexpr uint64_t kMaxDistance = 24 * kMiB;
 constexpr uint64_t kMaxPrefetchSize = 2 * kMiB;
 constexpr uint64_t kMaxRecordsPerPrefetch = 4096;
-constexpr size_t kMaxPrefetchCount = 16;
+constexpr size_t kMaxPrefetchCount = 24;
+// A handle that has stopped reading returns its share of the budget after this time.
+constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
 
-// `record_count` records from `offset`, packed in `data`.
+// `record_count` records from `offset`. They stay in the buffers in which they were received.
 struct ReadAhead::Prefetch {
+  struct Fragment {
+    uint64_t offset;
+    std::string_view bytes;
+  };
+
   uint64_t offset;
   Pattern pattern;
   uint64_t record_count;
-  Semaphore::Permit permit;
+  ReadPlan plan;
   Condition finished;
-  Buffer data;
-  std::optional<bool> has_succeeded;
+  Semaphore::Permit permit;
+  std::vector<Fragment> fragments;  // By ascending offset; empty after a failure.
+  bool is_finished = false;
 
   [[nodiscard]] uint64_t get_end() const { return offset + record_count * pattern.stride; }
   [[nodiscard]] bool contains(uint64_t position) const {
     return position >= offset && position < get_end() &&
            (position - offset) % pattern.stride < pattern.length;
   }
-  // Returns the bytes from `position` to the end of its record.
+  // Returns the bytes from `position`, which the Prefetch contains, to the end of their fragment.
   [[nodiscard]] std::string_view get_bytes(uint64_t position) const {
-    const uint64_t skipped = (position - offset) % pattern.stride;
-    return data.get_view().substr((position - offset) / pattern.stride * pattern.length + skipped,
-                                  pattern.length - skipped);
+    const Fragment& fragment =
+        *std::prev(std::ranges::upper_bound(fragments, position, {}, &Fragment::offset));
+    return fragment.bytes.substr(position - fragment.offset);
+  }
+  void index_fragments() {
+    for (const StripeRead& read : plan.get_reads()) {
+      std::string_view bytes = read.payload.get_view();
+      for (int index = 0; index < read.request.offsets_size(); ++index) {
+        fragments.push_back(
+            {read.request.offsets(index), bytes.substr(0, read.request.lengths(index))});
+        bytes.remove_prefix(read.request.lengths(index));
+      }
+    }
+    std::ranges::sort(fragments, {}, &Fragment::offset);
   }
 };
 
 Task<Result<uint64_t>> ReadAhead::read(ReadPiece piece) {
-  drop_outdated_prefetches();
-  const uint64_t generation = generation_;
+  const uint64_t generation = layout_.get_view().get_generation();
+  if (std::exchange(generation_, generation) != generation) end_run();
   const ByteRange range{piece.offset, piece.offset + piece.destination.size()};
   observe_read(range);
   start_prefetches(range);
@@ -58,9 +80,7 @@ Task<Result<uint64_t>> ReadAhead::read(ReadPiece piece) {
   co_return co_await read_pieces(layout_, window_, {&piece, 1});
 }
 
-void ReadAhead::drop_outdated_prefetches() {
-  if (generation_ == layout_.get_view().get_generation()) return;
-  generation_ = layout_.get_view().get_generation();
+void ReadAhead::end_run() {
   prefetches_.clear();
   run_bytes_ = 0;
   next_offset_ = 0;
@@ -87,18 +107,16 @@ void ReadAhead::observe_read(ByteRange range) {
     return;
   }
   pattern_ = pattern;
-  prefetches_.clear();
-  run_bytes_ = 0;
-  next_offset_ = 0;
+  end_run();
 }
 
 void ReadAhead::start_prefetches(ByteRange range) {
   if (run_bytes_ == 0 || pattern_.stride == 0) return;
   const bool is_sequential = pattern_.stride == pattern_.length;
   next_offset_ = std::max(next_offset_, is_sequential ? range.end : range.offset + pattern_.stride);
-  // The distance grows with the run, which bounds the share of prefetched bytes that go unused.
   const uint64_t distance =
-      std::clamp(std::max(run_bytes_ / 2, range.end - range.offset), kMinDistance, kMaxDistance);
+      std::clamp(run_bytes_ / kRunToDistanceRatio, kMinDistance, kMaxDistance);
+  if (distance < range.end - range.offset) return;
   const uint64_t size =
       std::min(std::max(distance / 2, range.end - range.offset), kMaxPrefetchSize);
   const uint64_t file_size = layout_.get_view().get_size();
@@ -113,25 +131,24 @@ void ReadAhead::start_prefetches(ByteRange range) {
                   (remaining - pattern.length) / pattern.stride + 1});
     if (!budget_.can_acquire(record_count * pattern.length)) return;
     prefetches_.push_back(std::make_shared<Prefetch>(
-        Prefetch{next_offset_, pattern, record_count, {}, Condition(layout_.get_runtime())}));
+        Prefetch{next_offset_, pattern, record_count,
+                 ReadPlan(layout_.get_placement()->get_striping(), file_size),
+                 Condition(layout_.get_runtime())}));
     next_offset_ = prefetches_.back()->get_end();
+    idle_timer_ = Timer(layout_.get_runtime(), kIdleTimeout, [this] { end_run(); });
     scope_.spawn(run_prefetch(prefetches_.back()));
   }
 }
 
 Task<> ReadAhead::run_prefetch(std::shared_ptr<Prefetch> prefetch) {
-  const Pattern pattern = prefetch->pattern;
-  const uint64_t byte_count = prefetch->record_count * pattern.length;
-  prefetch->permit = co_await budget_.acquire(byte_count);
-  prefetch->data = Buffer::allocate(byte_count);
-  std::vector<ReadPiece> pieces;
-  pieces.reserve(prefetch->record_count);
   for (uint64_t index = 0; index < prefetch->record_count; ++index) {
-    pieces.push_back({prefetch->offset + index * pattern.stride,
-                      {prefetch->data.data() + index * pattern.length, pattern.length}});
+    prefetch->plan.add_range(prefetch->offset + index * prefetch->pattern.stride,
+                             prefetch->pattern.length, nullptr);
   }
-  const auto read_count = co_await read_pieces(layout_, window_, pieces, prefetch->data);
-  prefetch->has_succeeded = read_count && *read_count == byte_count;
+  prefetch->permit = co_await budget_.acquire(prefetch->plan.get_byte_count());
+  // After a failure, the read that needs the bytes repeats the attempt and reports the error.
+  if (co_await execute_plan(layout_, window_, prefetch->plan)) prefetch->index_fragments();
+  prefetch->is_finished = true;
   prefetch->finished.notify_all();
 }
 
@@ -147,8 +164,8 @@ Task<size_t> ReadAhead::copy_prefetched_bytes(ReadPiece piece) {
   while (copied_count < piece.destination.size()) {
     const auto prefetch = find_prefetch(piece.offset + copied_count);
     if (!prefetch) break;
-    while (!prefetch->has_succeeded.has_value()) co_await prefetch->finished.wait();
-    if (!*prefetch->has_succeeded) break;
+    while (!prefetch->is_finished) co_await prefetch->finished.wait();
+    if (prefetch->fragments.empty()) break;
     const std::string_view bytes = prefetch->get_bytes(piece.offset + copied_count)
                                        .substr(0, piece.destination.size() - copied_count);
     char* destination = piece.destination.data() + copied_count;

@@ -8,8 +8,8 @@ namespace leasefs::client {
 // Prefetched data is dropped whenever the generation of the file's view changes.
 class ReadAhead {
  public:
-  // Longer reads are parallel by themselves, and would pay for a second copy.
-  static constexpr size_t kMaxReadSize = 2 * kMiB;
+  // Longer reads keep enough READs in flight by themselves.
+  static constexpr size_t kMaxReadSize = 8 * kMiB;
 
   // `window` bounds the bytes in flight, and `budget` the prefetched bytes.
   ReadAhead(Layout& layout, Semaphore& window, Semaphore& budget)
@@ -26,7 +26,7 @@ class ReadAhead {
   };
   struct Prefetch;
 
-  void drop_outdated_prefetches();
+  void end_run();
   void observe_read(ByteRange range);
   void start_prefetches(ByteRange range);
   Task<> run_prefetch(std::shared_ptr<Prefetch> prefetch);
@@ -42,6 +42,7 @@ class ReadAhead {
   uint64_t run_bytes_ = 0;                           // Read so far in accordance with pattern_.
   uint64_t next_offset_ = 0;                         // Of the first record that is not prefetched.
   std::list<std::shared_ptr<Prefetch>> prefetches_;  // By ascending offset.
+  Timer idle_timer_;
   TaskScope scope_;
 };
 

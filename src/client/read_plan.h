@@ -1,22 +1,44 @@
-// Turns the pieces of a read call into READ requests.
+// Turns byte ranges into READ requests.
 #pragma once
 
-#include "client/session.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "common/buffer.h"
 #include "protocol/data.pb.h"
 #include "protocol/placement.h"
+#include "protocol/segments.h"
 
 namespace leasefs::client {
 
 // One READ, and where its payload goes.
 struct StripeRead {
   pb::Read::Request request;  // Without ticket and min_version.
-  std::vector<std::span<char>> destinations;
   uint64_t byte_count = 0;
   ByteRange range;  // The hull.
+  std::vector<std::span<char>> destinations;
+  Buffer payload;  // Receives the verified bytes if there are no destinations.
 };
 
-// Covers the parts of `pieces` below `file_size`, with few requests of at most about 1 MiB.
-std::vector<StripeRead> plan_reads(std::span<const ReadPiece> pieces, Striping striping,
-                                   uint64_t file_size);
+// Collects few requests of at most 1 MiB each.
+class ReadPlan {
+ public:
+  ReadPlan(Striping striping, uint64_t file_size) : striping_(striping), file_size_(file_size) {}
+
+  // Adds the part of the `length` bytes at `offset` that lies below the file size. Either every
+  // `destination` of a plan is null, or none is.
+  void add_range(uint64_t offset, uint64_t length, char* destination);
+
+  std::vector<StripeRead>& get_reads() { return reads_; }
+  [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  StripeRead& select_read(uint32_t stripe, uint64_t length);
+
+  Striping striping_;
+  uint64_t file_size_;
+  std::vector<StripeRead> reads_;
+  absl::flat_hash_map<uint32_t, size_t> latest_indices_;  // By stripe.
+  uint64_t byte_count_ = 0;
+};
 
 }  // namespace leasefs::client

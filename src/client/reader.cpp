@@ -13,7 +13,6 @@ namespace {
 struct ReceivedPayload {
   rpc::Response<pb::Read> response;
   std::vector<std::span<char>> destinations;
-  Buffer owner;
   bool is_intact = false;
 
   void verify_and_scatter() {
@@ -30,26 +29,30 @@ struct ReceivedPayload {
 };
 
 // Returns false if `response` is not a valid reply to `read`.
-Task<bool> deliver_payload(Runtime& runtime, const StripeRead& read,
-                           rpc::Response<pb::Read> response, Buffer owner) {
+Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb::Read> response) {
   if (response.payload.size() != 1 || response.payload.front().size() != read.byte_count ||
       response.reply.version() < read.request.min_version()) {
     co_return false;
   }
-  auto payload = std::make_shared<ReceivedPayload>(
-      ReceivedPayload{std::move(response), read.destinations, std::move(owner)});
+  auto payload =
+      std::make_shared<ReceivedPayload>(ReceivedPayload{std::move(response), read.destinations});
   if (read.byte_count < kMinParallelBytes) {
     payload->verify_and_scatter();
   } else {
     co_await run_in_parallel(runtime, [payload] { payload->verify_and_scatter(); });
   }
+  if (read.destinations.empty()) read.payload = payload->response.payload.front();
   co_return payload->is_intact;
 }
 
-Task<Status> read_stripe(Layout& layout, StripeRead& read, Buffer owner) {
+Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
   CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
   if (min_version == 0) {
+    if (read.destinations.empty()) {
+      read.payload = Buffer::allocate(read.byte_count);
+      std::memset(read.payload.data(), 0, read.byte_count);
+    }
     for (const std::span<char> destination : read.destinations) std::ranges::fill(destination, 0);
     co_return Status();
   }
@@ -58,7 +61,7 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read, Buffer owner) {
   while (true) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corrupt_servers));
     const uint64_t version = reply.response.reply.version();
-    if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response), owner)) {
+    if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
       layout.get_view().observe_version(stripe, version);
       co_return Status();
     }
@@ -73,9 +76,8 @@ struct ReadGroup {
   TaskScope scope;
 };
 
-Task<> run_read(Layout& layout, StripeRead& read, Buffer owner, Semaphore::Permit /*permit*/,
-                ReadGroup& group) {
-  const Status status = co_await read_stripe(layout, read, std::move(owner));
+Task<> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*permit*/, ReadGroup& group) {
+  const Status status = co_await read_stripe(layout, read);
   if (!status && group.status) {
     group.status =
         make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
@@ -86,26 +88,30 @@ Task<> run_read(Layout& layout, StripeRead& read, Buffer owner, Semaphore::Permi
 
 }  // namespace
 
+Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan) {
+  ReadGroup group{.finished = Condition(layout.get_runtime())};
+  for (StripeRead& read : plan.get_reads()) {
+    auto permit = co_await window.acquire(read.byte_count);
+    if (!group.status) break;
+    group.scope.spawn(run_read(layout, read, std::move(permit), group));
+  }
+  while (group.scope.get_task_count() > 0) co_await group.finished.wait();
+  co_return std::move(group.status);
+}
+
 Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,
-                                   std::span<const ReadPiece> pieces, Buffer owner) {
+                                   std::span<const ReadPiece> pieces) {
   while (true) {
     const uint64_t epoch = layout.get_epoch();
     const uint64_t file_size = layout.get_view().get_size();
-    std::vector<StripeRead> reads =
-        plan_reads(pieces, layout.get_placement()->get_striping(), file_size);
-    uint64_t byte_count = 0;
-    ReadGroup group{.finished = Condition(layout.get_runtime())};
-    for (StripeRead& read : reads) {
-      auto permit = co_await window.acquire(read.byte_count);
-      if (!group.status) break;
-      byte_count += read.byte_count;
-      group.scope.spawn(run_read(layout, read, owner, std::move(permit), group));
+    ReadPlan plan(layout.get_placement()->get_striping(), file_size);
+    for (const ReadPiece& piece : pieces) {
+      plan.add_range(piece.offset, piece.destination.size(), piece.destination.data());
     }
-    while (group.scope.get_task_count() > 0) co_await group.finished.wait();
-    CO_RETURN_IF_ERROR(std::move(group.status));
+    CO_RETURN_IF_ERROR(co_await execute_plan(layout, window, plan));
     // A truncate changes the epoch, and may have removed bytes that were then read as a hole.
     if (layout.get_epoch() == epoch || layout.get_view().get_size() == file_size) {
-      co_return byte_count;
+      co_return plan.get_byte_count();
     }
   }
 }

@@ -2,12 +2,16 @@
 #pragma once
 
 #include "client/layout.h"
+#include "client/read_plan.h"
 
 namespace leasefs::client {
 
-// As File::read(), at the layout's current view or a later one. `window` bounds the bytes in
-// flight. The task may be cancelled only if `owner` holds the memory of the destinations.
+// Runs the READs of `plan`, with at most the capacity of `window` in flight. The task may be
+// cancelled only if the plan has no destinations.
+Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan);
+
+// As File::read(), at the layout's current view or a later one.
 Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,
-                                   std::span<const ReadPiece> pieces, Buffer owner = {});
+                                   std::span<const ReadPiece> pieces);
 
 }  // namespace leasefs::client

@@ -25,7 +25,10 @@ bool StampClock::is_before(uint64_t term, ClusterTime expiry) const {
 std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime expiry,
                                                    size_t count) {
   const ClusterTime first = std::max(get_latest_time(term).value_or(expiry), last_stamp_ + 1);
-  if (first >= expiry || count > static_cast<uint64_t>(expiry - first)) return std::nullopt;
+  if (first >= expiry || count > static_cast<uint64_t>(expiry - first)) {
+    link_.request_probe(kMaxProbeInterval);  // One slow probe can leave the interval too wide.
+    return std::nullopt;
+  }
   last_stamp_ = first + static_cast<ClusterTime>(count) - 1;
   return first;
 }

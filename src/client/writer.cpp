@@ -255,11 +255,8 @@ Task<Status> Writer::commit_open_transaction(bool close) {
     layout_.end(std::move(status.error()));
     co_return describe_loss();
   }
-  const uint64_t end_offset = std::exchange(committing_, nullptr)->written_range.end;
-  if (close) {
-    layout_.get_view().add_unseen_commit(end_offset);
-    layout_.mark_closed();
-  }
+  committing_.reset();
+  if (close) layout_.mark_closed();
   co_return Status();
 }
 

@@ -183,6 +183,19 @@ TEST_F(FailureTest, HalfOpenConnectionIsDetectedWellWithinALease) {
   EXPECT_LT(simulator.get_time() - start_time, 3s);
 }
 
+TEST_F(FailureTest, OneSlowProbeDoesNotPreventStamping) {
+  metadata.start_next_term();
+  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kHold);
+  wait_for_interception();
+  metadata.lease_duration = 200ms;
+  simulator.run_for(400ms);
+  network.release_held_frames();
+  simulator.run_for(10ms);
+  const auto start_time = simulator.get_time();
+  ASSERT_THAT(run_task(write_bytes(handle, 0, bytes)), is_ok());
+  EXPECT_LT(simulator.get_time() - start_time, 1s);
+}
+
 TEST_F(FailureTest, TransactionSurvivesFailoverAndStampingWaitsForPermission) {
   metadata.may_stamp = false;
   metadata.start_next_term();

@@ -5,11 +5,6 @@
 #include "common/checksum.h"
 
 namespace leasefs::client {
-namespace {
-
-constexpr Duration kLeaseDuration = 10s;
-
-}  // namespace
 
 ScriptedServer::ScriptedServer(simulation::SimulatedNetwork& network, simulation::Node& node)
     : node(node), server_(node, dispatcher_) {
@@ -148,7 +143,7 @@ Future<Result<rpc::Response<pb::LayoutRecall>>> ScriptedMetadataServer::send_rec
   *request.mutable_range() = encode_range(range);
   request.set_retained_iomode(pb::IOMODE_READ);
   request.set_recall_only_writer(layout.is_only_writer);
-  return channels_.at(layout.client_id)->call<pb::LayoutRecall>(request, kLeaseDuration);
+  return channels_.at(layout.client_id)->call<pb::LayoutRecall>(request, lease_duration);
 }
 
 Future<Result<rpc::Response<pb::LayoutFlush>>> ScriptedMetadataServer::send_flush(
@@ -157,7 +152,7 @@ Future<Result<rpc::Response<pb::LayoutFlush>>> ScriptedMetadataServer::send_flus
   request.set_layout_id(layout_id);
   *request.mutable_range() = encode_range(range);
   return channels_.at(layouts.at(layout_id).client_id)
-      ->call<pb::LayoutFlush>(request, kLeaseDuration);
+      ->call<pb::LayoutFlush>(request, lease_duration);
 }
 
 void ScriptedMetadataServer::advance_epoch(bool notify) {
@@ -193,7 +188,7 @@ pb::Layout ScriptedMetadataServer::encode_layout(LayoutId layout_id,
   state.segments.encode_segments(*layout.mutable_segments());
   layout.set_is_only_writer(state.is_only_writer);
   layout.set_may_stamp(may_stamp);
-  layout.set_ticket_expiry(get_cluster_time() + kLeaseDuration.count());
+  layout.set_ticket_expiry(get_cluster_time() + lease_duration.count());
   pb::Ticket ticket;
   ticket.set_layout_id(layout_id);
   ticket.set_epoch(layout.epoch());
@@ -210,7 +205,7 @@ pb::Lease ScriptedMetadataServer::encode_lease(ClientId client_id) const {
   pb::Lease lease;
   lease.set_client_id(client_id);
   lease.set_term(term);
-  lease.set_duration_ns(kLeaseDuration.count());
+  lease.set_duration_ns(lease_duration.count());
   for (const auto& [layout_id, layout] : layouts) {
     if (layout.client_id == client_id) *lease.add_layouts() = encode_layout(layout_id, {});
   }

@@ -120,6 +120,7 @@ class ScriptedMetadataServer : public ScriptedServer {
   void start_next_term();
 
   uint64_t term = 1;
+  Duration lease_duration = 10s;
   bool may_stamp = true;
   bool grants_only_writer = false;  // To new writable handles.
   std::map<LayoutId, LayoutState> layouts;
