@@ -6,5 +6,11 @@ find_package(nlohmann_json REQUIRED)
 add_executable(leasefs_simulate main.cpp)
 target_link_libraries(leasefs_simulate PRIVATE leasefs_simulated_cluster CLI11::CLI11
   nlohmann_json::nlohmann_json)
-add_test(NAME simulated_cluster COMMAND leasefs_simulate --count-per-job 125)
+
+if(LEASEFS_SANITIZERS)
+  set(seeds_per_core 15)
+else()
+  set(seeds_per_core 125)
+endif()
+add_test(NAME simulated_cluster COMMAND leasefs_simulate --count-per-job ${seeds_per_core})
 set_tests_properties(simulated_cluster PROPERTIES RUN_SERIAL TRUE)
