@@ -150,6 +150,14 @@ TEST(JournalTest, ReadUnderTheLeaderLeaseDoesNotSuspend) {
   EXPECT_EQ(leader.get_waiter_count(), 0);
 }
 
+TEST(JournalTest, LeaderLeaseStartsWhenTheEntryIsSent) {
+  Cluster cluster;
+  cluster.store.get_options() = {.delay = {600ms, 600ms}, .timeout = 10s};
+  Server& leader = cluster.wait_for_leader();
+  leader.submit_request("");
+  EXPECT_EQ(leader.get_waiter_count(), 1);
+}
+
 TEST(JournalTest, RecordsOfAnySizeAreReplicated) {
   Cluster cluster;
   Server& leader = cluster.wait_for_leader();
@@ -243,6 +251,16 @@ TEST(JournalTest, LeaderLeavesSnapshotsToStandbys) {
   cluster.simulator.run_for(60s);
   EXPECT_LT(cluster.store.get_entry_count(), 50);
   EXPECT_EQ(leader.get_snapshot_count(), 0);
+}
+
+TEST(JournalTest, StandbyTakesNoSnapshotWithinARecord) {
+  Cluster cluster({.snapshot_bytes = 2 * kMiB});
+  cluster.store.get_options().delay = {1ms, 1ms};
+  cluster.commit_record(cluster.wait_for_leader(), std::string(3 * kMiB + kKiB, 'x'));
+  cluster.simulator.run_for(1s);
+  ASSERT_GT(cluster.store.get_snapshot().index, 0);
+  for (Server& server : cluster.servers) server.start(cluster.options);
+  EXPECT_TRUE(cluster.wait_for_leader(2).get_state() == cluster.revealed_state);
 }
 
 class SnapshotTest : public testing::TestWithParam<bool> {};
