@@ -171,10 +171,12 @@ Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Locati
   ASSIGN_OR_RETURN(pb::Attributes attributes, call_stat(request, location));
   const auto inode = request.get_file_system().open_files.find_inode(attributes.file_id());
   if (!inode) return attributes;
-  if (inode->reported_change_count.exchange(attributes.change_count()) !=
-      attributes.change_count()) {
-    std::ignore = inode->delegations.sync(std::not_fn(select_writable));
-  }
+  inode->kernel_size = attributes.size();
+  // The caller may go on to read up to the size that it is told.
+  inode->reported_change_count = attributes.change_count();
+  std::ignore = inode->delegations.sync([&](const Delegation& delegation) {
+    return !delegation.is_writable && delegation.is_held_by(request.get_thread_id());
+  });
   const std::optional<uint64_t> end = inode->delegations.get_uncommitted_end();
   if (!end) return attributes;
   // A delegation may have committed between the first reply and its own.

@@ -4,6 +4,10 @@
 // writes through its own client. Every other system call still reaches the mount, which first
 // sends a command to each delegation that the call depends on. Each command is one connection to
 // the process's SOCK_SEQPACKET socket.
+//
+// sendfile, native aio and page faults stop at the size that the kernel has cached, without a
+// request. So after a write that passes it, the process calls fallocate(FALLOC_FL_KEEP_SIZE) on the
+// last byte, and the mount raises that size.
 #pragma once
 
 #include <fmt/core.h>

@@ -28,11 +28,12 @@ class Delegations {
  public:
   using Filter = std::function<bool(const Delegation&)>;
 
-  // Fails while the page cache holds the file, and for a read-only delegation while the mount has
+  // Fails after disable(), and for a read-only delegation while the mount has
   // a writable handle, because the delegation's reads would miss that handle's writes.
   Status grant(Delegation delegation);
   void add_writer() { ++writer_count_; }
   void remove_writer() { --writer_count_; }
+  [[nodiscard]] size_t get_writer_count() const { return writer_count_; }
   // Recalls every delegation and refuses new ones.
   void disable();
 

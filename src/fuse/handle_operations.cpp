@@ -48,6 +48,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.was_only_writer = handle.is_writable && attributes.open_transaction_count() <= 1;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
+  if ((info.flags & O_APPEND) != 0) handle.inode->require_exact_kernel_size();
   // A read-only delegation sees neither a new writer's data nor what a new open must see.
   std::ignore = handle.inode->delegations.recall([&](const Delegation& delegation) {
     return !delegation.is_writable &&
@@ -149,6 +150,7 @@ Status control_file(const Request& request, fuse_ino_t /*inode*/, unsigned comma
 void commit_local_writes(const Request& request, FileId file_id) {
   const auto handles = request.get_file_system().open_files.list_handles(file_id);
   if (handles.empty()) return;
+  handles.front()->inode->kernel_size = 0;
   std::ignore = handles.front()->inode->delegations.recall(select_all);
   for (const auto& handle : handles) {
     if (handle->is_writable) std::ignore = request.run_task(flush_if_open(*handle));

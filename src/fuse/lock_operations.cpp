@@ -147,7 +147,7 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
 Status release_descriptor_locks(FileSystem& file_system, Handle& handle, uint64_t owner) {
   const std::scoped_lock guard(handle.lock_mutex);
   handle.record_lock_owners.erase(owner);
-  const Status status =
+  Status status =
       set_without_waiting(file_system, handle, make_lock(pb::LOCK_TYPE_UNLOCKED, owner));
   if (handle.whole_file_lock && handle.whole_file_lock->process_id() != kClosingProcessId) {
     handle.whole_file_lock->set_process_id(kClosingProcessId);
@@ -159,6 +159,7 @@ Status release_descriptor_locks(FileSystem& file_system, Handle& handle, uint64_
 Status release_handle_locks(FileSystem& file_system, Handle& handle) {
   // Each process has removed itself with its close(), so the remaining owners are F_OFD_SETLK's.
   std::vector<pb::FileLock> locks;
+  locks.reserve(handle.record_lock_owners.size() + 1);
   for (const uint64_t owner : handle.record_lock_owners) {
     locks.push_back(make_lock(pb::LOCK_TYPE_UNLOCKED, owner));
   }

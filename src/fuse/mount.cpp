@@ -11,11 +11,14 @@ namespace {
 // Each request in progress has its own thread, so this limit exceeds any machine's process count.
 constexpr unsigned kMaxThreadCount = 100'000;
 constexpr unsigned kMaxIdleThreadCount = 64;
-// Asynchronous I/O, read-ahead, write-back and releases in progress.
+// Read-ahead, write-back and releases in progress.
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequestCount;
+  // A write that completes outside the inode lock makes the kernel discard a concurrent GETATTR
+  // reply, and SEEK_END would then use the size from raise_kernel_size().
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
   extend_next_init_reply();
 }
 

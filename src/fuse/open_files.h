@@ -19,8 +19,18 @@ struct OpenInode {
   std::atomic<bool> needs_page_baseline = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
   std::atomic<bool> has_cached_pages = false;
+
+  // An estimate of the size that the kernel has cached.
+  std::atomic<uint64_t> kernel_size = 0;
   // Of the attributes that the kernel received last.
   std::atomic<uint64_t> reported_change_count = 0;
+  std::atomic<bool> needs_exact_kernel_size = false;
+
+  // For O_APPEND and the page cache, which rely on the kernel's knowledge of every write.
+  void require_exact_kernel_size() {
+    needs_exact_kernel_size = true;
+    delegations.disable();
+  }
 };
 
 // One open file description.

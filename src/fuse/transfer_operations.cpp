@@ -9,6 +9,8 @@
 namespace leasefs::fuse {
 namespace {
 
+constexpr uint64_t kKernelSizeMargin = 1024 * kGiB;
+
 // Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
 // delegations. The protocol already guarantees both for a writable handle.
 Status refresh_stale_view(const Request& request, Handle& handle) {
@@ -31,7 +33,7 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
   if (fills_page_cache) {
     inode.has_cached_pages = true;
-    inode.delegations.disable();  // A delegation's writes would not invalidate these pages.
+    inode.require_exact_kernel_size();
   }
   RETURN_IF_ERROR(refresh_stale_view(request, handle));
   const Buffer buffer = Buffer::allocate(size);
@@ -55,13 +57,35 @@ Status write_back_pages(const Request& request, Handle& handle, client::WritePie
   return baseline.store_pages(pages.offset, pages.bytes);
 }
 
+// Raises the size that the kernel has cached far beyond `write_end`, by storing one byte in the
+// page cache. No program sees that size: stat() and SEEK_END fetch the true one first. Call it only
+// for requests that hold the inode lock, which excludes SEEK_END. See journal/fuse-kernel-size.md.
+void raise_kernel_size(const Request& request, const Handle& handle, uint64_t write_end) {
+  OpenInode& inode = *handle.inode;
+  if (inode.needs_exact_kernel_size) return;
+  // An odd offset never starts a page, so the kernel does not take the page for valid content.
+  const uint64_t offset = (write_end + kKernelSizeMargin) | 1;
+  inode.kernel_size = offset;
+  char byte = 0;
+  fuse_bufvec bytes = {.count = 1, .buf = {{.size = 1, .mem = &byte}}};
+  fuse_lowlevel_notify_store(request.get_file_system().kernel_session, handle.file_id,
+                             static_cast<off_t>(offset), &bytes, {});
+}
+
 // `flags` are the descriptor's current status flags.
 Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags) {
   RETURN_IF_ERROR(check_delegated_writes(handle));
   if ((flags & O_APPEND) != 0) {
+    handle.inode->require_exact_kernel_size();  // F_SETFL may have set the flag.
     RETURN_IF_ERROR(request.run_task(handle.file->append(piece.bytes)));
   } else {
     RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
+    // The kernel locks the inode exclusively for a write that passes its cached size, so the
+    // processes of one machine would extend a file one write at a time.
+    const uint64_t end = piece.offset + piece.bytes.size();
+    if (end > handle.inode->kernel_size && handle.inode->delegations.get_writer_count() > 1) {
+      raise_kernel_size(request, handle, end);
+    }
   }
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (flags & O_DSYNC) != 0;
   return must_commit ? request.run_task(handle.file->flush()) : Status();
@@ -84,10 +108,17 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
 // Data servers append to logs, so no space can be reserved for an offset; only the size changes.
 Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
                       off_t length, fuse_file_info* info) {
-  if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
+  Handle& handle = get_handle(info);
+  if (mode == FALLOC_FL_KEEP_SIZE) {
+    // A delegation announces its writes this way. See delegation_protocol.h.
+    if (handle.inode->delegations.get_writer_generation() > 0) {
+      raise_kernel_size(request, handle, offset + length);
+    }
+    return request.reply_status();
+  }
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
   return request.reply_status(
-      request.run_task(get_handle(info).file->truncate(offset + length, /*grow_only=*/true)));
+      request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true)));
 }
 
 }  // namespace

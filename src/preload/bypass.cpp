@@ -89,20 +89,21 @@ DelegationTable* find_or_start_table() {
 // Returns nothing unless `descriptor` may be a regular file on a mount. Sends no FUSE request.
 // Asking the kernel on every call costs less than a microsecond, and unlike a table of descriptors
 // it stays right when the program closes one in a way that cannot be intercepted.
-std::optional<InodeKey> identify_inode(int descriptor) {
+std::optional<InodeKey> identify_inode(int descriptor, uint64_t* kernel_size = nullptr) {
   struct statx status{};
   if (descriptor < 0 ||
-      statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) !=
-          0 ||
+      statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_SIZE,
+            &status) != 0 ||
       !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
     return std::nullopt;
   }
+  if (kernel_size != nullptr) *kernel_size = status.stx_size;
   return InodeKey{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
 // Returns nothing for the descriptors whose I/O is left to the mount.
-std::optional<FileKey> identify_file(int descriptor) {
-  const std::optional<InodeKey> inode = identify_inode(descriptor);
+std::optional<FileKey> identify_file(int descriptor, uint64_t* kernel_size = nullptr) {
+  const std::optional<InodeKey> inode = identify_inode(descriptor, kernel_size);
   if (!inode) return std::nullopt;
   const int flags = fcntl(descriptor, F_GETFL);
   if (flags < 0 || (flags & (O_APPEND | O_DSYNC | O_PATH)) != 0) return std::nullopt;
@@ -145,15 +146,22 @@ std::shared_ptr<DelegatedFile> acquire_if_busy(const Transfer& transfer, const F
 std::optional<ssize_t> try_transfer(Transfer transfer) {
   LibraryScope scope;
   if (scope.is_nested() || is_private_descriptor(transfer.descriptor)) return std::nullopt;
-  const std::optional<FileKey> key = identify_file(transfer.descriptor);
+  uint64_t kernel_size = 0;
+  const std::optional<FileKey> key = identify_file(transfer.descriptor, &kernel_size);
   if (!key || !validate_transfer(transfer, key->access_mode)) return std::nullopt;
   std::shared_ptr<DelegatedFile> file = find_delegated_file(*key);
   if (!file) file = acquire_if_busy(transfer, *key);
   const std::optional<Result<size_t>> result = file ? file->run_transfer(transfer) : std::nullopt;
   if (!result) return std::nullopt;
-  if (*result) return **result;
-  scope.set_error(result->error());
-  return -1;
+  if (!*result) {
+    scope.set_error(result->error());
+    return -1;
+  }
+  const uint64_t end = *transfer.offset + **result;
+  if (transfer.is_write && end > kernel_size) {  // See fuse/delegation_protocol.h.
+    fallocate(transfer.descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end - 1), 1);
+  }
+  return **result;
 }
 
 void prepare_sync(int descriptor) {

@@ -8,21 +8,8 @@
 namespace leasefs::preload {
 namespace {
 
-constexpr timeval kReceiveTimeout{.tv_sec = 60};
+constexpr size_t kMaxThreadCount = 256;
 constexpr Duration kAcceptRetryDelay = 10ms;
-
-void serve_connection(fuse::Descriptor connection, CommandServer::Handler handler) {
-  const int number = connection.get_number();
-  setsockopt(number, SOL_SOCKET, SO_RCVTIMEO, &kReceiveTimeout, sizeof(kReceiveTimeout));
-  const std::optional<ucred> sender = fuse::get_peer_credentials(number);
-  fuse::DelegationCommand command;
-  if (!sender ||
-      TEMP_FAILURE_RETRY(recv(number, &command, sizeof(command), 0)) != sizeof(command)) {
-    return;
-  }
-  const fuse::DelegationReply reply = handler(command, sender->uid);
-  send(number, &reply, sizeof(reply), MSG_NOSIGNAL);
-}
 
 }  // namespace
 
@@ -31,7 +18,7 @@ Result<std::unique_ptr<CommandServer>> CommandServer::start(Handler handler) {
   if (getrandom(&socket_token, sizeof(socket_token), 0) < 0) {
     return make_system_error(errno, "getrandom");
   }
-  fuse::Descriptor listener(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  fuse::Descriptor listener(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const int number = listener.get_number();
   const sockaddr_un address = fuse::make_delegation_address(socket_token);
   if (number < 0 ||
@@ -43,31 +30,61 @@ Result<std::unique_ptr<CommandServer>> CommandServer::start(Handler handler) {
 }
 
 CommandServer::CommandServer(fuse::Descriptor listener, uint64_t socket_token, Handler handler)
-    : listener_(std::move(listener)),
-      socket_token_(socket_token),
-      handler_(std::move(handler)),
-      thread_(start_background_thread("leasefs-recall", [this] { accept_connections(); })) {
+    : listener_(std::move(listener)), socket_token_(socket_token), handler_(std::move(handler)) {
+  start_thread();
   thread_id_.wait(0);
 }
 
 CommandServer::~CommandServer() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
   shutdown(listener_.get_number(), SHUT_RDWR);
-  thread_.join();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void CommandServer::start_thread() {
+  const std::scoped_lock lock(mutex_);
+  if (is_stopping_ || threads_.size() >= kMaxThreadCount) return;
+  ++idle_thread_count_;
+  threads_.push_back(start_background_thread("leasefs-recall", [this] { accept_connections(); }));
 }
 
 void CommandServer::accept_connections() {
   thread_id_ = gettid();
   thread_id_.notify_one();
   // A blocked accept4() would reserve the lowest free descriptor, which the program may expect.
-  pollfd event{.fd = listener_.get_number(), .events = POLLIN};
-  while (TEMP_FAILURE_RETRY(poll(&event, 1, -1)) == 1 && (event.revents & POLLHUP) == 0) {
-    fuse::Descriptor connection(accept4(event.fd, nullptr, nullptr, SOCK_CLOEXEC));
-    if (connection.is_open()) {
-      std::thread(serve_connection, std::move(connection), handler_).detach();
-    } else {
-      std::this_thread::sleep_for(kAcceptRetryDelay);
+  while (wait_until_readable(listener_.get_number())) {
+    const fuse::Descriptor connection(
+        accept4(listener_.get_number(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection.is_open()) {
+      if (errno != EAGAIN) std::this_thread::sleep_for(kAcceptRetryDelay);
+      continue;
     }
+    if (--idle_thread_count_ == 0) start_thread();
+    serve_connection(connection.get_number());
+    ++idle_thread_count_;
   }
+}
+
+void CommandServer::serve_connection(int connection) const {
+  const std::optional<ucred> sender = fuse::get_peer_credentials(connection);
+  fuse::DelegationCommand command;
+  if (!sender || !wait_until_readable(connection) ||
+      recv(connection, &command, sizeof(command), 0) != sizeof(command)) {
+    return;
+  }
+  const fuse::DelegationReply reply = handler_(command, sender->uid);
+  send(connection, &reply, sizeof(reply), MSG_NOSIGNAL);
+}
+
+// Returns false once the server is stopping.
+bool CommandServer::wait_until_readable(int descriptor) const {
+  std::array events = {pollfd{.fd = listener_.get_number()},
+                       pollfd{.fd = descriptor, .events = POLLIN}};
+  while (poll(events.data(), events.size(), -1) < 0) std::this_thread::yield();
+  return events.front().revents == 0;
 }
 
 }  // namespace leasefs::preload

@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "common/result.h"
 #include "fuse/delegation_protocol.h"
@@ -13,7 +15,7 @@ namespace leasefs::preload {
 
 class CommandServer {
  public:
-  // Runs on its own thread for each command, and may outlive the server.
+  // May block; other commands then run on other threads.
   using Handler = std::function<fuse::DelegationReply(fuse::DelegationCommand, uid_t sender)>;
 
   static Result<std::unique_ptr<CommandServer>> start(Handler handler);
@@ -25,13 +27,19 @@ class CommandServer {
   }
 
  private:
+  void start_thread();
   void accept_connections();
+  void serve_connection(int connection) const;
+  [[nodiscard]] bool wait_until_readable(int descriptor) const;
 
   fuse::Descriptor listener_;
   uint64_t socket_token_;
   Handler handler_;
-  std::atomic<pid_t> thread_id_ = 0;
-  std::thread thread_;
+  std::atomic<pid_t> thread_id_ = 0;  // Of any thread; all of them run until the destructor.
+  std::atomic<size_t> idle_thread_count_ = 0;
+  std::mutex mutex_;  // Guards the following members.
+  std::vector<std::thread> threads_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace leasefs::preload

@@ -28,7 +28,7 @@ bool DelegatedFile::is_mounted_by(uid_t user_id) {
   return user_id == handle_.mount_user_id;
 }
 
-std::optional<Result<size_t>> DelegatedFile::run_transfer(const Transfer& transfer) {
+std::optional<Result<size_t>> DelegatedFile::run_transfer(Transfer& transfer) {
   const std::shared_lock lock(transfer_mutex_);
   if (!close_status_) return Result<size_t>(tl::unexpected(close_status_.error()));
   if (!handle_.file) return std::nullopt;
@@ -37,7 +37,8 @@ std::optional<Result<size_t>> DelegatedFile::run_transfer(const Transfer& transf
   const auto byte_count = static_cast<off_t>(transfer.byte_count);
   const off_t end = lseek(transfer.descriptor, byte_count, SEEK_CUR);
   if (end < 0) return std::nullopt;
-  Result<size_t> result = transfer_at(transfer, end - byte_count);
+  transfer.offset = end - byte_count;
+  Result<size_t> result = transfer_at(transfer, *transfer.offset);
   const auto unused_count = byte_count - static_cast<off_t>(result.value_or(0));
   if (unused_count > 0) lseek(transfer.descriptor, -unused_count, SEEK_CUR);
   return result;

@@ -39,8 +39,8 @@ class DelegatedFile {
   [[nodiscard]] uint64_t get_sequence() const { return sequence_; }
   bool is_mounted_by(uid_t user_id);
 
-  // Returns nothing without a handle.
-  std::optional<Result<size_t>> run_transfer(const Transfer& transfer);
+  // Returns nothing without a handle. Otherwise sets `transfer.offset` if it was absent.
+  std::optional<Result<size_t>> run_transfer(Transfer& transfer);
   uint64_t get_uncommitted_end();
   // These methods fail if writes were lost, also after the handle is closed. See DelegationAction.
   Status sync();

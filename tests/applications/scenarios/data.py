@@ -145,6 +145,38 @@ def check_mapping_and_system_calls_agree(first):
             assert os.pread(descriptor, 4, 0) == b"abca"
 
 
+def check_kernel_paths_see_an_extending_write(first, second):
+    """sendfile and page faults stop at the kernel's cached size without asking the mount."""
+    with open_descriptor(first / "file") as descriptor, open_descriptor(first / "copy") as copy:
+        os.write(descriptor, b"a" * 5000)
+        os.fstat(descriptor)
+        os.write(descriptor, b"b" * 5000)
+        assert os.sendfile(copy, descriptor, 0, 20_000) == 10_000
+    assert (second / "copy").read_bytes() == b"a" * 5000 + b"b" * 5000
+
+
+def check_size_while_local_writers_extend(first):
+    record_count, record_size = 400, 1000
+    with open_descriptor(first / "file") as descriptor:
+        writers = [start_script(f"""
+            descriptor = os.open(sys.argv[1], os.O_WRONLY)
+            for index in range({rank}, {record_count}, 4):
+                os.pwrite(descriptor, b"x" * {record_size}, index * {record_size})
+                end = (index + 1) * {record_size}
+                if index % 3 == 0:
+                    size = os.lseek(descriptor, 0, os.SEEK_END)
+                    assert end <= size <= {record_count * record_size}, size
+            """, first / "file") for rank in range(4)]
+        while any(writer.poll() is None for writer in writers):
+            assert os.fstat(descriptor).st_size <= record_count * record_size
+        wait_for_scripts(*writers)
+        with open_descriptor(first / "file", os.O_WRONLY | os.O_APPEND) as appender:
+            os.pwrite(descriptor, b"x", record_count * record_size)
+            os.write(appender, b"x")
+            assert os.lseek(appender, 0, os.SEEK_CUR) == record_count * record_size + 2
+    assert (first / "file").read_bytes() == b"x" * (record_count * record_size + 2)
+
+
 def check_sendfile_and_execution(first, second):
     shutil.copy("/bin/echo", first / "program")
     shutil.copy(first / "program", first / "copy")
