@@ -35,6 +35,16 @@ Task<Status> flush_if_open(Handle& handle) {
   co_return file ? co_await file->flush() : Status();
 }
 
+// Commits `handles` in parallel. A failure is reported by the handle that made the writes.
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles) {
+  std::vector<Task<Status>> commits;
+  for (const auto& handle : handles) {
+    if (handle->is_writable) commits.push_back(flush_if_open(*handle));
+  }
+  std::ignore = request.run_task(
+      wait_for_all(request.get_file_system().context.get_runtime(), std::move(commits)));
+}
+
 // Opens the file and stores its new handle in `info`.
 Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Request& message,
                                    fuse_file_info& info) {
@@ -105,7 +115,11 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
     return delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id());
   }));
   RETURN_IF_ERROR(check_delegated_writes(handle));
-  return request.reply_status(request.run_task(handle.file->sync()));
+  // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
+  // every handle now leaves nothing to do for the calls that are queued behind this one.
+  flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
+  return request.reply_status(
+      request.run_task(handle.is_writable ? handle.file->flush() : handle.file->sync()));
 }
 
 // The kernel sends this request after the last close(), and does not wait for the reply.
@@ -152,9 +166,7 @@ void commit_local_writes(const Request& request, FileId file_id) {
   if (handles.empty()) return;
   handles.front()->inode->kernel_size = 0;
   std::ignore = handles.front()->inode->delegations.recall(select_all);
-  for (const auto& handle : handles) {
-    if (handle->is_writable) std::ignore = request.run_task(flush_if_open(*handle));
-  }
+  flush_handles(request, handles);
 }
 
 Status check_delegated_writes(const Handle& handle) {
