@@ -38,8 +38,8 @@ class Cluster:
         self.firewall = Firewall() if is_partitionable else None
         self._options = {"data_servers": data_servers, **options}
         self._stopped_nodes = set()
-        self._mount_count = 0
-        self._cleanups = contextlib.ExitStack()
+        self._mounts = []
+        self._processes = []
 
     # Commands.
 
@@ -61,7 +61,7 @@ class Cluster:
             options = {"stdout": log, "stderr": log, "env": self.environment, **options}
             process = subprocess.Popen([*map(str, command)], group=self.get_group_id(name),
                                        start_new_session=True, **options)
-        self._cleanups.callback(_kill_process_group, process)
+        self._processes.append(process)
         return process
 
     def start_command(self, *arguments):
@@ -74,11 +74,10 @@ class Cluster:
 
     def mount(self, *arguments, name=None):
         """Returns a new Mount, which is unmounted with the cluster."""
-        name = name or f"mount{self._mount_count}"
-        self._mount_count += 1
+        name = name or f"mount{len(self._mounts)}"
         mount = Mount(self.config_path, self.directory.parent / f"{self.directory.name}-{name}",
                       self.get_client_log_path(name), arguments, self.get_group_id(name))
-        self._cleanups.callback(mount.unmount)
+        self._mounts.append(mount)
         return mount
 
     def get_client_log_path(self, name):
@@ -306,8 +305,15 @@ class Cluster:
                 if CRASH_PATTERN.search(line) and ETCD_ROLLBACK_REPORT not in line]
 
     def shut_down(self):
+        """A killed process can stay blocked on a mount, so it is reaped after the unmount."""
         try:
-            self._cleanups.close()
+            for process in self._processes:
+                if process.poll() is None:
+                    os.killpg(process.pid, signal.SIGKILL)
+            for mount in self._mounts:
+                mount.unmount()
+            for process in self._processes:
+                process.wait(60)
         finally:
             self.kill_nodes(*self.list_nodes())
 
@@ -327,12 +333,6 @@ def get_server_status(status, node):
 
 def _write_toml(path, table):
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()))
-
-
-def _kill_process_group(process):
-    if process.poll() is None:
-        os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
 
 
 def _flip_file_bits(path, find_offsets):
