@@ -3,6 +3,7 @@
 import errno
 import itertools
 import json
+import random
 
 import pytest
 
@@ -49,6 +50,24 @@ def test_compaction_reclaims_overwritten_and_truncated_data(cluster):
         file.truncate(MIB + 1)
     del files.contents["/file"][MIB + 1:]
     wait_until(lambda: cluster.get_disk_usage() < 16 * MIB, "truncated data is freed")
+    files.verify_without_each_server()
+
+
+def test_compaction_keeps_every_byte_through_overwrites_and_kills(start_cluster):
+    cluster = start_cluster(data_servers=3)
+    files = ExpectedFiles(cluster)
+    for _ in range(6):
+        files.write_files(count=4, size=random.randrange(6 * MIB, 12 * MIB))
+    live_size = 2 * sum(map(len, files.contents.values()))
+    initial_file_names = cluster.list_disk_files("ds0")
+    wait_until(lambda: cluster.list_disk_files("ds0") != initial_file_names, "compaction starts")
+    for node in cluster.list_nodes("ds"):
+        cluster.kill_nodes(node)
+        cluster.start_node(node)
+        for path in files.contents:
+            files.write_range(path, random.randrange(5 * MIB), random.randrange(MIB))
+    wait_until(lambda: files.verify_files() or cluster.get_disk_usage() < 2.5 * live_size,
+               "compaction ends")
     files.verify_without_each_server()
 
 

@@ -19,6 +19,7 @@ FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "truncated": 2, "log": 2}
 WRITTEN_FILE_SIZE = 256 << 10
 MAX_WRITE_SIZE = 48 << 10
 MAX_APPEND_SIZE = 512
+MAX_SCAN_READ_SIZE = 16 << 10
 REPLAY_TIMEOUT = 0.25
 
 
@@ -99,10 +100,22 @@ class Workload:
             file.write(*self._choose_range(MAX_WRITE_SIZE))
 
     def _read_range(self, file):
-        if is_log_file(file.path) or self._random.random() < 0.2:
+        choice = self._random.random()
+        if is_log_file(file.path) or choice < 0.2:
             file.read(0, content.MAX_FILE_SIZE)
+        elif choice < 0.3:
+            self._scan_file(file)
         else:
             file.read(*self._choose_range(2 * MAX_WRITE_SIZE))
+
+    def _scan_file(self, file):
+        """Constant strides start the read-ahead, which a sync must invalidate."""
+        offset, length = self._choose_range(MAX_SCAN_READ_SIZE)
+        stride = length * self._random.randint(1, 2)
+        for index in range(8):
+            file.read(offset + index * stride, length)
+            if self._random.random() < 0.2:
+                file.call("sync")
 
     def _choose_length(self, maximum):
         """Log-uniform."""

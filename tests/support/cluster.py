@@ -242,7 +242,7 @@ class Cluster:
         """Returns the allocated bytes on the disks of `nodes`, by default of all data servers."""
         total_bytes = 0
         for node in nodes or self.list_nodes("ds"):
-            for path in self._list_disk_files(node):
+            for path in self.list_disk_files(node):
                 with contextlib.suppress(FileNotFoundError):
                     total_bytes += path.stat().st_blocks * 512
         return total_bytes
@@ -267,7 +267,7 @@ class Cluster:
         self.get_disk_path(node).with_suffix(".old").rename(self.get_disk_path(node))
 
     def has_bytes_on_disk(self, node, data):
-        for path in self._list_disk_files(node):
+        for path in self.list_disk_files(node):
             with contextlib.suppress(FileNotFoundError):
                 if data in path.read_bytes():
                     return True
@@ -276,13 +276,13 @@ class Cluster:
     def flip_bits(self, node, find_offsets):
         """Flips a bit at each of find_offsets(content) in each file of a replica; counts them."""
         flipped_count = 0
-        for path in self._list_disk_files(node):
+        for path in self.list_disk_files(node):
             with contextlib.suppress(FileNotFoundError):
                 if path.name != "identity":
                     flipped_count += _flip_file_bits(path, find_offsets)
         return flipped_count
 
-    def _list_disk_files(self, node):
+    def list_disk_files(self, node):
         return [Path(directory, name) for directory, _, names in os.walk(self.get_disk_path(node))
                 for name in names]
 
