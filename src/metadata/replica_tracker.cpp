@@ -138,11 +138,14 @@ void ReplicaTracker::trim_file(const File& file) {
     const Stripe& stripe = file.stripes[index];
     if (stripe.records.empty()) continue;
     uint64_t version = stripe.version;
+    uint32_t writable_count = 0;
     for (const ReplicaPlacement& replica : file.placement.stripes[index].replicas) {
       if (!replica.is_writable()) continue;
+      ++writable_count;
       version = std::min(version, get_progress(file.id, index, replica.server_id).durable_version);
     }
-    if (version <= stripe.get_trimmed_version()) continue;
+    // With too few copies of the records, one lost disk would make the version unreachable.
+    if (writable_count < file.mirror_count || version <= stripe.get_trimmed_version()) continue;
     change.add_stripes(index);
     change.add_versions(version);
   }

@@ -125,6 +125,19 @@ TEST_F(RepairTest, ServerWithEmptyDiskIsNotReliedOnUntilItHasCopied) {
   EXPECT_EQ(count_in_sync("/file", victim_), 2);
 }
 
+TEST_F(RepairTest, KeepsRecordsOfStripeWithTooFewReplicas) {
+  for (size_t index = 1; index < data_servers_.size(); ++index) data_servers_[index].kill_process();
+  simulator_.run_for(1s);
+  const FileId file_id = client_.open_file("/file").file_id();
+  get_value(client_.call<pb::Disconnect>());
+  simulator_.run_for(2s);
+  victim_.kill_process();
+  victim_.files.clear();
+  victim_.start_process();
+  simulator_.run_for(1s);
+  EXPECT_THAT(victim_.files[file_id][0].record_kinds, testing::ElementsAre(pb::RECORD_ABORT));
+}
+
 TEST_F(RepairTest, OneStalledDiskIsFailureAndManyAreLoad) {
   for (FakeDataServer& server : data_servers_) server.stall_start_time = server.node.get_time();
   simulator_.run_for(5s);
