@@ -22,7 +22,8 @@ uint64_t estimate_compacted_size(const ReplicaImage& image) {
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
     size += batch->payload->size + batch->extents.size() * kBytesPerExtent + 2 * kBlockSize;
   }
-  size += image.state.get_summary().finished_transactions.size() * kBytesPerLayout;
+  const RecordSummary& summary = image.state.get_summary();
+  size += (summary.finished_transactions.size() + summary.aborted_ranges.size()) * kBytesPerLayout;
   return kFixedBytes + size + size / kDataBytesPerOverheadByte;
 }
 

@@ -92,6 +92,10 @@ void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& i
 }
 
 uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {
+  const auto next_range = aborted_ranges.upper_bound(layout_id);
+  if (next_range != aborted_ranges.begin() && layout_id <= std::prev(next_range)->second) {
+    return kAborted;
+  }
   const auto found = finished_transactions.find(layout_id);
   return found == finished_transactions.end() ? 0 : found->second;
 }
@@ -105,7 +109,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
   if (record.kind == pb::RECORD_COMMIT) {
     if (!commit_batches(record, changes)) return false;
   } else if (record.kind == pb::RECORD_ABORT) {
-    finish_transaction(record.subject, RecordSummary::kAborted);
+    abort_layouts(record.subject, std::max(record.subject, record.argument));
   } else {
     changes.emplace_back(Truncation{record.subject});
     summary_.min_epoch = std::max(summary_.min_epoch, record.argument);
@@ -127,6 +131,23 @@ bool ReplicaState::commit_batches(const StripeRecord& record, std::vector<IndexC
   }
   finish_transaction(id.layout_id, id.transaction);
   return true;
+}
+
+void ReplicaState::abort_layouts(LayoutId first, LayoutId last) {
+  batches_.erase(batches_.lower_bound({first, 0, 0}),
+                 batches_.upper_bound({last, UINT64_MAX, UINT32_MAX}));
+  auto& finished = summary_.finished_transactions;
+  finished.erase(finished.lower_bound(first), finished.upper_bound(last));
+  auto& ranges = summary_.aborted_ranges;
+  auto range = ranges.upper_bound(first);
+  if (range != ranges.begin() && first <= std::prev(range)->second) --range;
+  while (range != ranges.end() && range->first <= last) {
+    first = std::min(first, range->first);
+    last = std::max(last, range->second);
+    range = ranges.erase(range);
+  }
+  ranges.emplace(first, last);
+  if (ranges.size() > RecordSummary::kMaxLayoutCount) ranges.erase(ranges.begin());
 }
 
 void ReplicaState::finish_transaction(LayoutId layout_id, uint64_t transaction) {

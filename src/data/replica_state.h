@@ -47,9 +47,11 @@ struct RecordSummary {
 
   uint64_t version = 0;
   uint64_t min_epoch = 0;  // Of the last truncate; older tickets are refused.
-  // The last committed transaction of each layout, or kAborted.
+  // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
+  absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.
 
+  // Returns kAborted for an aborted layout.
   [[nodiscard]] uint64_t get_finished_transaction(LayoutId layout_id) const;
 };
 
@@ -73,6 +75,7 @@ class ReplicaState {
 
  private:
   bool commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes);
+  void abort_layouts(LayoutId first, LayoutId last);
   void finish_transaction(LayoutId layout_id, uint64_t transaction);
 
   RecordSummary summary_;

@@ -133,16 +133,24 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
   }
+  for (const auto& [first, last] : summary.aborted_ranges) {
+    message.add_first_aborted_ids(first);
+    message.add_last_aborted_ids(last);
+  }
   return message;
 }
 
 Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
-  if (message.layout_ids_size() != message.finished_transactions_size()) {
+  if (message.layout_ids_size() != message.finished_transactions_size() ||
+      message.first_aborted_ids_size() != message.last_aborted_ids_size()) {
     return make_error(ErrorCode::kCorrupt, "the arrays of a record summary differ in length");
   }
   RecordSummary summary{.version = message.version(), .min_epoch = message.min_epoch()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
+  }
+  for (int i = 0; i < message.first_aborted_ids_size(); ++i) {
+    summary.aborted_ranges[message.first_aborted_ids(i)] = message.last_aborted_ids(i);
   }
   return summary;
 }
