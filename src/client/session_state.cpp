@@ -76,8 +76,11 @@ void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime
 
 // For a layout without a handle: true while an OPEN that began before its first mention is running.
 bool SessionState::may_be_opening(LayoutId layout_id) {
-  const uint64_t limit = unknown_layouts_.try_emplace(layout_id, next_open_number_).first->second;
-  return !outstanding_opens_.empty() && *outstanding_opens_.begin() < limit;
+  return has_open_below(unknown_layouts_.try_emplace(layout_id, next_open_number_).first->second);
+}
+
+bool SessionState::has_open_below(uint64_t open_number) const {
+  return !outstanding_opens_.empty() && *outstanding_opens_.begin() < open_number;
 }
 
 void SessionState::handle_expiry(const Lease& lease) {
@@ -96,6 +99,9 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   outstanding_opens_.insert(open_number);
   const absl::Cleanup on_exit = [&] {
     outstanding_opens_.erase(open_number);
+    while (!retained_files_.empty() && !has_open_below(retained_files_.front().first)) {
+      retained_files_.pop_front();
+    }
     open_finished_.notify_all();
   };
   std::shared_ptr<Lease> lease;
@@ -145,6 +151,8 @@ std::shared_ptr<SharedFile> SessionState::share_file(FileId file_id) {
 void SessionState::retire_handle(Handle& handle) {
   const Layout& layout = handle.get_layout();
   handles_.erase(layout.get_id());
+  if (!outstanding_opens_.empty())
+    retained_files_.emplace_back(next_open_number_, handle.get_file());
   const Error& cause = layout.get_status().error();
   if (Layout::is_revocation(cause)) return;
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();

@@ -42,6 +42,7 @@ class SessionState {
  private:
   std::shared_ptr<Lease> create_lease();
   void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
+  [[nodiscard]] bool has_open_below(uint64_t open_number) const;
   bool may_be_opening(LayoutId layout_id);
   void handle_expiry(const Lease& lease);
   std::shared_ptr<SharedFile> share_file(FileId file_id);
@@ -68,6 +69,8 @@ class SessionState {
   std::map<LayoutId, uint64_t> unknown_layouts_;
   uint64_t next_open_number_ = 0;
   std::set<uint64_t> outstanding_opens_;
+  // Views that may be newer than the reply to an OPEN below the given number.
+  std::deque<std::pair<uint64_t, std::shared_ptr<SharedFile>>> retained_files_;
   Condition open_finished_;
   bool is_disconnected_ = false;
   std::shared_ptr<Lease> lease_;

@@ -102,6 +102,22 @@ TEST_F(ReadTest, SizeFromAClosedHandleLastsOnlyUntilTheNextView) {
   EXPECT_EQ(open_file(session, false)->get_attributes().size(), 50);
 }
 
+TEST_F(ReadTest, OpenThatACloseOvertakesStillSeesItsWrites) {
+  release_file(reader);
+  const Handle writer = open_file(session, true);
+  hold_next_reply<pb::Open>();
+  pb::Open::Request request;
+  request.set_read(true);
+  auto open = start_task(session.open(request));
+  wait_for_interception();
+  ASSERT_THAT(run_task(write_bytes(writer, bytes.size(), "more")), is_ok());
+  ASSERT_THAT(run_task(writer->close()), is_ok());
+  release_file(writer);
+  network.release_held_frames();
+  const std::shared_ptr<File> opened = run_task(std::move(open)).value();
+  EXPECT_EQ(run_task(read_bytes({opened.get()}, bytes.size(), 10)).value(), "more");
+}
+
 TEST_F(ReadTest, FollowerSeesGrowthAfterSync) {
   store_bytes(bytes.size(), "more");
   expect_bytes(bytes.size() - 4, 100);
