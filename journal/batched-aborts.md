@@ -21,3 +21,10 @@ since data servers refuse the tickets of aborted layouts. A killed job costs one
 stripe. Survivors that alternate with dead layouts defeat the ranges; then the flush rate is bounded.
 
 The expiry check also removes at most 20,000 layouts per 100 ms and logs one line per client.
+
+## Result
+
+In the simulator, with two real metadata servers, 200 scripted data servers and 4,000 clients that hold
+200,000 writable layouts on 50 files and all stop: one abort record per stripe, resident memory from 198
+to 199 MiB (the whole process), and a longest event of 70 ms of CPU time. The two changes were not
+measured separately.
