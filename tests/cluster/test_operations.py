@@ -152,7 +152,7 @@ def test_du_sums_a_directory_tree(cluster):
     assert re.search(r"\b1234\b", cluster.run_command("du", "/a", "--json").stdout)
 
 
-def test_file_that_was_written_after_the_backup_accepts_writes_after_the_restore(cluster, work_directory):
+def test_file_written_after_the_backup_accepts_writes_after_the_restore(cluster, work_directory):
     files = ExpectedFiles(cluster).write_files(count=3)
     arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
     cluster.run_command("metadata", "backup", *arguments)
