@@ -11,7 +11,7 @@ FUZZ_SECONDS ?= 30
 # Debian's interpreter, which has the packaged modules.
 PYTHON := /usr/bin/python3
 PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs \
-	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS)
+	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS) $(PYTEST_FLAGS)
 INSTALL_PACKAGES := packaging/install-dependencies
 
 find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name '$(name)' -o) -false \))
