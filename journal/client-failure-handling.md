@@ -27,5 +27,6 @@ Five had one root: state was dropped when a layout ended, before other handles h
 | A commit reply without a view left other handles stale (2 reports), or its size outlived a truncate | The view is marked outdated until a later request brings one, and is kept for running OPENs |
 | A rebooted server answered pings while the write connection stayed half-open for 30 s | Ping on both connections |
 | An outstanding OPEN delayed the recall of an orphaned layout that blocked it | Only OPENs that began before the layout's first mention count |
+| A late reply to LAYOUTERROR ended a layout whose writes had succeeded meanwhile | The refused delivery itself waits for the reply |
 | A lock on a revoked layout gave `EBADF` | Refresh, then reopen |
 | One slow probe prevented all stamping | See [write-ordering.md](write-ordering.md) |

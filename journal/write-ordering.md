@@ -51,9 +51,9 @@ then wakes the caller.
 
 | How the caller waits (timestamps and 2 probes, load 200 or more) | CPU per call, 2 clients | 32 clients |
 | --- | --- | --- |
-| Timer thread | 44 us | 55 us |
-| Polls the clock, for up to 100 us | 52 us | 67 us |
-| Polls with `sched_yield`, for up to 100 us (chosen) | 32 us | 39 us |
+| Timer thread | 45 us | 54 us |
+| Polls the clock, for up to 100 us | 53 us | 66 us |
+| Polls with `sched_yield`, for up to 100 us (chosen) | 32 us | 38 us |
 
 Not built: taking the interval to be zero when the metadata server runs on the same machine. It would
 improve only single-machine benchmarks.

@@ -3,7 +3,11 @@
 namespace leasefs::client {
 namespace {
 
-constexpr Duration kMaxPartialBatchAge = 100ms;
+constexpr Duration kAgeCheckInterval = 50ms;
+// A commit sends this little quickly, whereas many small batches cost the servers much more than a
+// few large ones. Below it, partial batches may grow for longer. See journal/write-batching.md.
+constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
+constexpr Duration kMaxPartialBatchAge = 500ms;
 
 }  // namespace
 
@@ -13,7 +17,7 @@ WriteBuffer::Reservation::Reservation(WriteBuffer& buffer, Callback seal)
       creation_time_(buffer.runtime_.get_time()),
       position_(buffer.partial_batches_.insert(buffer.partial_batches_.end(), this)) {
   if (!buffer.age_timer_) {
-    buffer.age_timer_.emplace(buffer.runtime_, kMaxPartialBatchAge,
+    buffer.age_timer_.emplace(buffer.runtime_, kAgeCheckInterval,
                               [&buffer] { buffer.seal_aged_batches(); });
   }
 }
@@ -48,15 +52,14 @@ void WriteBuffer::seal_oldest_batch() {
 
 void WriteBuffer::seal_aged_batches() {
   age_timer_.reset();
-  const LocalTime now = runtime_.get_time();
-  while (!partial_batches_.empty()) {
-    const Duration age = now - partial_batches_.front()->creation_time_;
-    // Batches that are nearly due go out too, which bounds the rate of timers.
-    if (age < kMaxPartialBatchAge * 3 / 4) {
-      age_timer_.emplace(runtime_, kMaxPartialBatchAge - age, [this] { seal_aged_batches(); });
-      return;
-    }
+  const LocalTime limit =
+      runtime_.get_time() -
+      (partial_bytes_ < kMinBytesToSendEarly ? kMaxPartialBatchAge : kAgeCheckInterval);
+  while (!partial_batches_.empty() && partial_batches_.front()->creation_time_ <= limit) {
     seal_oldest_batch();
+  }
+  if (!partial_batches_.empty()) {
+    age_timer_.emplace(runtime_, kAgeCheckInterval, [this] { seal_aged_batches(); });
   }
 }
 
