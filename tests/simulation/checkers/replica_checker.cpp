@@ -48,9 +48,14 @@ void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
       [this](const auto& request, auto&) { requested_sizes_.insert(request.size()); });
   monitor.observe_replies<pb::LayoutCommit>(
       [this](auto&, const auto& request, const auto& reply, auto&) {
-        if (!reply.is_applied()) return;
-        applied_transactions_.emplace(request.layout_id(), request.transaction());
+        if (reply.is_applied()) record_applied_commit(request);
       });
+  monitor.observe_requests<pb::LayoutCommit>(
+      [this](const auto& request, auto&) { record_commit_request(request); });
+  monitor.observe_replies<pb::Register>([this](auto&, const auto&, const auto& reply, auto&) {
+    uint64_t& incarnation = incarnations_[reply.server_id()];
+    incarnation = std::max(incarnation, reply.incarnation());
+  });
   monitor.observe_errors<pb::LayoutCommit>([this](const auto& request, ErrorCode code) {
     if (code != ErrorCode::kExpired && code != ErrorCode::kBadStateid) return;
     report_.increment_counter("late commits refused");
@@ -85,7 +90,7 @@ void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& upda
       report_.add_violation("I10: file {} stripe {} has two different records for version {}",
                             file_id, update.stripe(), version);
     } else if (is_new && record.kind == pb::RECORD_ABORT) {
-      stripe.aborted_layouts.insert(record.subject);
+      stripe.aborts.push_back(record);
     } else if (is_new && record.kind == pb::RECORD_COMMIT) {
       auto& versions = files_[file_id].commits[{record.subject, record.argument}];
       if (!versions.emplace(update.stripe(), version).second) {
@@ -98,12 +103,36 @@ void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& upda
   }
 }
 
+void ReplicaChecker::record_commit_request(const pb::LayoutCommit::Request& request) {
+  uint32_t current_count = 0;
+  for (int index = 0; index < request.server_ids_size(); ++index) {
+    current_count += request.incarnations(index) >= incarnations_[request.server_ids(index)];
+  }
+  current_server_counts_.emplace(std::pair{request.layout_id(), request.context().request_id()},
+                                 current_count);
+}
+
+void ReplicaChecker::record_applied_commit(const pb::LayoutCommit::Request& request) {
+  if (request.transaction() == 0) return;
+  applied_transactions_.emplace(request.layout_id(), request.transaction());
+  if (current_server_counts_[{request.layout_id(), request.context().request_id()}] <
+      mirror_count_) {
+    report_.add_violation(
+        "I1: transaction {}/{} was committed on acknowledgements of an earlier incarnation",
+        request.layout_id(), request.transaction());
+  }
+}
+
 void ReplicaChecker::check_commit_record(FileId file_id, uint32_t stripe_index,
                                          const StripeRecord& record) {
   Stripe& stripe = files_[file_id].stripes[stripe_index];
   const std::string name = fmt::format("transaction {}/{} of file {} stripe {}", record.subject,
                                        record.argument, file_id, stripe_index);
-  if (stripe.aborted_layouts.contains(record.subject)) {
+  const auto covers_layout = [&](const StripeRecord& abort) {
+    return abort.subject <= record.subject &&
+           record.subject <= std::max(abort.subject, abort.argument);
+  };
+  if (std::ranges::any_of(stripe.aborts, covers_layout)) {
     report_.add_violation("I1: {} was committed after its layout was aborted", name);
   }
   if (stripe.batches.contains({record.subject, record.argument, record.batch_count})) {

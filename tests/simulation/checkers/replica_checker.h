@@ -31,7 +31,7 @@ class ReplicaChecker {
   struct Stripe {
     std::map<BatchId, Batch> batches;
     std::map<uint64_t, StripeRecord> records;  // By version.
-    std::set<LayoutId> aborted_layouts;
+    std::vector<StripeRecord> aborts;
   };
   struct View {
     uint64_t change_count;
@@ -57,6 +57,8 @@ class ReplicaChecker {
   [[nodiscard]] FileId get_file_id(const std::string& ticket) const;
   void record_batch(const pb::Write::Request& request, const BufferList& payload);
   void record_update(FileId file_id, const pb::ReplicaUpdate& update);
+  void record_commit_request(const pb::LayoutCommit::Request& request);
+  void record_applied_commit(const pb::LayoutCommit::Request& request);
   void check_commit_record(FileId file_id, uint32_t stripe_index, const StripeRecord& record);
   void check_read(const ObservedCall& call, const pb::Read::Request& request,
                   const pb::Read::Reply& reply, const BufferList& payload);
@@ -70,6 +72,9 @@ class ReplicaChecker {
   uint32_t mirror_count_;
   std::map<FileId, File> files_;
   std::set<uint64_t> requested_sizes_{0};
+  std::map<ServerId, uint64_t> incarnations_;
+  // By layout and request id: how many listed incarnations were current when it was first sent.
+  std::map<std::pair<LayoutId, uint64_t>, uint32_t> current_server_counts_;
   std::set<TransactionId> applied_transactions_;
   std::set<TransactionId> refused_transactions_;
 };

@@ -41,6 +41,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
   std::vector all_faults{
       FAULT(crash_metadata_server),
       FAULT(crash_successive_metadata_servers),
+      FAULT(crash_metadata_server_with_client_blocked),
       FAULT(crash_all_metadata_servers),
       FAULT(pause_metadata_server),
       FAULT(isolate_metadata_server),
@@ -210,6 +211,20 @@ Task<> FaultInjector::crash_successive_metadata_servers() {
   }
   co_await sleep_for(node_, random_.draw_duration({0s, random_.draw_value<Duration>({5ms, 1s})}));
   co_await crash_metadata_server();
+}
+
+// The client keeps writing with the old term's clock.
+Task<> FaultInjector::crash_metadata_server_with_client_blocked() {
+  const Node& client = draw_client_machine().get_node();
+  Machine& server = draw_metadata_machine();
+  server.crash_process(draw_crash_kind());
+  server.start_process();
+  for (const bool is_blocked : {true, false}) {
+    for (const auto& peer : cluster_.get_metadata_machines()) {
+      cluster_.get_network().set_blocked(client, peer->get_node(), is_blocked);
+    }
+    if (is_blocked) co_await sleep_for(node_, options_.duration.max);
+  }
 }
 
 Task<> FaultInjector::crash_all_metadata_servers() {

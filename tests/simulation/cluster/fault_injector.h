@@ -60,6 +60,7 @@ class FaultInjector {
 
   Task<> crash_metadata_server();
   Task<> crash_successive_metadata_servers();
+  Task<> crash_metadata_server_with_client_blocked();
   Task<> crash_all_metadata_servers();
   Task<> pause_metadata_server();
   Task<> isolate_metadata_server();

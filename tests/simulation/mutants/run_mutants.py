@@ -65,8 +65,8 @@ def run_scenarios(directory):
     result = run_command(command, directory)
     if result.returncode == 0:
         return None
-    failed_names = set(re.findall(r"\[  FAILED  \] \S+?\.(\w+)", result.stdout))
-    return ", ".join(sorted(failed_names)) or "crash"
+    failed_names = sorted(set(re.findall(r"\[  FAILED  \] \S+?\.(\w+)", result.stdout)))
+    return f"{len(failed_names)}, such as {failed_names[0]}" if failed_names else "crash"
 
 
 def run_model(directory, model_mutation):
