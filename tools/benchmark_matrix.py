@@ -58,7 +58,7 @@ def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
         "strided": Workload(f"{checkpoint} --pattern strided --read-pattern strided", rates),
         "grid": Workload(f"{checkpoint} --pattern grid", rates),
         "small-records": Workload(
-            f"checkpoint --size {size_mib * 4}K --pattern strided --record-size 48 "
+            f"checkpoint --size {size_mib * 16}K --pattern strided --record-size 48 "
             "--records-per-call 1024", rates),
         "rotation": Workload(f"{checkpoint} --repeat 3 --skew 0.5 --readers 4",
                              ("write_mib_s", "reader_p99_s")),
