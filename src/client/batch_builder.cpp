@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "common/checksum.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -25,14 +23,16 @@ void complete_checksums(const BufferList& payload, std::vector<uint32_t>& checks
 }  // namespace
 
 void PayloadCopy::copy_and_checksum() const {
-  size_t offset = std::min(head_size, source.size());
-  std::memcpy(destination, source.data(), offset);
-  for (uint32_t* checksum = checksums; source.size() - offset >= kChecksumChunkSize; ++checksum) {
-    std::memcpy(destination + offset, source.data() + offset, kChecksumChunkSize);
-    *checksum = compute_crc32c({destination + offset, kChecksumChunkSize});
-    offset += kChecksumChunkSize;
+  uint32_t* checksum = checksums;
+  size_t chunk_offset = head_size;
+  for (size_t offset = 0; offset < source.size();) {
+    const size_t length = std::min(kCopyStepSize, source.size() - offset);
+    std::memcpy(destination + offset, source.data() + offset, length);
+    offset += length;
+    for (; chunk_offset + kChecksumChunkSize <= offset; chunk_offset += kChecksumChunkSize) {
+      *checksum++ = compute_crc32c({destination + chunk_offset, kChecksumChunkSize});
+    }
   }
-  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
 }
 
 bool BatchBuilder::is_full() const {

@@ -1,6 +1,7 @@
 // Packs writes to one stripe into the payload and descriptor of a batch.
 #pragma once
 
+#include "client/copy_limits.h"
 #include "client/write_buffer.h"
 #include "common/buffer.h"
 #include "protocol/batch.h"
@@ -9,9 +10,6 @@ namespace leasefs::client {
 
 // A batch is sealed once it has this much payload, and no extent is longer.
 inline constexpr size_t kBatchSize = kMiB;
-
-// Copies and checksums of at least this many bytes run outside the Runtime's mutex.
-inline constexpr size_t kMinParallelBytes = 16 * kKiB;
 
 // Fills space that a batch has reserved. Distinct copies may run on different threads.
 struct PayloadCopy {

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kMinServerMapAge = 250ms;
 constexpr Duration kMinHedgeDelay = 5ms;
-constexpr Duration kMaxHedgeDelay = 2s;
+constexpr int kReadsPerHedge = 8;
+constexpr int kMaxHedgeBurst = 8;
 
 size_t get_size_class(uint64_t byte_count) {
   return byte_count <= 128 * kKiB ? 0 : 1;
@@ -66,7 +67,14 @@ Duration DataServerPool::get_hedge_delay(uint64_t byte_count) const {
                     kMaxHedgeDelay);
 }
 
+bool DataServerPool::claim_early_hedge() {
+  if (hedge_debt_ >= kMaxHedgeBurst * kReadsPerHedge) return false;
+  hedge_debt_ += kReadsPerHedge;
+  return true;
+}
+
 void DataServerPool::record_read_latency(uint64_t byte_count, Duration latency) {
+  hedge_debt_ = std::max(0, hedge_debt_ - 1);
   Duration& mean = mean_read_latencies_[get_size_class(byte_count)];
   mean += (latency - mean) / 8;
 }

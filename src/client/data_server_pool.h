@@ -9,6 +9,8 @@ namespace leasefs::client {
 
 class DataServerPool {
  public:
+  static constexpr Duration kMaxHedgeDelay = 1s;
+
   DataServerPool(Runtime& runtime, rpc::Network& network) : runtime_(runtime), network_(network) {}
 
   // The reference stays valid as long as the pool.
@@ -26,6 +28,9 @@ class DataServerPool {
 
   // Returns how long to wait for a READ of `byte_count` bytes before asking another replica too.
   [[nodiscard]] Duration get_hedge_delay(uint64_t byte_count) const;
+  // Returns true if another replica may be asked that early. Successful reads earn the right, so
+  // that hedging cannot double the load on servers that are all slow.
+  bool claim_early_hedge();
   void record_read_latency(uint64_t byte_count, Duration latency);
 
  private:
@@ -37,6 +42,7 @@ class DataServerPool {
   std::map<FileId, std::weak_ptr<const Placement>> placements_;
   size_t prune_threshold_ = 64;
   std::array<Duration, 2> mean_read_latencies_ = {2ms, 50ms};  // Of small and of large reads.
+  int hedge_debt_ = 0;                                         // In successful reads.
 };
 
 }  // namespace leasefs::client

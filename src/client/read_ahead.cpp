@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "client/batch_builder.h"
+#include "client/copy_limits.h"
 #include "client/reader.h"
 
 namespace leasefs::client {

@@ -2,12 +2,16 @@
 
 #include <cstring>
 
-#include "client/batch_builder.h"
+#include "client/copy_limits.h"
 #include "client/replica_read.h"
 #include "common/checksum.h"
 
 namespace leasefs::client {
 namespace {
+
+size_t count_chunks(size_t byte_count) {
+  return round_up(byte_count, kChecksumChunkSize) / kChecksumChunkSize;
+}
 
 // Owns everything that verify_and_scatter() touches, apart from the destinations.
 struct ReceivedPayload {
@@ -15,15 +19,23 @@ struct ReceivedPayload {
   std::vector<std::span<char>> destinations;
   bool is_intact = false;
 
+  // Copies no byte that it has not verified.
   void verify_and_scatter() {
-    std::string_view bytes = response.payload.front().get_view();
-    const auto& checksums = response.reply.chunk_checksums();
-    is_intact =
-        verify_chunk_checksums(bytes, {checksums.data(), checksums.data() + checksums.size()});
-    if (!is_intact) return;
-    for (const std::span<char> destination : destinations) {
-      std::memcpy(destination.data(), bytes.data(), destination.size());
-      bytes.remove_prefix(destination.size());
+    const std::string_view bytes = response.payload.front().get_view();
+    const std::span checksums(response.reply.chunk_checksums().data(),
+                              response.reply.chunk_checksums_size());
+    auto destination = destinations.begin();
+    for (size_t offset = 0; offset < bytes.size(); offset += kCopyStepSize) {
+      std::string_view step = bytes.substr(offset, kCopyStepSize);
+      is_intact = verify_chunk_checksums(
+          step, checksums.subspan(offset / kChecksumChunkSize, count_chunks(step.size())));
+      if (!is_intact) return;
+      while (!step.empty() && destination != destinations.end()) {
+        const size_t length = step.copy(destination->data(), destination->size());
+        step.remove_prefix(length);
+        *destination = destination->subspan(length);
+        if (destination->empty()) ++destination;
+      }
     }
   }
 };
@@ -31,6 +43,7 @@ struct ReceivedPayload {
 // Returns false if `response` is not a valid reply to `read`.
 Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb::Read> response) {
   if (response.payload.size() != 1 || response.payload.front().size() != read.byte_count ||
+      std::cmp_not_equal(response.reply.chunk_checksums_size(), count_chunks(read.byte_count)) ||
       response.reply.version() < read.request.min_version()) {
     co_return false;
   }

@@ -84,6 +84,15 @@ Task<> run_attempt(Race& race, ServerId server_id) {
   race.changed.notify_all();
 }
 
+// Returns at once when an attempt succeeds or fails.
+Task<> wait_before_hedge(Race& race) {
+  DataServerPool& pool = race.layout.get_pool();
+  const Duration delay = pool.get_hedge_delay(race.read.byte_count);
+  for (Duration waited = delay; !co_await race.changed.wait(delay); waited += delay) {
+    if (race.outcome || waited >= DataServerPool::kMaxHedgeDelay || pool.claim_early_hedge()) break;
+  }
+}
+
 }  // namespace
 
 Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
@@ -96,8 +105,9 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
     for (const Candidate& candidate : candidates) {
       const size_t failure_count = race.failure_count;
       race.attempts.spawn(run_attempt(race, candidate.server_id));
-      if (!race.outcome && race.failure_count == failure_count) {
-        co_await race.changed.wait(layout.get_pool().get_hedge_delay(read.byte_count));
+      if (!race.outcome && race.failure_count == failure_count &&
+          &candidate != &candidates.back()) {
+        co_await wait_before_hedge(race);
       }
       if (race.outcome) break;
     }

@@ -49,6 +49,21 @@ TEST_F(ReadTest, SilentReplicaIsHedged) {
   EXPECT_LT(simulator.get_time() - start_time, 20ms);
 }
 
+TEST_F(ReadTest, HedgingDoesNotDoubleTheLoadWhenEveryServerIsSlow) {
+  expect_bytes(0, kMiB);
+  const size_t previous_count = count_data_requests<pb::Read>();
+  network.set_options({.delay = {100ms, 100ms}});
+  constexpr size_t kReadCount = 100;
+  std::vector<Future<Result<std::string>>> reads;
+  reads.reserve(kReadCount);
+  for (size_t index = kReadCount; index > 0; --index) {
+    reads.push_back(start_task(read_bytes(reader, index * 30000, 10)));
+  }
+  for (auto& read : reads) ASSERT_THAT(run_task(std::move(read)), is_ok());
+  simulator.run_for(1s);
+  EXPECT_LE(count_data_requests<pb::Read>() - previous_count, kReadCount * 5 / 4);
+}
+
 TEST_F(ReadTest, RefusalsAndChecksumMismatchesFallBackToTheMirror) {
   get_server(1).corrupts_reads = true;
   get_server(3).failures[pb::Read::ID] = ErrorCode::kNotReady;
