@@ -5,16 +5,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <spdlog/fwd.h>
 
 #include <functional>
 #include <stdexcept>
 
 #include "common/async.h"
 #include "simulation/random.h"
-
-namespace spdlog {
-class logger;
-}
 
 namespace leasefs::simulation {
 

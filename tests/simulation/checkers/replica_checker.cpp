@@ -108,15 +108,14 @@ void ReplicaChecker::record_commit_request(const pb::LayoutCommit::Request& requ
   for (int index = 0; index < request.server_ids_size(); ++index) {
     current_count += request.incarnations(index) >= incarnations_[request.server_ids(index)];
   }
-  current_server_counts_.emplace(std::pair{request.layout_id(), request.context().request_id()},
-                                 current_count);
+  if (current_count < mirror_count_) return;
+  eligible_transactions_.emplace(request.layout_id(), request.transaction());
 }
 
 void ReplicaChecker::record_applied_commit(const pb::LayoutCommit::Request& request) {
-  if (request.transaction() == 0) return;
-  applied_transactions_.emplace(request.layout_id(), request.transaction());
-  if (current_server_counts_[{request.layout_id(), request.context().request_id()}] <
-      mirror_count_) {
+  const TransactionId id{request.layout_id(), request.transaction()};
+  applied_transactions_.insert(id);
+  if (request.transaction() != 0 && !eligible_transactions_.contains(id)) {
     report_.add_violation(
         "I1: transaction {}/{} was committed on acknowledgements of an earlier incarnation",
         request.layout_id(), request.transaction());

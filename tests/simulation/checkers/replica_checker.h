@@ -73,8 +73,8 @@ class ReplicaChecker {
   std::map<FileId, File> files_;
   std::set<uint64_t> requested_sizes_{0};
   std::map<ServerId, uint64_t> incarnations_;
-  // By layout and request id: how many listed incarnations were current when it was first sent.
-  std::map<std::pair<LayoutId, uint64_t>, uint32_t> current_server_counts_;
+  // Those for which some request has listed enough incarnations that were current when it was sent.
+  std::set<TransactionId> eligible_transactions_;
   std::set<TransactionId> applied_transactions_;
   std::set<TransactionId> refused_transactions_;
 };

@@ -133,7 +133,7 @@ Task<Status> read_whole_file(RecordedSession session, std::string path) {
 }
 
 Status wait_until_empty(Cluster& cluster) {
-  const Status status = cluster.wait_for_status(
+  Status status = cluster.wait_for_status(
       [&](const pb::GetStatus::Reply& reply) {
         return reply.client_count() == 0 && reply.layout_count() == 0 &&
                std::ranges::all_of(cluster.get_data_machines(),

@@ -9,7 +9,7 @@ using CommitScenario = Scenario;
 
 TEST_F(CommitScenario, CommitWithAnOldPlacementIsConfirmedAgainAndSucceeds) {
   Client& writer = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "data")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kRequest);
   auto sync = start_task(writer.file->sync_file());
   const uint64_t epoch = describe_layout().placement().epoch();
@@ -17,13 +17,13 @@ TEST_F(CommitScenario, CommitWithAnOldPlacementIsConfirmedAgainAndSucceeds) {
   simulator.run_for(3s);
   ASSERT_GT(describe_layout().placement().epoch(), epoch);
   release_frames();
-  EXPECT_THAT(run_task(std::move(sync), 3s), IsOk());
+  EXPECT_THAT(run_task(std::move(sync), 3s), is_ok());
   EXPECT_EQ(read_file(), "data");
 }
 
 TEST_F(CommitScenario, CommitDoesNotCountAnAcknowledgementFromAWipedDisk) {
   Client& writer = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "data")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kRequest);
   auto sync = start_task(writer.file->sync_file());
   DataMachine& wiped = find_first_replica();
@@ -32,7 +32,7 @@ TEST_F(CommitScenario, CommitDoesNotCountAnAcknowledgementFromAWipedDisk) {
   wiped.start_process();
   simulator.run_for(500ms);
   release_frames();
-  ASSERT_THAT(run_task(std::move(sync)), IsOk());
+  ASSERT_THAT(run_task(std::move(sync)), is_ok());
 
   for (const auto& server : cluster.get_data_machines()) {
     if (server.get() != &wiped) server->crash_process();
@@ -43,10 +43,10 @@ TEST_F(CommitScenario, CommitDoesNotCountAnAcknowledgementFromAWipedDisk) {
 TEST_F(CommitScenario, CommitWithALowOffsetDoesNotShrinkTheFile) {
   Client& low = add_client();
   Client& high = add_client();
-  ASSERT_THAT(run_task(low.write_text(0, "low")), IsOk());
-  ASSERT_THAT(run_task(high.write_text(3, "high")), IsOk());
-  ASSERT_THAT(run_task(high.file->close_file()), IsOk());
-  ASSERT_THAT(run_task(low.file->close_file()), IsOk());
+  ASSERT_THAT(run_task(low.write_text(0, "low")), is_ok());
+  ASSERT_THAT(run_task(high.write_text(3, "high")), is_ok());
+  ASSERT_THAT(run_task(high.file->close_file()), is_ok());
+  ASSERT_THAT(run_task(low.file->close_file()), is_ok());
   EXPECT_EQ(read_file(), "lowhigh");
 }
 
@@ -54,32 +54,32 @@ TEST_F(CommitScenario, SyncThatRacesWithAWriteCommitsTheExactSize) {
   Client& writer = add_client();
   const std::string text(1001, 'a');
   hold_frames<pb::Write>(writer, FrameKind::kReply);
-  ASSERT_THAT(run_task(writer.write_text(0, text)), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, text)), is_ok());
   auto sync = start_task(writer.file->sync_file());
-  ASSERT_THAT(run_task(writer.write_text(1001, "bcd")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(1001, "bcd")), is_ok());
   release_frames();
-  ASSERT_THAT(run_task(std::move(sync)), IsOk());
+  ASSERT_THAT(run_task(std::move(sync)), is_ok());
   EXPECT_EQ(read_file(), text);
-  ASSERT_THAT(run_task(writer.file->sync_file()), IsOk());
+  ASSERT_THAT(run_task(writer.file->sync_file()), is_ok());
   EXPECT_EQ(read_file(), text + "bcd");
 }
 
 TEST_F(CommitScenario, LateCommitAfterExpiryFailsAndLeavesNoByte) {
   Client& late = add_client();
   Client& other = add_client();
-  ASSERT_THAT(run_task(late.write_text(0, "late")), IsOk());
+  ASSERT_THAT(run_task(late.write_text(0, "late")), is_ok());
   hold_frames<pb::LayoutCommit>(late, FrameKind::kRequest);
   auto sync = start_task(late.file->sync_file());
   late.machine.get_node().set_paused(true);
   simulator.run_for(kLease + 1s);
-  ASSERT_THAT(run_task(other.write_text(4, "tail")), IsOk());
-  ASSERT_THAT(run_task(other.file->sync_file()), IsOk());
+  ASSERT_THAT(run_task(other.write_text(4, "tail")), is_ok());
+  ASSERT_THAT(run_task(other.file->sync_file()), is_ok());
 
   release_frames();
   simulator.run_for(500ms);
   late.machine.get_node().set_paused(false);
-  EXPECT_THAT(run_task(std::move(sync)), FailsWith(ErrorCode::kDataLost));
-  EXPECT_THAT(run_task(late.write_text(0, "more")), FailsWith(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(std::move(sync)), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(late.write_text(0, "more")), fails_with(ErrorCode::kDataLost));
   EXPECT_EQ(read_file(), std::string("\0\0\0\0tail", 8));
   EXPECT_EQ(describe_layout().attributes().lost_transaction_count(), 1);
 }
@@ -94,14 +94,14 @@ TEST_F(CommitScenario, WritesOfACrashedClientStayInvisibleAndTheirSpaceComesBack
   };
   Client& crashed = add_client();
   Client& other = add_client();
-  ASSERT_THAT(run_task(crashed.write_text(0, std::string(kSize, 'x'))), IsOk());
+  ASSERT_THAT(run_task(crashed.write_text(0, std::string(kSize, 'x'))), is_ok());
   hold_frames<pb::LayoutCommit>(crashed, FrameKind::kRequest);
   std::ignore = start_task(crashed.file->sync_file());
   ASSERT_GE(get_used_bytes(), 2 * kSize);
   crashed.machine.get_node().set_paused(true);
 
-  ASSERT_THAT(run_task(other.write_text(kSize, "tail")), IsOk());
-  ASSERT_THAT(run_task(other.file->close_file()), IsOk());
+  ASSERT_THAT(run_task(other.write_text(kSize, "tail")), is_ok());
+  ASSERT_THAT(run_task(other.file->close_file()), is_ok());
   EXPECT_TRUE(read_file() == std::string(kSize, '\0') + "tail");
   EXPECT_TRUE(simulator.run_until([&] { return get_used_bytes() < kSize / 4; }, 60s));
 }

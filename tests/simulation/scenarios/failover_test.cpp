@@ -10,7 +10,7 @@ using FailoverScenario = Scenario;
 TEST_F(FailoverScenario, ConflictingGrantWaitsUntilTheOldTicketHasExpired) {
   Client& holder = add_client();
   Client& other = add_client(pb::IOMODE_READ);
-  ASSERT_THAT(run_task(holder.acquire_exclusive()), IsOk());
+  ASSERT_THAT(run_task(holder.acquire_exclusive()), is_ok());
   const std::string ticket = holder.file->get_file().get_ticket();
   DataMachine& server = find_first_replica();
   set_blocked_from_metadata_servers(holder.machine, true);
@@ -18,17 +18,17 @@ TEST_F(FailoverScenario, ConflictingGrantWaitsUntilTheOldTicketHasExpired) {
 
   auto write = start_task(other.write_text(0, "data"), 2s);
   EXPECT_FALSE(write.is_ready());
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
-  EXPECT_THAT(replay_ticket(ticket, server), FailsWith(ErrorCode::kFenced));
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  EXPECT_THAT(replay_ticket(ticket, server), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(FailoverScenario, CommitSucceedsDuringGrace) {
   Client& writer = add_client();
   Client& absent = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "data")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
   set_blocked_from_metadata_servers(absent.machine, true);
   fail_over();
-  EXPECT_THAT(run_task(writer.file->sync_file(), 2s), IsOk());
+  EXPECT_THAT(run_task(writer.file->sync_file(), 2s), is_ok());
   EXPECT_EQ(read_file(), "data");
   EXPECT_TRUE(get_status().in_grace());
 }
@@ -42,31 +42,31 @@ TEST_F(FailoverScenario, LaterWriteWinsAlthoughItsClientHasNotHeardOfTheNewTerm)
 
   auto write = start_task(informed.write_text(0, "informed"), 1s);
   const bool has_returned_first = write.is_ready();
-  ASSERT_THAT(run_task(uninformed.write_text(0, "uninformed"), 1s), IsOk());
+  ASSERT_THAT(run_task(uninformed.write_text(0, "uninformed"), 1s), is_ok());
   set_blocked_from_metadata_servers(uninformed.machine, false);
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
-  ASSERT_THAT(run_task(informed.file->close_file()), IsOk());
-  ASSERT_THAT(run_task(uninformed.file->close_file()), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  ASSERT_THAT(run_task(informed.file->close_file()), is_ok());
+  ASSERT_THAT(run_task(uninformed.file->close_file()), is_ok());
   EXPECT_EQ(read_file(), has_returned_first ? "uninformed" : "informeded");
 }
 
 TEST_F(FailoverScenario, ResentCommitDoesNotUndoALaterTruncate) {
   Client& writer = add_client();
   Client& truncater = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "written")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "written")), is_ok());
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kReply);
   auto close = start_task(writer.file->close_file());
   stop_holding_frames();
-  ASSERT_THAT(run_task(truncater.file->truncate_file(2, false)), IsOk());
+  ASSERT_THAT(run_task(truncater.file->truncate_file(2, false)), is_ok());
   ASSERT_FALSE(close.is_ready());
   fail_over();
-  EXPECT_THAT(run_task(std::move(close)), IsOk());
+  EXPECT_THAT(run_task(std::move(close)), is_ok());
   EXPECT_EQ(read_file(), "wr");
 }
 
 TEST_F(FailoverScenario, CommitWhoseReplyWasLostSucceedsAfterExpiryAndFailover) {
   Client& writer = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "data")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kReply);
   auto sync = start_task(writer.file->sync_file());
   stop_holding_frames();
@@ -74,7 +74,7 @@ TEST_F(FailoverScenario, CommitWhoseReplyWasLostSucceedsAfterExpiryAndFailover) 
   simulator.run_for(kLease + 1s);
   fail_over();
   set_blocked_from_metadata_servers(writer.machine, false);
-  EXPECT_THAT(run_task(std::move(sync)), IsOk());
+  EXPECT_THAT(run_task(std::move(sync)), is_ok());
   EXPECT_EQ(read_file(), "data");
 }
 
@@ -84,8 +84,8 @@ class MissedGraceScenario : public Scenario, public testing::WithParamInterface<
 TEST_P(MissedGraceScenario, SlowClientIsRefused) {
   Client& slow = add_client();
   Client& other = add_client(pb::IOMODE_READ);
-  ASSERT_THAT(run_task(slow.acquire_exclusive()), IsOk());
-  ASSERT_THAT(run_task(slow.write_text(0, "slow client")), IsOk());
+  ASSERT_THAT(run_task(slow.acquire_exclusive()), is_ok());
+  ASSERT_THAT(run_task(slow.write_text(0, "slow client")), is_ok());
   hold_frames<pb::LayoutCommit>(slow, FrameKind::kRequest);
   auto sync = start_task(slow.file->sync_file());
   stop_holding_frames();
@@ -93,15 +93,15 @@ TEST_P(MissedGraceScenario, SlowClientIsRefused) {
   slow.machine.get_node().set_paused(true);
   fail_over();
 
-  ASSERT_THAT(run_task(other.acquire_exclusive()), IsOk());
-  ASSERT_THAT(run_task(other.write_text(0, "other")), IsOk());
-  ASSERT_THAT(run_task(other.file->close_file()), IsOk());
+  ASSERT_THAT(run_task(other.acquire_exclusive()), is_ok());
+  ASSERT_THAT(run_task(other.write_text(0, "other")), is_ok());
+  ASSERT_THAT(run_task(other.file->close_file()), is_ok());
   for (int count = 0; count < GetParam(); ++count) fail_over();
   slow.machine.get_node().set_paused(false);
 
-  EXPECT_THAT(run_task(std::move(sync)), FailsWith(ErrorCode::kDataLost));
-  EXPECT_THAT(run_task(slow.write_text(0, "again")), FailsWith(ErrorCode::kDataLost));
-  EXPECT_THAT(replay_ticket(ticket, find_first_replica()), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(run_task(std::move(sync)), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(slow.write_text(0, "again")), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(replay_ticket(ticket, find_first_replica()), fails_with(ErrorCode::kFenced));
   EXPECT_EQ(read_file(), "other");
 }
 
@@ -111,10 +111,10 @@ TEST_F(FailoverScenario, ReturnedRangeIsFencedBeforeAConflictingGrantInTheNextTe
   Client& holder = add_client();
   Client& other = add_client(pb::IOMODE_READ);
   const std::string ticket = holder.file->get_file().get_ticket();
-  ASSERT_THAT(run_task(holder.file->close_file()), IsOk());
+  ASSERT_THAT(run_task(holder.file->close_file()), is_ok());
   fail_over();
-  ASSERT_THAT(run_task(other.acquire_exclusive()), IsOk());
-  EXPECT_THAT(replay_ticket(ticket, find_first_replica()), FailsWith(ErrorCode::kFenced));
+  ASSERT_THAT(run_task(other.acquire_exclusive()), is_ok());
+  EXPECT_THAT(replay_ticket(ticket, find_first_replica()), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(FailoverScenario, ResumedServerServesNoStaleSize) {
@@ -123,25 +123,25 @@ TEST_F(FailoverScenario, ResumedServerServesNoStaleSize) {
   MetadataMachine& deposed = *cluster.find_active_server();
   deposed.get_node().set_paused(true);
   reader.machine.get_node().set_paused(true);
-  ASSERT_THAT(run_task(writer.write_text(0, "data")), IsOk());
-  ASSERT_THAT(run_task(writer.file->sync_file()), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
+  ASSERT_THAT(run_task(writer.file->sync_file()), is_ok());
 
   cluster.get_store().set_reachable(deposed.get_node(), false);
   deposed.get_node().set_paused(false);
   reader.machine.get_node().set_paused(false);
-  ASSERT_THAT(run_task(reader.file->sync_file()), IsOk());
+  ASSERT_THAT(run_task(reader.file->sync_file()), is_ok());
   EXPECT_EQ(reader.file->get_file().get_attributes().size(), 4);
 }
 
 TEST_F(FailoverScenario, UncommittedWritesSurviveAPowerLossOfEveryServer) {
   Client& writer = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "saved")), IsOk());
-  ASSERT_THAT(run_task(writer.file->sync_file()), IsOk());
-  ASSERT_THAT(run_task(writer.write_text(5, " and buffered")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "saved")), is_ok());
+  ASSERT_THAT(run_task(writer.file->sync_file()), is_ok());
+  ASSERT_THAT(run_task(writer.write_text(5, " and buffered")), is_ok());
   for (Machine* server : cluster.list_servers()) server->crash_process(CrashKind::kPowerLoss);
   simulator.run_for(3 * kLease);
   for (Machine* server : cluster.list_servers()) server->start_process();
-  EXPECT_THAT(run_task(writer.file->close_file()), IsOk());
+  EXPECT_THAT(run_task(writer.file->close_file()), is_ok());
   EXPECT_EQ(read_file(), "saved and buffered");
 }
 

@@ -29,14 +29,14 @@ TEST_F(RecallScenario, GrantThatArrivesAfterItsRecallWasAcknowledgedIsDiscarded)
   hold_frames<pb::LayoutGet>(slow, FrameKind::kReply);
   auto write = start_task(slow.write_text(0, "slow"));
   stop_holding_frames();
-  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), IsOk());
-  ASSERT_THAT(run_task(other.write_text(0, "other")), IsOk());
+  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), is_ok());
+  ASSERT_THAT(run_task(other.write_text(0, "other")), is_ok());
 
   release_frames();
-  ASSERT_THAT(run_task(std::move(write)), IsOk());
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
   // A new grant to the slow client has recalled the other client, which committed first.
   EXPECT_EQ(read_file(), "other");
-  EXPECT_THAT(run_task(slow.file->sync_file()), IsOk());
+  EXPECT_THAT(run_task(slow.file->sync_file()), is_ok());
   EXPECT_EQ(read_file(), "slowr");
 }
 
@@ -45,12 +45,12 @@ TEST_F(RecallScenario, RenewalThatArrivesAfterAReturnRestoresNoSegment) {
   Client& other = add_client(pb::IOMODE_READ);
   hold_frames<pb::Renew>(slow, FrameKind::kReply);
   simulator.run_for(kLease / 4);
-  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), IsOk());
-  ASSERT_THAT(run_task(other.write_text(0, "other")), IsOk());
+  ASSERT_THAT(run_task(other.acquire_exclusive(), 2s), is_ok());
+  ASSERT_THAT(run_task(other.write_text(0, "other")), is_ok());
   release_frames();
   simulator.run_for(10ms);
 
-  ASSERT_THAT(run_task(slow.write_text(0, "slow")), IsOk());
+  ASSERT_THAT(run_task(slow.write_text(0, "slow")), is_ok());
   EXPECT_EQ(read_file(), "other");
 }
 
@@ -61,7 +61,7 @@ TEST_F(RecallScenario, RecallOfAHandleThatWasReleasedCompletes) {
   forgetful.file.reset();
   auto acquisition = start_task(other.acquire_exclusive());
   release_frames();
-  EXPECT_THAT(run_task(std::move(acquisition), kLease / 2), IsOk());
+  EXPECT_THAT(run_task(std::move(acquisition), kLease / 2), is_ok());
 }
 
 TEST_F(RecallScenario, CompetingExclusiveRequestsAllMakeProgress) {
@@ -70,7 +70,7 @@ TEST_F(RecallScenario, CompetingExclusiveRequestsAllMakeProgress) {
     tasks.push_back(append_records(*add_client().file, value, 20));
   }
   ASSERT_THAT(run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks)), kLease),
-              IsOk());
+              is_ok());
   const std::string content = read_file();
   EXPECT_EQ(content.size(), 800);
   for (char value : {'a', 'b', 'c', 'd'}) EXPECT_EQ(std::ranges::count(content, value), 200);
@@ -84,9 +84,9 @@ TEST_F(RecallScenario, RecallThatOvertakesTheFirstGrantDoesNotDeadlock) {
   auto acquisition = start_task(other.acquire_exclusive());
   EXPECT_FALSE(acquisition.is_ready());
   release_frames();
-  ASSERT_THAT(run_task(std::move(open), 1s), IsOk());
-  EXPECT_THAT(run_task(std::move(acquisition), 3s), IsOk());
-  EXPECT_THAT(run_task(opening.write_text(0, "data")), IsOk());
+  ASSERT_THAT(run_task(std::move(open), 1s), is_ok());
+  EXPECT_THAT(run_task(std::move(acquisition), 3s), is_ok());
+  EXPECT_THAT(run_task(opening.write_text(0, "data")), is_ok());
 }
 
 TEST_F(RecallScenario, ContinuousWritesDoNotPostponeTheReturn) {
@@ -94,9 +94,9 @@ TEST_F(RecallScenario, ContinuousWritesDoNotPostponeTheReturn) {
   bool is_stopped = false;
   auto writes =
       start_task(write_until_stopped(*writer.file, writer.machine.get_node(), is_stopped));
-  EXPECT_THAT(run_task(recall_file(), 1s), IsOk());
+  EXPECT_THAT(run_task(recall_file(), 1s), is_ok());
   is_stopped = true;
-  EXPECT_THAT(run_task(std::move(writes)), IsOk());
+  EXPECT_THAT(run_task(std::move(writes)), is_ok());
 }
 
 TEST_F(RecallScenario, ConflictingRequestWaitsForARecallInProgress) {
@@ -109,16 +109,16 @@ TEST_F(RecallScenario, ConflictingRequestWaitsForARecallInProgress) {
   EXPECT_FALSE(acquisition.is_ready());
   EXPECT_FALSE(write.is_ready());
   release_frames();
-  EXPECT_THAT(run_task(std::move(acquisition), 3s), IsOk());
-  EXPECT_THAT(run_task(std::move(write), 3s), IsOk());
+  EXPECT_THAT(run_task(std::move(acquisition), 3s), is_ok());
+  EXPECT_THAT(run_task(std::move(write), 3s), is_ok());
 }
 
 TEST_F(RecallScenario, CompletedRecallFencesEveryDataServer) {
   const std::string ticket = add_client().file->get_file().get_ticket();
-  ASSERT_THAT(replay_ticket(ticket, find_first_replica()), IsOk());
-  ASSERT_THAT(run_task(recall_file(), 1s), IsOk());
+  ASSERT_THAT(replay_ticket(ticket, find_first_replica()), is_ok());
+  ASSERT_THAT(run_task(recall_file(), 1s), is_ok());
   for (const auto& server : cluster.get_data_machines()) {
-    EXPECT_THAT(replay_ticket(ticket, *server), FailsWith(ErrorCode::kFenced));
+    EXPECT_THAT(replay_ticket(ticket, *server), fails_with(ErrorCode::kFenced));
   }
 }
 
@@ -128,44 +128,44 @@ TEST_F(RecallScenario, SuccessorWaitsUntilAnUnreachableDataServerRefusesTheOldTi
   DataMachine& server = find_first_replica();
   const std::string ticket = holder.file->get_file().get_ticket();
   set_blocked_from_metadata_servers(server, true);
-  ASSERT_THAT(replay_ticket(ticket, server), IsOk());
-  ASSERT_THAT(run_task(successor.acquire_exclusive()), IsOk());
+  ASSERT_THAT(replay_ticket(ticket, server), is_ok());
+  ASSERT_THAT(run_task(successor.acquire_exclusive()), is_ok());
   EXPECT_THAT(replay_ticket(ticket, server),
-              AnyOf(FailsWith(ErrorCode::kFenced), FailsWith(ErrorCode::kNotReady)));
+              AnyOf(fails_with(ErrorCode::kFenced), fails_with(ErrorCode::kNotReady)));
 }
 
 TEST_F(RecallScenario, RestartedDataServerLearnsTheFences) {
   const std::string ticket = add_client().file->get_file().get_ticket();
   DataMachine& server = find_first_replica();
-  ASSERT_THAT(run_task(recall_file(), 1s), IsOk());
+  ASSERT_THAT(run_task(recall_file(), 1s), is_ok());
   server.crash_process(CrashKind::kPowerLoss);
   server.start_process();
   simulator.run_for(1s);
-  EXPECT_THAT(replay_ticket(ticket, server), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(replay_ticket(ticket, server), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(RecallScenario, TruncateWaitsForTheReturnAndNotForTheAcknowledgement) {
   Client& writer = add_client();
   Client& truncater = add_client();
-  ASSERT_THAT(run_task(writer.write_text(0, "saved")), IsOk());
-  ASSERT_THAT(run_task(writer.file->sync_file()), IsOk());
-  ASSERT_THAT(run_task(writer.write_text(0, "buffered")), IsOk());
+  ASSERT_THAT(run_task(writer.write_text(0, "saved")), is_ok());
+  ASSERT_THAT(run_task(writer.file->sync_file()), is_ok());
+  ASSERT_THAT(run_task(writer.write_text(0, "buffered")), is_ok());
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kRequest);
   auto truncation = start_task(truncater.file->truncate_file(3, false));
   EXPECT_FALSE(truncation.is_ready());
   release_frames();
-  ASSERT_THAT(run_task(std::move(truncation)), IsOk());
-  ASSERT_THAT(run_task(truncater.file->truncate_file(5, false)), IsOk());
+  ASSERT_THAT(run_task(std::move(truncation)), is_ok());
+  ASSERT_THAT(run_task(truncater.file->truncate_file(5, false)), is_ok());
   EXPECT_EQ(read_file(), std::string("buf\0\0", 5));
 }
 
 TEST_F(RecallScenario, ReturnWithoutARecallOrASegmentSucceeds) {
   Client& client = add_client();
   for (const ByteRange range : {ByteRange{}, kWholeFile, kWholeFile}) {
-    EXPECT_THAT(run_task(client.file->get_file().return_layout(range)), IsOk());
+    EXPECT_THAT(run_task(client.file->get_file().return_layout(range)), is_ok());
   }
-  EXPECT_THAT(run_task(recall_file()), IsOk());
-  EXPECT_THAT(run_task(client.write_text(0, "data")), IsOk());
+  EXPECT_THAT(run_task(recall_file()), is_ok());
+  EXPECT_THAT(run_task(client.write_text(0, "data")), is_ok());
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ ClusterOptions make_cluster_options(Duration lease) {
 Scenario::Scenario() : cluster(simulator, make_cluster_options(kLease)) {}
 
 void Scenario::SetUp() {
-  ASSERT_THAT(cluster.wait_until_healthy(60s), IsOk());
+  ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
 }
 
 void Scenario::TearDown() {
@@ -99,7 +99,7 @@ std::string Scenario::read_file() {
   std::string content(file->get_attributes().size(), '?');
   const std::array pieces{client::ReadPiece{0, content}};
   EXPECT_EQ(run_task(file->read(pieces)), content.size());
-  EXPECT_THAT(run_task(file->close()), IsOk());
+  EXPECT_THAT(run_task(file->close()), is_ok());
   return content;
 }
 

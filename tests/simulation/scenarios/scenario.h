@@ -9,12 +9,12 @@
 
 namespace leasefs::simulation {
 
-MATCHER(IsOk, "") {
+MATCHER(is_ok, "") {
   if (!arg) *result_listener << arg.error().message;
   return arg.has_value();
 }
 
-MATCHER_P(FailsWith, code, "") {
+MATCHER_P(fails_with, code, "") {
   if (!arg) *result_listener << arg.error().message;
   return has_error(arg, code);
 }
