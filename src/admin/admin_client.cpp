@@ -1,5 +1,8 @@
 #include "admin/admin_client.h"
 
+#include <algorithm>
+#include <cstring>
+
 namespace leasefs::admin {
 namespace {
 
@@ -30,7 +33,12 @@ Status AdminClient::check_connection() {
 Result<pb::GetStatus::Reply> AdminClient::get_status(bool list_clients) {
   pb::GetStatus::Request request;
   request.set_list_clients(list_clients);
-  return call<pb::GetStatus>(request);
+  ASSIGN_OR_RETURN(auto status, call<pb::GetStatus>(request));
+  auto& servers = *status.mutable_data_servers();
+  std::sort(servers.begin(), servers.end(), [](const auto& left, const auto& right) {
+    return ::strverscmp(left.name().c_str(), right.name().c_str()) < 0;
+  });
+  return status;
 }
 
 Result<pb::DescribeLayout::Reply> AdminClient::describe_layout(pb::Location location) {

@@ -24,6 +24,7 @@ class AdminClient {
 
   // Fails after a few seconds if no metadata server is active, so that commands do not hang.
   Status check_connection();
+  // Orders the data servers by name, with "ds2" before "ds10".
   Result<pb::GetStatus::Reply> get_status(bool list_clients = false);
   Result<pb::DescribeLayout::Reply> describe_layout(pb::Location location);
 

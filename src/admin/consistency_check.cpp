@@ -47,13 +47,13 @@ class ConsistencyChecker {
   explicit ConsistencyChecker(AdminClient& admin_client) : admin_client_(admin_client) {}
 
   Result<ConsistencyReport> check_tree(BlockingSession& session, const std::string& root) {
-    ASSIGN_OR_RETURN(const auto server_map, admin_client_.call<pb::GetServers>({}));
-    for (const auto& server : server_map.servers()) servers_[server.server_id()] = server;
+    RETURN_IF_ERROR(refresh_servers());
     RETURN_IF_ERROR(walk_tree(session, root, std::bind_front(&ConsistencyChecker::add_file, this)));
     ASSIGN_OR_RETURN(auto orphans, find_orphans());
     for (int attempt = 0; attempt < kRecheckCount; ++attempt) {
       if (suspects_.empty() && orphans.empty()) break;
       std::this_thread::sleep_for(kRecheckDelay);
+      RETURN_IF_ERROR(refresh_servers());
       for (const auto& [file_id, suspect] : std::exchange(suspects_, {})) {
         RETURN_IF_ERROR(check_file(file_id, suspect.path));
       }
@@ -80,6 +80,12 @@ class ConsistencyChecker {
     bool has_changed = false;
   };
   using Orphans = std::set<std::pair<std::string, FileId>>;
+
+  Status refresh_servers() {
+    ASSIGN_OR_RETURN(const auto server_map, admin_client_.call<pb::GetServers>({}));
+    for (const auto& server : server_map.servers()) servers_[server.server_id()] = server;
+    return {};
+  }
 
   Status add_file(const std::string& path, const pb::Attributes& attributes) {
     if (!S_ISREG(attributes.mode()) || replica_counts_.contains(attributes.file_id())) return {};

@@ -203,16 +203,17 @@ const std::map<std::string, PatternKind>& get_pattern_names() {
 Result<Json> run_checkpoint_benchmark(const JobOptions& job_options,
                                       const CheckpointOptions& options) {
   RETURN_IF_ERROR(check_options(job_options, options));
-  const Json workload{{"benchmark", "checkpoint"},
-                      {"pattern", get_pattern_name(options.pattern)},
-                      {"read_pattern", get_pattern_name(options.read_pattern)},
-                      {"size_bytes", options.size},
-                      {"files", options.file_count},
-                      {"record_size", options.record_size},
-                      {"records_per_call", options.records_per_call},
-                      {"skew", options.skew},
-                      {"repeat", options.repeat_count},
-                      {"verify_only", options.verify_only}};
+  const Json workload{
+      {"benchmark", "checkpoint"},
+      {"pattern", get_pattern_name(options.pattern)},
+      {"read_pattern", get_pattern_name(options.read_pattern)},
+      {"size_bytes", options.size},
+      {"files", options.file_count},
+      {"record_size", options.record_size == 0 ? Json("default") : Json(options.record_size)},
+      {"records_per_call", options.records_per_call},
+      {"skew", options.skew},
+      {"repeat", options.repeat_count},
+      {"verify_only", options.verify_only}};
   ASSIGN_OR_RETURN(const auto job, Job::join(job_options, workload));
   const CheckpointProgram program(*job, job_options, options);
   return job->run_program([&](Rank& rank) { return program.run_rank(rank); },

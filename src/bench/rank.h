@@ -62,7 +62,7 @@ class Rank {
   void record_sample(const std::string& name, double value) { samples_[name].push_back(value); }
   void record_mismatch(std::string description);
 
-  // Feeds the progress bar and the throughput series.
+  // Feeds the progress bar and the throughput series, which count only writers.
   void add_progress(uint64_t byte_count) const;
 
  private:

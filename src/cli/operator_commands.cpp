@@ -93,13 +93,15 @@ Result<ClusterStatus> wait_until_done(
     const std::function<Progress(const ClusterStatus&)>& measure) {
   ProgressBar progress_bar(ProgressBar::Fallback::kPeriodicLines);
   uint64_t total_bytes = 0;
+  uint64_t initial_copied_bytes = UINT64_MAX;
   std::pair<uint64_t, uint64_t> last_counters;
   auto last_progress_time = Clock::now();
   while (true) {
     ASSIGN_OR_RETURN(auto status, admin_client.get_status());
     const Progress progress = measure(status);
     if (progress.is_done) return status;
-    const std::pair counters(progress.remaining_bytes, sum_copied_bytes(status));
+    const uint64_t copied_bytes = sum_copied_bytes(status);
+    const std::pair counters(progress.remaining_bytes, copied_bytes);
     if (std::exchange(last_counters, counters) != counters || progress.obstacle.empty()) {
       last_progress_time = Clock::now();
     } else if (Clock::now() - last_progress_time > kBlockedTimeout) {
@@ -107,7 +109,11 @@ Result<ClusterStatus> wait_until_done(
                         format_size(progress.remaining_bytes), progress.obstacle);
     }
     total_bytes = std::max(total_bytes, progress.remaining_bytes);
-    progress_bar.show_progress(label, total_bytes - progress.remaining_bytes, total_bytes);
+    // The remaining bytes of a move fall only when a whole replica is in sync.
+    initial_copied_bytes = std::min(initial_copied_bytes, copied_bytes);
+    const uint64_t done_bytes = std::clamp(copied_bytes - initial_copied_bytes,
+                                           total_bytes - progress.remaining_bytes, total_bytes);
+    progress_bar.show_progress(label, done_bytes, total_bytes);
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -196,8 +202,17 @@ Status scrub_cluster(ClusterConnection& cluster, const OperatorOptions& options)
     cluster.print_result({{"scrub_id", reply.scrub_id()}});
     return {};
   }
+  // Servers are reported as down for a moment after a restart or a metadata failover.
+  auto last_progress_time = Clock::now();
   const auto measure = [&](const ClusterStatus& status) {
-    return ScrubTotals(status, reply.scrub_id()).progress;
+    ScrubTotals totals(status, reply.scrub_id());
+    if (!totals.progress.is_done || status.term_age_ns() < kBlockedTimeout.count()) {
+      last_progress_time = Clock::now();
+    }
+    if (!totals.skipped_servers.empty()) {
+      totals.progress.is_done = Clock::now() - last_progress_time > kBlockedTimeout;
+    }
+    return totals.progress;
   };
   ASSIGN_OR_RETURN(const auto status, wait_until_done(*admin_client, "scrub", measure));
   const ScrubTotals totals(status, reply.scrub_id());

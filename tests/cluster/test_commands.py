@@ -118,3 +118,10 @@ def test_top_reports_the_write_rate(cluster, work_directory):
 def test_benchmark_verifies_and_removes_its_files(cluster, arguments):
     assert cluster.run_json_command("bench", *arguments.split(), "--clients=6")["verified"]
     assert list_names(cluster) == []
+
+
+def test_scrub_names_a_server_that_stays_down(cluster):
+    cluster.run_command("put", BINARY, "/file")
+    cluster.kill_nodes("ds1")
+    cluster.wait_for_server_state("ds1", "down")
+    assert "ds1" in get_error(cluster, "scrub", "--wait")
