@@ -6,7 +6,7 @@ namespace leasefs::client {
 namespace {
 
 constexpr uint64_t kMinReadBudget = 4 * kMiB;
-constexpr uint64_t kMaxReadBudget = 48 * kMiB;
+constexpr uint64_t kMaxReadBudget = 32 * kMiB;
 
 }  // namespace
 
