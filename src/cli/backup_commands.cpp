@@ -15,6 +15,9 @@ namespace {
 
 // Longer than a heartbeat interval and an election, so a running server changes the journal.
 constexpr Duration kIdleCheckDuration = 2s;
+// A restore usually follows the start of new etcd members, which must first elect a leader.
+constexpr Duration kConnectTimeout = 30s;
+constexpr Duration kConnectRetryDelay = 100ms;
 
 // Clients and data servers refuse a term below one that they have seen. An election takes a second,
 // so the Unix time is also above the terms that followed an earlier restore of the same backup.
@@ -71,7 +74,12 @@ class BackupCommand {
     ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(metadata_.server.key_file));
     ASSIGN_OR_RETURN(etcd::Credentials credentials, etcd::issue_credentials(key));
     store_.emplace(client_.emplace(runtime_.emplace(1), metadata_.etcd_endpoints, credentials));
-    return runtime_->run_task(store_->read_last_index());
+    LocalTime deadline = runtime_->get_time() + kConnectTimeout;
+    while (true) {
+      Result<uint64_t> index = runtime_->run_task(store_->read_last_index());
+      if (index || runtime_->get_time() > deadline) return index;
+      std::this_thread::sleep_for(kConnectRetryDelay);
+    }
   }
 
   Status check_replaceable(uint64_t last_index) {
