@@ -24,6 +24,16 @@ def fail_over(cluster):
     cluster.start_node(node)
 
 
+def open_idle_handles(cluster, client_count):
+    """Each client opens 250 handles on 50 files."""
+    def open_handles(client):
+        return [client.open_file(f"/idle{index % 50}", "w") for index in range(250)]
+
+    clients = [cluster.start_client("client-holder") for _ in range(client_count)]
+    with concurrent.futures.ThreadPoolExecutor(client_count) as pool:
+        return [handle for handles in pool.map(open_handles, clients) for handle in handles]
+
+
 def test_failover_with_many_layouts_is_verified(start_cluster, is_soak):
     cluster = start_cluster(data_servers=8)
     node = cluster.get_active_metadata_server()
@@ -39,9 +49,7 @@ def test_failover_with_many_layouts_is_verified(start_cluster, is_soak):
 def test_clients_keep_their_layouts_through_a_failover(start_cluster, is_soak, fail_node):
     cluster = start_cluster(is_partitionable=True)
     files = ExpectedFiles(cluster)
-    holder = cluster.start_client("client-holder")
-    handles = [holder.open_file(f"/idle{index % 50}", "w")
-               for index in range(50000 if is_soak else 500)]
+    handles = open_idle_handles(cluster, client_count=200 if is_soak else 2)
     handles[0].write(0, b"uncommitted during the failover")
     node = cluster.get_active_metadata_server()
     with Checkpoint(files, sync_interval=10) as checkpoint:
