@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <optional>
+
 #include "cli/commands.h"
-#include "fuse/descriptor.h"
 #include "fuse/mount.h"
+#include "system/files.h"
 
 namespace leasefs::cli {
 namespace {
@@ -19,8 +21,8 @@ struct MountArguments {
 };
 
 // Releases the caller's terminal, pipes and working directory.
-void detach_from_caller(const fuse::Descriptor& log) {
-  const fuse::Descriptor input(open("/dev/null", O_RDONLY));
+void detach_from_caller(const system::FileDescriptor& log) {
+  const system::FileDescriptor input(open("/dev/null", O_RDONLY));
   dup2(input.get_number(), STDIN_FILENO);
   dup2(log.get_number(), STDOUT_FILENO);
   dup2(log.get_number(), STDERR_FILENO);
@@ -31,23 +33,23 @@ void detach_from_caller(const fuse::Descriptor& log) {
 // Returns in both processes: in the parent once the child has mounted, and in the child once it has
 // unmounted. If the child fails to mount, it prints the error and the parent exits silently.
 Status run_daemon(const fuse::MountOptions& options, const std::string& log_path) {
-  const fuse::Descriptor log(
+  const system::FileDescriptor log(
       open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!log.is_open()) return make_system_error(errno, log_path);
+  if (log.get_number() < 0) return make_system_error(errno, log_path);
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe");
-  const fuse::Descriptor reader(pipe_ends[0]);
-  fuse::Descriptor writer(pipe_ends[1]);
+  const system::FileDescriptor reader(pipe_ends[0]);
+  std::optional<system::FileDescriptor> writer(pipe_ends[1]);
   const pid_t child_id = fork();
   if (child_id < 0) return make_system_error(errno, "fork");
   char ready_byte = 0;
   if (child_id == 0) {
     return fuse::run_mount(options, [&] {
       detach_from_caller(log);
-      std::ignore = write(writer.get_number(), &ready_byte, 1);
+      std::ignore = write(writer->get_number(), &ready_byte, 1);
     });
   }
-  writer = fuse::Descriptor();
+  writer.reset();
   if (read(reader.get_number(), &ready_byte, 1) == 1) return {};
   int wait_status = 0;
   waitpid(child_id, &wait_status, 0);

@@ -10,15 +10,17 @@
 // last byte, and the mount raises that size.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <linux/ioctl.h>
 #include <linux/limits.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 namespace leasefs::fuse {
 
@@ -30,12 +32,26 @@ struct DelegationId {
   bool operator==(const DelegationId&) const = default;
 };
 
+struct MountIdentity {
+  uid_t user_id = 0;                         // The sender of the commands.
+  std::array<char, PATH_MAX> config_path{};  // Absolute.
+  std::array<char, 1024> cluster_name{};     // See make_cluster_name().
+};
+
 struct DelegationRequest {
   DelegationId id;
-  int32_t process_id = 0;
-  uint32_t mount_user_id = 0;                // Output: the sender of the commands.
-  std::array<char, PATH_MAX> config_path{};  // Output: the mount's client configuration.
+  pid_t process_id = 0;
+  MountIdentity mount;  // Output.
 };
+
+// Two configurations with the same name reach the same cluster, so their file ids agree.
+inline decltype(MountIdentity::cluster_name) make_cluster_name(
+    std::vector<std::string> metadata_addresses) {
+  std::ranges::sort(metadata_addresses);
+  decltype(MountIdentity::cluster_name) name{};
+  fmt::format_to_n(name.data(), name.size() - 1, "{}", fmt::join(metadata_addresses, ","));
+  return name;
+}
 
 inline constexpr unsigned kDelegateIoctl = _IOWR('L', 0xf5, DelegationRequest);
 

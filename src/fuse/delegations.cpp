@@ -6,8 +6,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "fuse/descriptor.h"
 #include "fuse/open_files.h"
+#include "system/files.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -33,9 +33,10 @@ bool is_running(const Delegation& delegation) {
 }
 
 // Fails with kNotFound if the process has closed its socket, which it does after its last commit.
-Result<Descriptor> send_command(const Delegation& delegation, DelegationAction action) {
-  Descriptor connection(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (!connection.is_open()) return make_system_error(errno, "socket");
+Result<system::FileDescriptor> send_command(const Delegation& delegation, DelegationAction action) {
+  system::FileDescriptor connection(
+      socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (connection.get_number() < 0) return make_system_error(errno, "socket");
   const int number = connection.get_number();
   const sockaddr_un address = make_delegation_address(delegation.id.socket_token);
   const bool is_connected =
@@ -50,7 +51,8 @@ Result<Descriptor> send_command(const Delegation& delegation, DelegationAction a
   return connection;
 }
 
-Result<DelegationReply> receive_reply(const Delegation& delegation, const Descriptor& connection,
+Result<DelegationReply> receive_reply(const Delegation& delegation,
+                                      const system::FileDescriptor& connection,
                                       Clock::time_point deadline) {
   pollfd event{.fd = connection.get_number(), .events = POLLIN};
   while (poll(&event, 1, kExitCheckInterval.count()) <= 0) {
@@ -69,7 +71,7 @@ Result<DelegationReply> receive_reply(const Delegation& delegation, const Descri
 
 std::vector<Result<DelegationReply>> run_command(const std::vector<Delegation>& delegations,
                                                  DelegationAction action, Duration timeout) {
-  std::vector<Result<Descriptor>> connections;
+  std::vector<Result<system::FileDescriptor>> connections;
   connections.reserve(delegations.size());
   for (const Delegation& delegation : delegations) {
     connections.push_back(send_command(delegation, action));
@@ -78,7 +80,7 @@ std::vector<Result<DelegationReply>> run_command(const std::vector<Delegation>& 
   std::vector<Result<DelegationReply>> replies;
   replies.reserve(delegations.size());
   for (size_t index = 0; index < delegations.size(); ++index) {
-    const Result<Descriptor>& connection = connections[index];
+    const Result<system::FileDescriptor>& connection = connections[index];
     replies.push_back(connection ? receive_reply(delegations[index], *connection, deadline)
                                  : tl::unexpected(connection.error()));
   }

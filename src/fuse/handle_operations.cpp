@@ -141,9 +141,7 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
   if (handle.was_only_writer)
     RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
-  message.mount_user_id = geteuid();
-  message.config_path = {};
-  request.get_file_system().config_path.native().copy(message.config_path.data(), PATH_MAX - 1);
+  message.mount = request.get_file_system().identity;
   fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
   return {};
 }

@@ -99,7 +99,11 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());
 
-  FileSystem file_system{context, *session, resolved_options.config_path};
+  MountIdentity identity{
+      .user_id = geteuid(),
+      .cluster_name = make_cluster_name(context.get_config().session.metadata_addresses)};
+  resolved_options.config_path.native().copy(identity.config_path.data(), PATH_MAX - 1);
+  FileSystem file_system{context, *session, identity};
   const Status status = serve_kernel(file_system, resolved_options, on_mounted);
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);

@@ -36,13 +36,13 @@ Result<std::vector<client::WritePiece>> PageBaseline::find_changes(uint64_t offs
 
 Result<int> PageBaseline::open_storage() {
   const std::scoped_lock lock(mutex_);
-  if (!storage_.is_open()) {
+  if (!storage_) {
     std::error_code ignored_error;
     const std::filesystem::path directory = std::filesystem::temp_directory_path(ignored_error);
-    storage_ = Descriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-    if (!storage_.is_open()) return make_system_error(errno, "create a file in TMPDIR");
+    ASSIGN_OR_RETURN(auto file, system::FileDescriptor::open_file(directory, O_TMPFILE | O_RDWR));
+    storage_.emplace(std::move(file));
   }
-  return storage_.get_number();
+  return storage_->get_number();
 }
 
 }  // namespace leasefs::fuse

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "client/session.h"
-#include "fuse/descriptor.h"
+#include "system/files.h"
 
 namespace leasefs::fuse {
 
@@ -22,7 +22,7 @@ class PageBaseline {
   Result<int> open_storage();
 
   std::mutex mutex_;
-  Descriptor storage_;
+  std::optional<system::FileDescriptor> storage_;
 };
 
 }  // namespace leasefs::fuse

@@ -15,7 +15,7 @@ namespace leasefs::fuse {
 struct FileSystem {
   client::Context& context;
   client::Session& session;
-  std::filesystem::path config_path;  // Absolute.
+  MountIdentity identity;
   fuse_session* kernel_session = nullptr;
   OpenFiles open_files;
   LookupCache lookup_cache;

@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(leasefs_preload SHARED ${sources})
-target_link_libraries(leasefs_preload PRIVATE leasefs_client ${CMAKE_DL_LIBS})
+target_link_libraries(leasefs_preload PRIVATE leasefs_client leasefs_system ${CMAKE_DL_LIBS})
 set(export_list ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(leasefs_preload PROPERTIES LINK_DEPENDS ${export_list})
 target_link_options(leasefs_preload PRIVATE LINKER:--version-script=${export_list} LINKER:-z,now)

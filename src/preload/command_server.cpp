@@ -18,7 +18,8 @@ Result<std::unique_ptr<CommandServer>> CommandServer::start(Handler handler) {
   if (getrandom(&socket_token, sizeof(socket_token), 0) < 0) {
     return make_system_error(errno, "getrandom");
   }
-  fuse::Descriptor listener(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  system::FileDescriptor listener(
+      socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const int number = listener.get_number();
   const sockaddr_un address = fuse::make_delegation_address(socket_token);
   if (number < 0 ||
@@ -29,7 +30,8 @@ Result<std::unique_ptr<CommandServer>> CommandServer::start(Handler handler) {
   return std::make_unique<CommandServer>(std::move(listener), socket_token, std::move(handler));
 }
 
-CommandServer::CommandServer(fuse::Descriptor listener, uint64_t socket_token, Handler handler)
+CommandServer::CommandServer(system::FileDescriptor listener, uint64_t socket_token,
+                             Handler handler)
     : listener_(std::move(listener)), socket_token_(socket_token), handler_(std::move(handler)) {
   start_thread();
   thread_id_.wait(0);
@@ -56,9 +58,9 @@ void CommandServer::accept_connections() {
   thread_id_.notify_one();
   // A blocked accept4() would reserve the lowest free descriptor, which the program may expect.
   while (wait_until_readable(listener_.get_number())) {
-    const fuse::Descriptor connection(
+    const system::FileDescriptor connection(
         accept4(listener_.get_number(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (!connection.is_open()) {
+    if (connection.get_number() < 0) {
       if (errno != EAGAIN) std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
     }

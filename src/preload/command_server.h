@@ -9,7 +9,7 @@
 
 #include "common/result.h"
 #include "fuse/delegation_protocol.h"
-#include "fuse/descriptor.h"
+#include "system/files.h"
 
 namespace leasefs::preload {
 
@@ -19,7 +19,7 @@ class CommandServer {
   using Handler = std::function<fuse::DelegationReply(fuse::DelegationCommand, uid_t sender)>;
 
   static Result<std::unique_ptr<CommandServer>> start(Handler handler);
-  CommandServer(fuse::Descriptor listener, uint64_t socket_token, Handler handler);
+  CommandServer(system::FileDescriptor listener, uint64_t socket_token, Handler handler);
   ~CommandServer();
 
   [[nodiscard]] fuse::DelegationId make_id(uint64_t sequence) const {
@@ -32,7 +32,7 @@ class CommandServer {
   void serve_connection(int connection) const;
   [[nodiscard]] bool wait_until_readable(int descriptor) const;
 
-  fuse::Descriptor listener_;
+  system::FileDescriptor listener_;
   uint64_t socket_token_;
   Handler handler_;
   std::atomic<pid_t> thread_id_ = 0;  // Of any thread; all of them run until the destructor.

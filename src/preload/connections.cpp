@@ -3,10 +3,32 @@
 #include <fcntl.h>
 
 namespace leasefs::preload {
+namespace {
 
-Result<DelegatedFile::Handle> Connections::open_file(const std::string& config_path, FileId file_id,
-                                                     int access_mode) {
-  Result<Connection>& connection = find_or_connect(config_path);
+Result<client::ClientConfig> load_matching_config(const fuse::MountIdentity& mount,
+                                                  const char* path) {
+  ASSIGN_OR_RETURN(auto config, client::load_client_config(path));
+  if (fuse::make_cluster_name(config.session.metadata_addresses) == mount.cluster_name)
+    return config;
+  return make_error(ErrorCode::kInvalidArgument, "metadata_servers differs from the mount's {}",
+                    mount.cluster_name.data());
+}
+
+// A user who cannot read the mount's key may name a personal one in LEASEFS_CONFIG.
+Result<client::ClientConfig> find_config(const fuse::MountIdentity& mount) {
+  auto config = load_matching_config(mount, mount.config_path.data());
+  if (config) return config;
+  auto personal_config = load_matching_config(mount, "");
+  if (personal_config) return personal_config;
+  return make_error(config.error().code, "{}; {}", config.error().message,
+                    personal_config.error().message);
+}
+
+}  // namespace
+
+Result<DelegatedFile::Handle> Connections::open_file(const fuse::MountIdentity& mount,
+                                                     FileId file_id, int access_mode) {
+  Result<Connection>& connection = find_or_connect(mount);
   if (!connection) return tl::unexpected(connection.error());
   pb::Open::Request request;
   request.mutable_location()->set_base_id(file_id);
@@ -19,7 +41,7 @@ Result<DelegatedFile::Handle> Connections::open_file(const std::string& config_p
 
 void Connections::disconnect_all() {
   const std::scoped_lock lock(mutex_);
-  for (auto& [config_path, connection] : connections_) {
+  for (auto& [cluster_name, connection] : connections_) {
     if (!connection) continue;
     std::ignore = connection->context->run_task(connection->session->disconnect());
     connection->context->release(connection->session);
@@ -27,18 +49,18 @@ void Connections::disconnect_all() {
   connections_.clear();
 }
 
-Result<Connections::Connection> Connections::connect(const std::string& config_path) {
-  ASSIGN_OR_RETURN(auto config, client::load_client_config(config_path));
+Result<Connections::Connection> Connections::connect(const fuse::MountIdentity& mount) {
+  ASSIGN_OR_RETURN(auto config, find_config(mount));
   Connection connection{std::make_unique<client::Context>(std::move(config))};
   ASSIGN_OR_RETURN(connection.session, connection.context->connect_session());
   return connection;
 }
 
-Result<Connections::Connection>& Connections::find_or_connect(const std::string& config_path) {
+Result<Connections::Connection>& Connections::find_or_connect(const fuse::MountIdentity& mount) {
   const std::scoped_lock lock(mutex_);
-  auto position = connections_.find(config_path);
+  auto position = connections_.find(mount.cluster_name.data());
   if (position == connections_.end()) {
-    position = connections_.emplace(config_path, connect(config_path)).first;
+    position = connections_.emplace(mount.cluster_name.data(), connect(mount)).first;
   }
   return position->second;
 }

@@ -1,4 +1,4 @@
-// The process's clients: one for each configuration file that a mount has named.
+// The process's clients: one for each cluster.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ class Connections {
  public:
   // Connects on first use. A failed connection is not attempted again. `access_mode` is O_RDONLY,
   // O_WRONLY or O_RDWR.
-  Result<DelegatedFile::Handle> open_file(const std::string& config_path, FileId file_id,
+  Result<DelegatedFile::Handle> open_file(const fuse::MountIdentity& mount, FileId file_id,
                                           int access_mode);
   // Ends the leases and stops the threads. Close every file first.
   void disconnect_all();
@@ -24,8 +24,8 @@ class Connections {
     std::unique_ptr<client::Session> session;
   };
 
-  static Result<Connection> connect(const std::string& config_path);
-  Result<Connection>& find_or_connect(const std::string& config_path);
+  static Result<Connection> connect(const fuse::MountIdentity& mount);
+  Result<Connection>& find_or_connect(const fuse::MountIdentity& mount);
 
   std::mutex mutex_;
   std::map<std::string, Result<Connection>> connections_;

@@ -34,11 +34,10 @@ std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, con
     return nullptr;
   }
   // After a failure the entry stays, without a handle, until the mount recalls it.
-  auto result =
-      connections_.open_file(request.config_path.data(), key.inode.inode, key.access_mode);
+  auto result = connections_.open_file(request.mount, key.inode.inode, key.access_mode);
   if (!result) spdlog::info("file {} stays on FUSE: {}", key.inode.inode, result.error().message);
   DelegatedFile::Handle handle = std::move(result).value_or(DelegatedFile::Handle());
-  handle.mount_user_id = request.mount_user_id;
+  handle.mount_user_id = request.mount.user_id;
   file->set_handle(std::move(handle));
   return file;
 }

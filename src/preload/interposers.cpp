@@ -22,10 +22,12 @@ struct NextFunctions {
   LEASEFS_NEXT_FUNCTION(pread);
   LEASEFS_NEXT_FUNCTION(readv);
   LEASEFS_NEXT_FUNCTION(preadv);
+  LEASEFS_NEXT_FUNCTION(preadv2);
   LEASEFS_NEXT_FUNCTION(write);
   LEASEFS_NEXT_FUNCTION(pwrite);
   LEASEFS_NEXT_FUNCTION(writev);
   LEASEFS_NEXT_FUNCTION(pwritev);
+  LEASEFS_NEXT_FUNCTION(pwritev2);
   LEASEFS_NEXT_FUNCTION(fsync);
   LEASEFS_NEXT_FUNCTION(fdatasync);
   LEASEFS_NEXT_FUNCTION(close);
@@ -54,6 +56,14 @@ std::optional<ssize_t> try_vectors(int descriptor, bool is_write, const iovec* b
                                    std::optional<off_t> offset = {}) {
   if (count <= 0) return std::nullopt;
   return try_transfer({descriptor, is_write, {buffers, static_cast<size_t>(count)}, offset});
+}
+
+// For preadv2() and pwritev2(), where an `offset` of -1 selects the descriptor's.
+std::optional<ssize_t> try_vectors_with_flags(int descriptor, bool is_write, const iovec* buffers,
+                                              int count, off_t offset, int flags) {
+  if (flags != 0) return std::nullopt;
+  return try_vectors(descriptor, is_write, buffers, count,
+                     offset == -1 ? std::nullopt : std::optional(offset));
 }
 
 std::optional<ssize_t> try_buffer(int descriptor, bool is_write, const void* data, size_t size,
@@ -127,6 +137,18 @@ ssize_t pwritev(int descriptor, const iovec* buffers, int count, off_t offset) {
   return result ? *result : get_next().pwritev(descriptor, buffers, count, offset);
 }
 
+ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset, int flags) {
+  const auto result =
+      try_vectors_with_flags(descriptor, /*is_write=*/false, buffers, count, offset, flags);
+  return result ? *result : get_next().preadv2(descriptor, buffers, count, offset, flags);
+}
+
+ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, int flags) {
+  const auto result =
+      try_vectors_with_flags(descriptor, /*is_write=*/true, buffers, count, offset, flags);
+  return result ? *result : get_next().pwritev2(descriptor, buffers, count, offset, flags);
+}
+
 int fsync(int descriptor) {
   prepare_sync(descriptor);
   return get_next().fsync(descriptor);
@@ -150,6 +172,8 @@ static_assert(sizeof(off_t) == sizeof(off64_t));
 [[gnu::alias("preadv")]] decltype(preadv64) preadv64;
 [[gnu::alias("pwrite")]] decltype(pwrite64) pwrite64;
 [[gnu::alias("pwritev")]] decltype(pwritev64) pwritev64;
+[[gnu::alias("preadv2")]] decltype(preadv64v2) preadv64v2;
+[[gnu::alias("pwritev2")]] decltype(pwritev64v2) pwritev64v2;
 [[gnu::alias("mmap")]] decltype(mmap64) mmap64;
 
 int close(int descriptor) {

@@ -17,7 +17,8 @@ class TrafficCounters {
     Slot& slot = get_slot(inode);
     if (slot.is_excluded) return false;
     if (slot.inode.exchange(inode.inode) != inode.inode) slot.byte_count = 0;
-    if ((slot.byte_count += std::max(byte_count, kMinCallCost)) < threshold) return false;
+    slot.byte_count += std::max(byte_count, kMinCallCost);
+    if (slot.byte_count < threshold) return false;
     slot.byte_count = 0;
     return true;
   }

@@ -55,9 +55,27 @@ def test_busy_file_bypasses_the_mount(cluster):
         assert execute_line(interpreter, "os.write(descriptor, bytes(4 << 20))") == "ok"
         assert cluster.get_status()["client_count"] == 2
         with pause_process(mount.process.pid):
-            assert execute_line(interpreter, "os.write(descriptor, b'direct')") == "ok"
+            for call in ["os.write(descriptor, b'dir')", "os.pwritev(descriptor, [b'ect'], -1)",
+                         "assert os.preadv(descriptor, [bytearray(9)], 0) == 9"]:
+                assert execute_line(interpreter, call) == "ok"
     assert cluster.get_status()["client_count"] == 1
     assert (mount.path / "file").read_bytes() == b"small" + bytes(4 << 20) + b"direct"
+
+
+def test_personal_configuration_must_name_the_same_cluster(start_cluster):
+    cluster, other_cluster = start_cluster(), start_cluster()
+    path = cluster.mount().path / "file"
+    (other_cluster.mount().path / "file").write_bytes(b"other")
+    personal_path = cluster.config_path.with_name("personal.toml")
+    for config_path, client_count in [(other_cluster.config_path, 1), (personal_path, 2)]:
+        with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0",
+                               LEASEFS_CONFIG=str(config_path)) as interpreter:
+            cluster.config_path.rename(personal_path)
+            assert execute_line(interpreter, f"os.write(descriptor, b'{client_count}')") == "ok"
+            personal_path.rename(cluster.config_path)
+            assert cluster.get_status()["client_count"] == client_count
+            assert other_cluster.get_status()["client_count"] == 1
+        assert path.read_text() == str(client_count)
 
 
 def test_leasefs_program_runs_preloaded(cluster):
