@@ -30,6 +30,14 @@ the descriptor) must still see its writes, and must commit them where the mount 
   handles, sizes, times, truncation, locks, fsync and close need a command.
 - **One connection per command**, rather than one per delegation with sequence numbers: a size query
   never queues behind a commit, and a refused connection means that the process has exited.
+- **Wrong guess: a killed process refuses connections.** The kernel releases its sockets only after
+  the mount has answered its FLUSH, so both waited. The mount now checks `/proc` while it waits. As a
+  side effect it can tell a crash from an exit, and fails the descriptor for those who share it.
+- **A thread per command** cost 1.0 to 2.4 ms per `stat` on a busy machine, the wait for a first time
+  slice. Keeping the threads brought it to 0.2 ms.
+- **The only-writer status.** The mount returns its own layout before it delegates a file that has no
+  other writer. A 4 KiB write then takes 2.7 us, against 14 us through FUSE and more than 200 us with
+  the ordering wait.
 - **A threshold of 4 MiB.** Shells, git and MPI's lock-test files never start a client.
 - **The library's own descriptors.** A shell's `exec 5>file` would have redirected a data server
   connection into the file. They are moved to 300 and above, and a `close` or `dup2` on one first
@@ -39,3 +47,14 @@ the descriptor) must still see its writes, and must commit them where the mount 
   replaces the registration instead.
 - **The accept thread polls first.** A thread blocked in `accept4` has already reserved the lowest
   free descriptor, and `dup2` onto it fails with EBUSY.
+- **fsx passed without using the library.** It calls `preadv2` and `pwritev2`, which were not
+  intercepted, and falling back to FUSE is silent. The client count in `leasefs status` shows whether
+  a run really bypasses the mount.
+
+## Open: throughput against FUSE
+
+With 32 short-lived writers on 8 mounts, 1.5 GiB on tmpfs and a load average of 400 to 600, preload
+was no faster than FUSE (segmented 1,201, 771, 884 MiB/s against 1,224, 1,101, 1,151; strided 905,
+418, 608 against 868, 530, 879). A threshold of 0 and a 24 MiB write buffer changed nothing beyond the
+noise. In the profile, scheduling takes 20% and the first touch of each process's buffers 10%; the
+mounts reuse theirs. This needs a quiet machine.

@@ -1,0 +1,58 @@
+# Parallel writes through FUSE, and the size that the kernel caches
+
+## Problem
+
+With `FOPEN_PARALLEL_DIRECT_WRITES` the kernel shares the inode lock between writes, except for one
+that passes its cached `i_size` (`fuse_dio_wr_exclusive_lock` in `fs/fuse/file.c`). In a new
+checkpoint nearly every strided write does. A 4 KiB write took 14 us for a file's only writer and 220
+to 280 us with the ordering wait, so a mount was limited to about 4,000 extending writes per second,
+however many ranks it served.
+
+`fuse_fsync` also takes the lock exclusively, so the ranks of one machine paid their commit latencies
+one after the other.
+
+## Options for the size
+
+1. Report a larger size in GETATTR. The same reply fills `stat`, so programs would see it.
+2. Reply before the ordering wait has ended. Breaks the order of overwrites.
+3. `FUSE_NOTIFY_STORE` of one byte, 1 TiB past the write. It raises `i_size` and nothing else. Chosen.
+
+Who reads `i_size`, and why each stays right:
+
+| Reader | Why it is right |
+| --- | --- |
+| `stat` | Filled from the GETATTR reply; attributes of files are never cached. |
+| `SEEK_END` | Sends GETATTR and reads `i_size` under the exclusive inode lock. The size is raised only inside requests that hold that lock. |
+| Asynchronous direct writes | They complete outside the lock and make the kernel discard a concurrent GETATTR reply. `FUSE_ASYNC_DIO` is therefore off, which costs libaio its queue depth. |
+| `O_APPEND`, page cache | The size is never raised for a file that has used either. |
+
+My first version set the `O_APPEND` flag only at the first append, and the descriptor's offset came
+out 1 TiB too high. `check_size_while_local_writers_extend` caught it.
+
+The opposite error existed in the preload library: its writes left `i_size` too low, and `sendfile`
+returned a short count without asking the mount (`check_kernel_paths_see_an_extending_write`). It now
+triggers the same raise with `fallocate(FALLOC_FL_KEEP_SIZE)`, which holds the inode lock and, unlike
+a write through FUSE, does not cost the delegation its only-writer status.
+
+## Measurements
+
+8 data servers on tmpfs, 32 writers, 47,008-byte strided or 1 MiB segmented records, 768 MiB, old and
+new alternately. The 32-core machine had a load average of 90 to 250 from other work, so only the
+ratios mean anything.
+
+| Raising the size, MiB/s | Before | After |
+| --- | --- | --- |
+| Strided, 8 mounts | 609, 625, 557 | 1,027, 995, 1,099 |
+| Strided, 2 mounts | 357, 210, 348 | 705, 280, 712 |
+| Segmented, 8 mounts | 1,177, 972, 1,278 | 1,123, 976, 1,418 |
+| Segmented, 2 mounts | 760, 644, 1,115 | 1,054, 962, 986 |
+
+| One fsync commits all of the mount's handles; median of 9, seconds | Before | After |
+| --- | --- | --- |
+| 128 writers on 2 mounts, 16 MiB | 0.42 (0.34 to 0.55) | 0.30 (0.12 to 0.44) |
+| 32 writers on 8 mounts, 768 MiB strided | 0.78 | 0.75 |
+| 32 writers on 8 mounts, 1 GiB segmented | 0.87 | 0.92 |
+| 64 writers on 2 mounts, 768 MiB strided | 1.32 | 1.43 |
+
+Only the first row is outside the noise. The change also gives `fsync` its POSIX meaning, the whole
+file, on one machine.

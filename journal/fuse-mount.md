@@ -1,0 +1,44 @@
+# The FUSE mount
+
+## Flags that libfuse 3.14 does not know
+
+Debian 12's libfuse cannot request `FOPEN_PARALLEL_DIRECT_WRITES` or `FUSE_DIRECT_IO_ALLOW_MMAP`, and
+its `do_init` drops `FUSE_PARALLEL_DIROPS` and `FUSE_HANDLE_KILLPRIV` even when they are wanted.
+Speaking the kernel protocol directly would have replaced a library with 500 lines. Its custom
+`writev` hook sees each reply, so 20 lines add the bits there.
+
+## Shared mappings
+
+The kernel writes back whole pages. Refusing `MAP_SHARED` breaks programs; an exclusive layout for
+each mapped page would need recalls to reach into the page cache. Instead the mount keeps the clean
+content of each page that it hands to the cache, and writes only the bytes that differ. The copy is a
+sparse temporary file, because a mapping can exceed memory. The price: storing the value that a byte
+already has in the page is no write.
+
+## flock and close
+
+The kernel sends FLUSH synchronously for every `close`, and RELEASE asynchronously after the last.
+Unlocking in FLUSH breaks `flock 9 9>file` in shells; unlocking in RELEASE lets another machine's
+`LOCK_NB` fail just after `close` returned, which is what HDF5 does. Options were a fixed retry period
+for every failed `LOCK_NB` (slow for each real conflict), scanning `/proc` for other descriptors
+(unsound), or marking the lock at the server in FLUSH so that only conflicts with a marked lock wait.
+I chose the mark. It costs one journal record per locked handle.
+
+## Lock waits
+
+I planned to run waits as coroutines. But invalidating mapped pages after a grant blocks on
+write-back, which must not happen on the client's runtime. libfuse starts a thread whenever none is
+idle, so a limit above any process count makes blocking handlers safe, and all handlers alike.
+
+## Permissions and round trips
+
+Without `default_permissions` the kernel opens FIFOs and sockets unchecked. With it, and no attribute
+cache, each path component costs LOOKUP and GETATTR. Directories therefore cache attributes for a
+second (the lookup refreshes them anyway), and a file's GETATTR reuses the lookup that the same
+thread has just made. `stat` is one round trip per component, and a write is none.
+
+## Not done
+
+Opening `O_RDWR` with a read layout first would not help MPI's lock-test files: their cost is the
+five journal records (create, lock, unlock, close and unlink), not the iomode. It would add
+a round trip to every real writer.
