@@ -55,6 +55,13 @@ then wakes the caller.
 | Polls the clock, for up to 100 us | 53 us | 66 us |
 | Polls with `sched_yield`, for up to 100 us (chosen) | 32 us | 38 us |
 
+All three changes together, 32 clients, three alternating runs at a load of 100 to 500, in MiB/s:
+
+| Pattern | Before | After |
+| --- | --- | --- |
+| Grid | 126, 121, 125 | 171, 282, 210 |
+| Strided | 474, 613, 376 | 822, 953, 702 |
+
 Not built: taking the interval to be zero when the metadata server runs on the same machine. It would
 improve only single-machine benchmarks.
 
