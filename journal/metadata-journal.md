@@ -20,6 +20,9 @@ entries, and both would take a retry's "already stored" for a win; a random writ
 A standby restarts its wait after a failed read. Otherwise every etcd election would be followed by an
 MDS failover as well.
 
+`bench failover --clients 32 --layouts 1000` on a busy 32-core machine gave outages of 1.04, 1.06 and
+1.05 s: the lease, one poll and one append.
+
 ## A leader that cannot reach etcd
 
 The first design let it retry forever, since it reveals nothing without its lease. But it still
@@ -52,3 +55,10 @@ Checked in the source of etcd 3.4.23: a read-only transaction is linearizable un
 ask otherwise (`v3_server.go`); a value comparison on a missing key is false and a revision comparison
 sees 0 (`apply.go`); learners refuse transactions (`v3rpc/interceptor.go`); a joining member's
 `--initial-cluster` is matched by peer URL only (`membership/cluster.go`).
+
+## Do the tests detect errors?
+
+Six defects were injected, one at a time: no lease check, a lease counted from the reply, a constant
+writer id, a partial record kept across terms, a leader's snapshot at the wrong entry, and a standby's
+snapshot within a record. The second and the last passed the first suite, including 200 seeds of
+random faults; each now has a directed test, and all six are detected.
