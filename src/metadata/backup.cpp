@@ -34,7 +34,11 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
     server.set_boot_id(0);
     server.set_incarnation(state.next_id++);
   }
-  for (auto& [file_id, file] : state.files) file.placement.epoch += kRestoreEpochGap;
+  for (auto& [file_id, file] : state.files) {
+    file.placement.epoch += kRestoreEpochGap;
+    // An abort record would take a version that one mirror may have given to a later commit.
+    file.aborted_layout_ids.clear();
+  }
   state.settings.set_time_ceiling(state.settings.time_ceiling() + kRestoreTimeGap.count());
   return serialize_snapshot(state);
 }

@@ -188,6 +188,9 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
     if (version > stripe->version) {
       stripe->version = version;
       ++file->change_count;
+      const uint32_t stripe_index = change.stripes(index);
+      effects_.changed_stripes.push_back(
+          {file->id, stripe_index, file->placement.stripes[stripe_index]});
     }
     const auto kept_count = std::min<uint64_t>(stripe->version - version, stripe->records.size());
     stripe->records = {stripe->records.end() - kept_count, stripe->records.end()};

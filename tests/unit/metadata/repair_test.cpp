@@ -138,6 +138,17 @@ TEST_F(RepairTest, KeepsRecordsOfStripeWithTooFewReplicas) {
   EXPECT_THAT(victim_.files[file_id][0].record_kinds, testing::ElementsAre(pb::RECORD_ABORT));
 }
 
+TEST_F(RepairTest, VersionOfReplicaThatIsAheadReachesItsMirror) {
+  pb::ReplicaReport report;
+  report.set_file_id(write_file("/file"));
+  report.set_durable_version(4);
+  simulator_.run_for(1s);
+  const auto replicas = get_placement("/file").stripes[0].replicas;
+  get_data_server(replicas[0].server_id).queue_report(report);
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_data_server(replicas[1].server_id).files[report.file_id()][0].update.version(), 4);
+}
+
 TEST_F(RepairTest, OneStalledDiskIsFailureAndManyAreLoad) {
   for (FakeDataServer& server : data_servers_) server.stall_start_time = server.node.get_time();
   simulator_.run_for(5s);
