@@ -35,3 +35,34 @@ into the conntrack mark, and an input rule drops by mark and port. Dropping on o
 
 SIGKILL keeps the page cache, so it cannot show a missing `fdatasync`. `EXT4_IOC_SHUTDOWN` without a
 log flush, on a loop device per data server, discards unsynced data and directory entries.
+
+## Which defects the checks detect
+
+Each mechanism was disabled in a private build, one at a time, and the history with concurrent faults
+ran once (about 2.5 minutes on a loaded machine).
+
+| Disabled | Result |
+| --- | --- |
+| The data server's epoch check | `fence`, 35 violations |
+| The data server's expiry check | `fence`, 12 |
+| `min_version` of READ | `writable-read` 96, `append` 46, `saved-write` 13, `monotonic-read` 1 |
+| The flush round of SYNCREAD | `writable-read` 134, `write-order` 2 |
+| The ordering wait of a write | `saved-write`, 21 |
+| The error for lost writes | `saved-write` 5, `append` 3, `writable-read` 1 |
+| `fdatasync` before the acknowledgement | The power loss test: stripes stay degraded |
+| The stale-grant barrier | **Not detected.** The data servers refuse the stale ticket anyway, and one TCP connection rarely reorders a grant and a recall. |
+| `may_stamp` during grace | **Not detected.** It needs a writer that still stamps with the old term's clock and overwrites a new-term write; the simulator can produce that on purpose. |
+
+The lease check at commit was not disabled: expiry removes the layout, so no single check stands for it.
+
+## Findings and wrong guesses
+
+- `scrub --wait` gave up during a cold start, because a new term reports every data server as down
+  until it has registered again. It now waits 5 s.
+- Four of the first scenario failures were wrong expectations: a data server rightly refuses to start
+  with a damaged `identity` file, `cluster start` of an empty etcd member rightly blocks without a
+  quorum, the trial run of a rolled-back member reports the rollback as a panic, and a restore cannot
+  keep commits whose records had not reached the replicas.
+- Killing a client that is blocked on a mount, and waiting for it before the unmount, hangs the cleanup.
+- Opening 50,000 layouts from one client, one after another, did not finish in 250 s on a busy disk.
+  With 200 clients, group commit makes the whole scenario take about 30 s.
