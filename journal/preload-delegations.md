@@ -39,6 +39,8 @@ the descriptor) must still see its writes, and must commit them where the mount 
   other writer. A 4 KiB write then takes 2.7 us, against 14 us through FUSE and more than 200 us with
   the ordering wait.
 - **A threshold of 4 MiB.** Shells, git and MPI's lock-test files never start a client.
+  With 32 ranks and 4 files that left the first 512 MiB of a checkpoint on FUSE, so a process that has
+  a client now needs only 256 KiB for each further file. That gain has not been timed.
 - **The library's own descriptors.** A shell's `exec 5>file` would have redirected a data server
   connection into the file. They are moved to 300 and above, and a `close` or `dup2` on one first
   stops the client.

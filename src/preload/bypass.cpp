@@ -18,6 +18,8 @@ namespace {
 
 // A delegation costs a lease and a layout, so a file gets one only after this much traffic.
 constexpr uint64_t kDefaultThreshold = 4 * kMiB;
+// Once the process has its lease, a delegation costs only an open and a close.
+constexpr uint64_t kThresholdDivisorWithLease = 16;
 constexpr const char* kThresholdVariable = "LEASEFS_PRELOAD_THRESHOLD";
 constexpr size_t kMaxCallSize = 0x7ffff000;  // The kernel shortens longer calls.
 
@@ -134,7 +136,9 @@ std::shared_ptr<DelegatedFile> find_delegated_file(const FileKey& key) {
 }
 
 std::shared_ptr<DelegatedFile> acquire_if_busy(const Transfer& transfer, const FileKey& key) {
-  static const uint64_t threshold = read_threshold();
+  static const uint64_t first_threshold = read_threshold();
+  const uint64_t threshold =
+      first_threshold / (started_table == nullptr ? 1 : kThresholdDivisorWithLease);
   if (!traffic_counters.add_call(key.inode, transfer.byte_count, threshold)) return nullptr;
   if (!is_on_fuse(transfer.descriptor)) return nullptr;
   DelegationTable* table = find_or_start_table();

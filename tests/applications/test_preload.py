@@ -54,8 +54,12 @@ def test_busy_file_bypasses_the_mount(cluster):
         assert cluster.get_status()["client_count"] == 1
         assert execute_line(interpreter, "os.write(descriptor, bytes(4 << 20))") == "ok"
         assert cluster.get_status()["client_count"] == 2
+        for call in ["other = os.open(sys.argv[1] + '2', os.O_WRONLY | os.O_CREAT)",
+                     "os.write(other, bytes(256 << 10))"]:
+            assert execute_line(interpreter, call) == "ok"
         with pause_process(mount.process.pid):
-            for call in ["os.write(descriptor, b'dir')", "os.pwritev(descriptor, [b'ect'], -1)",
+            for call in ["os.write(other, b'x')", "os.write(descriptor, b'dir')",
+                         "os.pwritev(descriptor, [b'ect'], -1)",
                          "assert os.preadv(descriptor, [bytearray(9)], 0) == 9"]:
                 assert execute_line(interpreter, call) == "ok"
     assert cluster.get_status()["client_count"] == 1
