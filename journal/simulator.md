@@ -26,7 +26,7 @@ first 36 seeds fail.
 ## Choices
 
 - **One process per seed.** An abort or a sanitizer report names its seed, and the logger may be global.
-- **Subsets of faults and calls per seed.** With all 31 faults enabled each occurs less than once per run.
+- **Subsets of faults and calls per seed.** With all 32 faults enabled each occurs less than once per run.
   The lost abort record below needed the same disk to be rolled back again and again.
 - **Tolerable runs.** When faults may outlast a lease, any call may fail, and needless data loss looks
   legal. In 30% of the seeds faults are short and sequential and no call may fail. Only these seeds could
@@ -53,16 +53,32 @@ All 28 scripted scenarios passed on their first run. The random runs found these
 | Client | An OPEN waited for the recall of the orphan of an earlier OPEN, which waited for the OPEN | 1 of 4,000 |
 | Client | One slow clock probe left the interval wider than the lease, and nothing probed again | 1 of 2,000 |
 | Client | A waiting lock request got EBADF after a revocation | 4 of 15,000 |
+| RPC | A running callback kept the channel of a destroyed metadata link open; its close callback then used freed memory | 1 of 19,000 |
 
 ## Wrong guesses
 
-Three checks demanded more than the promises do, and were corrected:
+Four checks demanded more than the promises do, and were corrected:
 
 - The recall of a client was taken to void the tickets of its closed handles. It covers open layouts.
 - An exclusive ticket was taken to conflict with a shared grant after its holder had downgraded to a
   shared layout. It then permits nothing that the holder does not still have.
 - A drain was taken to end with the undrain that follows it. Operator requests are not exactly-once, so a
   duplicated frame can start it again; the recovery checks now repeat the undrain.
+- Every request that was answered as applied was taken to need current incarnations. A late duplicate of
+  a refused request is answered as applied once its successor has committed the transaction.
+
+## Mutants
+
+[docs/testing.md](../docs/testing.md) has the current table. In the first run of 300 seeds each, two of
+the nine mutations were caught only by their scenarios:
+
+| Mutation | Why the seeds missed it | Change | Failing seeds afterwards |
+| --- | --- | --- | --- |
+| No incarnation check at commit | The replica repairs itself from its peer, so only a second loss would show it | Check the listed incarnations on the frames | 20 of 285 |
+| Stamps allowed during grace | It needs overlapping writes by a client that has heard of the new term and one that has not, both committed, then read | A fault that blocks one client during a failover | Still 0 of 500 |
+
+Removing the lease check at commit alone changes nothing, because expiry also removes the layout. The
+mutation therefore acknowledges the commit of an unknown layout as well.
 
 ## The Spin model
 
