@@ -26,13 +26,15 @@ def list_copied_byte_counts(cluster):
     return [int(server["copied_bytes"]) for server in status["data_servers"]]
 
 
-def corrupt_bytes(cluster, node, stored_bytes):
-    """Flips a bit where the disk holds `stored_bytes`, and restarts the node to drop its cache."""
-    cluster.kill_nodes(node)
-    assert cluster.flip_bits(
-        node, lambda data: [data.find(stored_bytes)] if stored_bytes in data else [])
-    cluster.start_node(node)
-    cluster.wait_for_server_state(node, "up")
+def corrupt_bytes(cluster, nodes, stored_bytes):
+    """Flips a bit of `stored_bytes` on each disk, while none of the nodes can repair another."""
+    cluster.kill_nodes(*nodes)
+    for node in nodes:
+        assert cluster.flip_bits(
+            node, lambda data: [data.find(stored_bytes)] if stored_bytes in data else [])
+    cluster.start_nodes(nodes)
+    for node in nodes:
+        cluster.wait_for_server_state(node, "up")
 
 
 @pytest.mark.parametrize("fail_node", [
@@ -110,7 +112,7 @@ def test_flipped_bit_is_repaired(cluster, detector):
     files = ExpectedFiles(cluster).write_files(count=1)
     stored_bytes = bytes(files.contents["/file0"][5000:5032])
     node, partner = list_mirrors(cluster, "/file0")
-    corrupt_bytes(cluster, node, stored_bytes)
+    corrupt_bytes(cluster, [node], stored_bytes)
     if detector == "scrub":
         cluster.run_command("scrub", "--wait")
     else:
@@ -150,8 +152,11 @@ def test_server_with_a_damaged_identity_refuses_to_start(cluster):
 def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directory):
     files = ExpectedFiles(cluster).write_files(count=1)
     content = files.contents["/file0"]
-    for node in list_mirrors(cluster, "/file0"):
-        corrupt_bytes(cluster, node, bytes(content[5000:5032]))
+    cluster.run_command("fsck")  # Waits until every replica has applied the commit.
+    nodes = list_mirrors(cluster, "/file0")
+    for node in nodes:
+        cluster.stop_node(node)
+    corrupt_bytes(cluster, nodes, bytes(content[5000:5032]))
     client = cluster.start_client()
     file = client.open_file("/file0")
     with expect_error() as caught:
@@ -164,6 +169,16 @@ def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directo
     result = cluster.run_command("get", "/file0", work_directory / "output", check=False)
     assert result.returncode != 0 and "file0" in result.stderr
     assert cluster.run_command("scrub", "--wait", check=False).returncode != 0
+
+
+def test_read_fails_if_both_copies_are_damaged_during_a_crash(cluster):
+    """Recovery may take the damage for a torn log tail, so the error can also be a timeout."""
+    files = ExpectedFiles(cluster).write_files(count=1)
+    stored_bytes = bytes(files.contents["/file0"][5000:5032])
+    corrupt_bytes(cluster, list_mirrors(cluster, "/file0"), stored_bytes)
+    client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="5s"))
+    with pytest.raises(ClientError, match=r"bytes 4999 to 5999 of file \d+"):
+        client.open_file("/file0").read(4999, 1000)
 
 
 def test_commit_waits_or_fails_with_too_few_servers(start_cluster):

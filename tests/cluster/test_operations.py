@@ -152,26 +152,34 @@ def test_du_sums_a_directory_tree(cluster):
     assert re.search(r"\b1234\b", cluster.run_command("du", "/a", "--json").stdout)
 
 
-def test_file_written_after_the_backup_accepts_writes_after_the_restore(cluster, work_directory):
-    files = ExpectedFiles(cluster).write_files(count=3)
+def test_mirrors_converge_after_a_restore_and_accept_writes(start_cluster, work_directory):
+    """At the restore, ds1 is ahead of the backup and ds0 is not."""
+    cluster = start_cluster(data_servers=2)
+    files = ExpectedFiles(cluster).write_files(count=1, size=3 * MIB)
     arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
     cluster.run_command("metadata", "backup", *arguments)
-    for offset in range(3):
-        files.write_range("/file0", offset, 3 * MIB)
+    cluster.copy_disk("ds0")
+    cluster.start_node("ds0")
+    versions = [bytes(files.contents["/file0"])]
+    for _ in range(3):
+        versions.append(bytes(files.write_files(count=1, size=3 * MIB).contents["/file0"]))
     cluster.run_command("fsck")  # Waits until every replica has applied the commits.
-    ExpectedFiles(cluster).write_range("/later", 0, 4 * MIB)
+    cluster.stop_node("ds1")
 
     cluster.kill_nodes(*cluster.list_nodes())
+    cluster.restore_disk("ds0")
     for node in cluster.list_nodes("etcd"):
         cluster.wipe_disk(node)
         cluster.run_command("etcd", "init", "--config", cluster.directory / node / "config.toml")
     cluster.start_nodes(cluster.list_nodes("etcd"))
     cluster.run_command("metadata", "restore", *arguments)
     cluster.start_all_nodes()
-    files.verify_files()
-    assert cluster.start_client().list_directory("") == list(files.contents)
+    content = cluster.start_client().read_file("/file0")
+    for unit in (slice(offset, offset + MIB) for offset in range(0, 3 * MIB, MIB)):
+        assert any(content[unit] == version[unit] for version in versions), unit
 
-    files.write_range("/file0", 200, 3 * MIB)
+    files.contents["/file0"] = bytearray(content)
+    files.write_range("/file0", 200, MIB)
     files.write_range("/new", MIB, MIB)
     files.verify_without_each_server()
     cluster.run_command("fsck")
