@@ -43,6 +43,12 @@ void LayoutEncoder::encode_state(const Layout& layout, pb::Layout& message) {
   message.set_ticket_expiry(expiry);
 }
 
+void LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
+  encode_state(layout, state_);
+  auto& fields = *pb::Lease::GetReflection()->MutableUnknownFields(&lease);
+  state_.SerializeToString(fields.AddLengthDelimited(pb::Lease::kLayoutsFieldNumber));
+}
+
 void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message) {
   encode_state(layout, message);
   const File& file = term_.state.files.at(layout.file_id);

@@ -3,6 +3,7 @@
 
 #include "metadata/grace.h"
 #include "metadata/recalls.h"
+#include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
@@ -12,6 +13,10 @@ class LayoutEncoder {
 
   // Sets everything but the placement and the view.
   void encode_state(const Layout& layout, pb::Layout& message);
+  // Adds the result of encode_state() to `lease` in serialized form, so only the receiver sees it
+  // in layouts(). Thousands of replies are sent in one callback when a journal entry is durable,
+  // and must not delay the next entry by serializing and destroying a message per layout.
+  void append_state(const Layout& layout, pb::Lease& lease);
   // Also sets the view, and the placement unless `known_epoch` is the current one.
   void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
 
@@ -29,7 +34,9 @@ class LayoutEncoder {
   const Sessions& sessions_;
   const Recalls& recalls_;
   const Grace& grace_;
-  pb::Ticket ticket_;  // Reused, so that RENEW allocates less.
+  // Both are reused, so that RENEW allocates less.
+  pb::Ticket ticket_;
+  pb::Layout state_;
   // For files with several layouts.
   absl::flat_hash_map<FileId, pb::Placement> placement_cache_;
 };
