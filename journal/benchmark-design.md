@@ -40,3 +40,20 @@ machines must not have.
 Shifting the decomposition among the same clients cannot guarantee that no client reads its own bytes:
 with strided writes, every large read contains some. So each rank disconnects and verifies as a new
 client, which then writes the next repeat.
+
+## What the first large runs found
+
+All of these ran on a machine that other work kept fully busy, so CPU times are more reliable than
+durations, and most figures are from one run.
+
+| Symptom | Cause | Change tried | Result |
+| --- | --- | --- | --- |
+| 16,000 clients cannot connect within 30 s | One accept per turn of a busy I/O thread overflowed the listen backlog 28,000 times | Drain the backlog | No overflow; connected in 7 s |
+| An overloaded metadata server gets more load | Each waiting client probes it four times a second | Scale the delays with the probe round trip | Client CPU from 197 and 237 s to 121 s |
+| `malloc` is 15% of the metadata server's profile | glibc's allocator | jemalloc; mimalloc | Server CPU from 57 s to 39 s; to 50 s |
+| A killed job with 42,000 layouts adds 630 MiB | An abort record per layout and stripe | See [batched-aborts.md](batched-aborts.md) | |
+| Unplanned takeovers above 400,000 layouts | RENEW costs 2 to 5 us per layout, under the runtime's mutex | Serialize each layout at once, and let a starved thread take the mutex first | No client expired, against 2,500 before; still four unplanned takeovers |
+
+The last two changes were not measured separately under overload. I guessed that allocation dominated
+RENEW, but serializing at once saved no CPU time by itself: the cost is cache misses. Only a renewal
+whose cost does not grow with the number of layouts would remove that limit.

@@ -10,6 +10,7 @@ constexpr const char* kFailoverPhase = "failover";
 constexpr const char* kClosePhase = "close";
 constexpr const char* kOutageSample = "outage_s";
 constexpr const char* kReclaimSample = "reclaim_s";
+constexpr const char* kTakeoverSample = "takeover_count";
 constexpr Duration kWarmUpDuration = 1s;
 constexpr Duration kStatusInterval = 20ms;
 // Not a multiple of the stripe unit, so that the writers' regions start in all stripes.
@@ -58,6 +59,7 @@ class FailoverProgram {
     }
     WriteLoad probe = create_load(rank, client_count_);
     RETURN_IF_ERROR(probe.open_file(get_path(0)));
+    ASSIGN_OR_RETURN(const auto initial, rank.get_target().get_admin_client().get_status());
     for (const char* phase : {kOpenPhase, kUntimedPhase, kFailoverPhase}) rank.begin_phase(phase);
     std::this_thread::sleep_for(kWarmUpDuration);
 
@@ -73,6 +75,8 @@ class FailoverProgram {
 
     rank.begin_phase(kClosePhase);
     RETURN_IF_ERROR(close_and_verify(rank, probe));
+    ASSIGN_OR_RETURN(const auto after, rank.get_target().get_admin_client().get_status());
+    rank.record_sample(kTakeoverSample, after.term() - initial.term());
     for (uint64_t index = 0; index < get_file_count(0); ++index) {
       RETURN_IF_ERROR(rank.get_client().remove_file(get_path(index)));
     }
@@ -117,6 +121,7 @@ Json summarize_run(const RunRecord& record) {
   const Distribution commits = record.get_first_phase(kClosePhase).get_samples(kRecordSample);
   return {{kOutageSample, record.get_samples(kOutageSample).get_max()},
           {kReclaimSample, record.get_samples(kReclaimSample).get_max()},
+          {kTakeoverSample, static_cast<uint64_t>(record.get_samples(kTakeoverSample).get_max())},
           {"commit_count", commits.get_count()},
           {"commit_p50_s", commits.get_percentile(50)},
           {"commit_max_s", commits.get_max()},
