@@ -9,9 +9,9 @@
 namespace leasefs {
 
 // RECORD_COMMIT:   batches 0 to batch_count - 1 of transaction `argument` of layout `subject`
-// become
-//                  visible.
-// RECORD_ABORT:    the uncommitted batches of layout `subject`, present and future, are discarded.
+//                  become visible.
+// RECORD_ABORT:    the uncommitted batches, present and future, of the layouts with ids from
+//                  `subject` to max(subject, argument) inclusive are discarded.
 // RECORD_TRUNCATE: visible bytes at or beyond offset `subject` are discarded, and tickets below
 //                  epoch `argument` are refused from then on.
 struct StripeRecord {
