@@ -38,6 +38,10 @@ MetadataLink::MetadataLink(Runtime& runtime, Network& network, Options options)
   scope_.spawn(maintain_channel());
 }
 
+MetadataLink::~MetadataLink() {
+  if (channel_) channel_->close();
+}
+
 ChannelPointer MetadataLink::get_channel() const {
   return is_established_ && channel_->is_open() ? channel_ : nullptr;
 }

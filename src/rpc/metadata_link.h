@@ -22,6 +22,8 @@ class MetadataLink {
   };
 
   MetadataLink(Runtime& runtime, Network& network, Options options);
+  // Closes the channel, which a running callback may keep alive.
+  ~MetadataLink();
 
   // Sends `request` until it gets an outcome: again after kRetryLater, and again on each new
   // channel. After `timeout`, fails with kTimeout and the last cause in the message.

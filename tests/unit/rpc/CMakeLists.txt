@@ -1,1 +1,1 @@
-leasefs_add_test(rpc leasefs_rpc)
+leasefs_add_test(rpc leasefs_rpc leasefs_simulation)
