@@ -197,7 +197,9 @@ struct ScrubTotals {
 
 Status scrub_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(const auto reply, admin_client->call<pb::StartScrub>({}));
+  pb::StartScrub::Request request;
+  request.set_bytes_per_second(options.rate);
+  ASSIGN_OR_RETURN(const auto reply, admin_client->call<pb::StartScrub>(request));
   if (!options.should_wait) {
     cluster.print_result({{"scrub_id", reply.scrub_id()}});
     return {};
@@ -230,15 +232,11 @@ Status scrub_cluster(ClusterConnection& cluster, const OperatorOptions& options)
                     absl::StrJoin(totals.skipped_servers, ", "));
 }
 
-void add_wait_option(const ClientCommand<OperatorOptions>& target) {
+void add_background_options(const ClientCommand<OperatorOptions>& target,
+                            const std::string& rate_description) {
   target.command.add_flag("--wait", target.options.should_wait,
                           "Show progress and the remaining time until it is done");
-}
-
-void add_copy_options(const ClientCommand<OperatorOptions>& target) {
-  add_wait_option(target);
-  add_size_option(target.command, "--rate", target.options.rate,
-                  "Bytes per second that each server copies, for all later moves");
+  add_size_option(target.command, "--rate", target.options.rate, rate_description);
 }
 
 }  // namespace
@@ -260,16 +258,22 @@ void add_operator_commands(CLI::App& app) {
   auto drain =
       add_client_command(app, "drain", "Move every replica off a data server", set_draining<true>);
   drain.command.add_option("NODE", drain.options.subject, "Data server")->required();
-  add_copy_options(drain);
+  const std::string copy_rate_description =
+      "Bytes per second that each server copies, for all later moves";
+  add_background_options(drain, copy_rate_description);
 
   auto undrain = add_client_command(app, "undrain", "Let a data server receive replicas again",
                                     set_draining<false>);
   undrain.command.add_option("NODE", undrain.options.subject, "Data server")->required();
 
-  add_copy_options(add_client_command(app, "rebalance", "Even out the usage of the data servers",
-                                      rebalance_cluster));
-  add_wait_option(add_client_command(app, "scrub", "Verify and repair the checksums of all data",
-                                     scrub_cluster));
+  add_background_options(
+      add_client_command(app, "rebalance", "Even out the usage of the data servers",
+                         rebalance_cluster),
+      copy_rate_description);
+  add_background_options(
+      add_client_command(app, "scrub", "Verify and repair the checksums of all data",
+                         scrub_cluster),
+      "Bytes per second that each server reads; no limit by default");
 }
 
 }  // namespace leasefs::cli

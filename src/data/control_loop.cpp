@@ -231,6 +231,7 @@ void ControlLoop::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   for (const pb::Fence& fence : reply.fences()) server_.admission.apply_fence(fence);
   server_.admission.extend_service(reply.term(), reply.serve_until());
   server_.write_load.set_copy_limit(reply.copy_bytes_per_second());
+  server_.write_load.set_scrub_limit(reply.scrub_bytes_per_second());
   if (is_ready_ && reply.scrub_id() != 0 && reply.scrub_id() != requested_scrub_id_) {
     requested_scrub_id_ = reply.scrub_id();
     scrub_requested_.notify_all();

@@ -64,8 +64,7 @@ Duration WriteLoad::get_latency() const {
   return (window_.total_latency + previous_window_.total_latency) / write_count;
 }
 
-double WriteLoad::get_background_rate(bool is_copy) const {
-  const double limit = is_copy ? copy_bytes_per_second_ : 0;
+double WriteLoad::get_background_rate(double limit) const {
   const bool is_writing =
       window_.number > 0 &&
       (backlog_bytes_ > 0 || runtime_.get_time() - last_event_time_ < kQuietDelay);
@@ -75,17 +74,21 @@ double WriteLoad::get_background_rate(bool is_copy) const {
 }
 
 Task<> WriteLoad::pace_maintenance(uint64_t byte_count) {
-  return pace(maintenance_debt_, byte_count, false, [] { return false; });
+  return pace(maintenance_debt_, byte_count, [] { return false; });
+}
+
+Task<> WriteLoad::pace_scrub(uint64_t byte_count) {
+  co_await pace(scrub_debt_, byte_count, [] { return false; });
+  co_await pace_maintenance(byte_count);
 }
 
 Task<> WriteLoad::pace_copy(uint64_t byte_count, std::function<bool()> is_urgent) {
-  return pace(copy_debt_, byte_count, true, std::move(is_urgent));
+  return pace(copy_debt_, byte_count, std::move(is_urgent));
 }
 
-Task<> WriteLoad::pace(Debt& debt, uint64_t byte_count, bool is_copy,
-                       std::function<bool()> is_urgent) {
+Task<> WriteLoad::pace(Debt& debt, uint64_t byte_count, std::function<bool()> is_urgent) {
   while (!is_urgent()) {
-    const double rate = get_background_rate(is_copy);
+    const double rate = get_background_rate(debt.rate_limit);
     const LocalTime now = runtime_.get_time();
     debt.byte_count -= rate * convert_to_seconds(now - std::exchange(debt.time, now));
     if (rate == 0 || debt.byte_count <= 0) {

@@ -22,11 +22,15 @@ class WriteLoad {
   [[nodiscard]] Duration get_latency() const;
 
   // The limit for copies that are not urgent; 0 for none.
-  void set_copy_limit(uint64_t bytes_per_second) { copy_bytes_per_second_ = bytes_per_second; }
-  [[nodiscard]] uint64_t get_copy_limit() const { return copy_bytes_per_second_; }
+  void set_copy_limit(uint64_t bytes_per_second) { copy_debt_.rate_limit = bytes_per_second; }
+  [[nodiscard]] uint64_t get_copy_limit() const { return copy_debt_.rate_limit; }
+  // 0 for none.
+  void set_scrub_limit(uint64_t bytes_per_second) { scrub_debt_.rate_limit = bytes_per_second; }
   // Delays `byte_count` bytes of background I/O, so that it takes a small share of the disk while
   // clients write.
   Task<> pace_maintenance(uint64_t byte_count);
+  // Also applies the scrub limit.
+  Task<> pace_scrub(uint64_t byte_count);
   // Also applies the copy limit. Returns as soon as `is_urgent` does.
   Task<> pace_copy(uint64_t byte_count, std::function<bool()> is_urgent);
 
@@ -43,13 +47,14 @@ class WriteLoad {
   struct Debt {
     double byte_count = 0;
     LocalTime time;
+    uint64_t rate_limit = 0;  // Bytes per second; 0 for none.
   };
 
   void advance_time();
   void update_throughput();
-  Task<> pace(Debt& debt, uint64_t byte_count, bool is_copy, std::function<bool()> is_urgent);
+  Task<> pace(Debt& debt, uint64_t byte_count, std::function<bool()> is_urgent);
   // 0 for no limit.
-  [[nodiscard]] double get_background_rate(bool is_copy) const;
+  [[nodiscard]] double get_background_rate(double limit) const;
 
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
@@ -58,8 +63,8 @@ class WriteLoad {
   Window previous_window_;
   LocalTime window_start_time_;
   LocalTime last_event_time_;
-  uint64_t copy_bytes_per_second_ = 0;
   Debt copy_debt_;
+  Debt scrub_debt_;
   Debt maintenance_debt_;
 };
 

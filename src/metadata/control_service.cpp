@@ -37,6 +37,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
   fences_.encode_pending_fences(server_id, *reply.mutable_fences());
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());
+  reply.set_scrub_bytes_per_second(term_.state.settings.scrub_bytes_per_second());
   return reply;
 }
 

@@ -100,12 +100,13 @@ Result<pb::Rebalance::Reply> OperatorService::start_rebalance(
   return {};
 }
 
-Result<pb::StartScrub::Reply> OperatorService::start_scrub(
-    const Caller& /*caller*/, const pb::StartScrub::Request& /*request*/) {
+Result<pb::StartScrub::Reply> OperatorService::start_scrub(const Caller& /*caller*/,
+                                                           const pb::StartScrub::Request& request) {
   stored::Record record;
   stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =
       term_.state.settings;
   settings.set_scrub_id(term_.allocate_id(record));
+  settings.set_scrub_bytes_per_second(request.bytes_per_second());
   pb::StartScrub::Reply reply;
   reply.set_scrub_id(settings.scrub_id());
   term_.write_record(std::move(record));

@@ -125,3 +125,12 @@ def test_scrub_names_a_server_that_stays_down(cluster):
     cluster.kill_nodes("ds1")
     cluster.wait_for_server_state("ds1", "down")
     assert "ds1" in get_error(cluster, "scrub", "--wait")
+
+
+def test_scrub_obeys_its_rate_until_another_scrub_lifts_it(cluster):
+    cluster.start_client().write_file("/file", random.randbytes(40 * MIB))
+    limited_scrub = cluster.start_command("scrub", "--wait", "--rate=1K")
+    with pytest.raises(subprocess.TimeoutExpired):
+        limited_scrub.wait(3)
+    assert cluster.run_json_command("scrub", "--wait")["checked_bytes"] >= 80 * MIB
+    assert limited_scrub.wait(60) == 0

@@ -169,6 +169,18 @@ TEST_F(CopyTest, ScrubRepairsPayloadsAndDescriptors) {
   expect_complete_copy(1, 0);
 }
 
+TEST_F(CopyTest, ScrubObeysItsRateLimit) {
+  for (int i = 0; i < 4; ++i) commit_bytes(i * 6 * kMiB, 6 * kMiB);
+  const auto measure_scrub = [&](uint64_t bytes_per_second) {
+    metadata_.scrub_bytes_per_second = bytes_per_second;
+    const int64_t start_time = metadata_.get_time();
+    EXPECT_GE(run_scrub(0).checked_bytes(), 24 * kMiB);
+    return Duration(metadata_.get_time() - start_time);
+  };
+  EXPECT_GE(measure_scrub(kMiB), 19s);
+  EXPECT_LE(measure_scrub(0), 3s);
+}
+
 TEST_F(CopyTest, ScrubReportsCorruptionThatNoPeerCanRepair) {
   commit_bytes(0, kMiB);
   for (const size_t host : {0, 1}) hosts_[host].disk.flip_bit(kLogName, kFirstPayloadPosition);

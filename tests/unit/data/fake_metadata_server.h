@@ -41,6 +41,7 @@ class FakeMetadataServer {
   uint64_t trimmed_version = 0;
   uint64_t scrub_id = 0;
   uint64_t copy_bytes_per_second = 0;
+  uint64_t scrub_bytes_per_second = 0;
   std::map<std::string, DataServerState> servers;
 
  private:
