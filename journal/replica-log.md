@@ -37,10 +37,13 @@ position is corruption; damage after it is a torn tail. Only the tail's payloads
 
 The writer cuts the log back to its durable size instead of reloading it, because a reload would read
 pages that the failed sync marked clean. The store stays in memory and readable, which matters when it
-is the last copy. One gap remains: if the process is killed between the failed sync and the truncation,
-recovery can accept blocks that only the page cache has; after a later power loss they show up as
-corruption and are repaired from a peer. Rewriting the tail at recovery would close the gap but would
-rewrite acknowledged blocks after every crash, which is the more common risk.
+is the last copy.
+
+If the process is killed between the failed sync and the truncation, recovery reads blocks that only
+the page cache has, and a later power loss corrupts an acknowledged batch. At first this gap was
+accepted, for fear of rewriting acknowledged blocks after every crash. That was wrong: a torn rewrite of
+identical bytes changes nothing. Recovery now rewrites the groups that no later group proves durable,
+which it reads anyway. Dropping the page cache with `posix_fadvise` was rejected because it is advisory.
 
 ## Checksums in memory
 

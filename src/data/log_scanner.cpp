@@ -102,21 +102,26 @@ Task<Status> LogScanner::remove_torn_tail(ScannedLog& log, uint64_t durable_size
     const uint64_t group_end = group->header.position + group->header.size;
     if (group_end <= durable_size) continue;
     if (group->header.position != log.end_position) break;
-    const Status status = co_await verify_payloads(*group);
-    if (has_error(status, ErrorCode::kCorrupt)) break;
-    CO_RETURN_IF_ERROR(status);
+    const Result<Buffer> blocks = co_await read_verified_group(*group);
+    if (has_error(blocks, ErrorCode::kCorrupt)) break;
+    if (!blocks) co_return tl::unexpected(blocks.error());
+    // A failed sync marks pages as clean, so no later sync would write them to the medium.
+    const Buffer aligned_blocks = Buffer::copy_from(blocks->get_view());
+    CO_RETURN_IF_ERROR(co_await storage_.await_operation(
+        file_.file->write(group->header.position, {aligned_blocks})));
     log.end_position = group_end;
   }
   log.groups.erase(group, log.groups.end());
   co_return Status();
 }
 
-Task<Status> LogScanner::verify_payloads(const Group& group) {
-  CO_RETURN_IF_ERROR(co_await read_bytes(group.header.position, group.header.size, 0));
+Task<Result<Buffer>> LogScanner::read_verified_group(const Group& group) {
+  CO_ASSIGN_OR_RETURN(Buffer blocks,
+                      co_await read_bytes(group.header.position, group.header.size, 0));
   for (int i = 0; i < group.descriptor.entries_size(); ++i) {
     CO_RETURN_IF_ERROR(co_await read_payload(group, i));
   }
-  co_return Status();
+  co_return blocks;
 }
 
 Task<Result<Buffer>> LogScanner::read_payload(const Group& group, int entry_index) {

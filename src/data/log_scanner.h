@@ -14,7 +14,7 @@ struct ScannedLog {
 
 // A position is proved durable by the header's sealed_size or by a later group's durable_size.
 // Before that position an invalid region is corruption and is skipped. From it on, payloads are
-// verified too, and the first invalid group ends the log.
+// verified too, each intact group is written again, and the first invalid group ends the log.
 class LogScanner {
  public:
   LogScanner(Storage& storage, OpenedFile file) : storage_(storage), file_(std::move(file)) {}
@@ -25,7 +25,7 @@ class LogScanner {
   // True if read_header() returned the header as it is stored.
   [[nodiscard]] bool is_header_intact() const { return is_header_intact_; }
 
-  // Scans from header.replay_position. Fails only on a read error.
+  // Scans from header.replay_position. Fails only on a disk error.
   Task<Result<ScannedLog>> scan_groups(LogHeader header);
   // Returns the payload of entry `entry_index`. Fails with kCorrupt on a checksum mismatch.
   Task<Result<Buffer>> read_payload(const Group& group, int entry_index);
@@ -36,7 +36,8 @@ class LogScanner {
   Task<Result<Group>> read_group(LogIdentity identity, uint64_t position, size_t readahead_size);
   // Returns the first position from `position` on that has a group header, or the file's size.
   Task<Result<uint64_t>> find_group(LogIdentity identity, uint64_t position);
-  Task<Status> verify_payloads(const Group& group);
+  // Returns the blocks of `group`. Fails with kCorrupt on a checksum mismatch in a payload.
+  Task<Result<Buffer>> read_verified_group(const Group& group);
   Task<Status> remove_torn_tail(ScannedLog& log, uint64_t durable_size);
 
   Storage& storage_;

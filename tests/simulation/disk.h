@@ -12,6 +12,8 @@ struct DiskOptions {
   uint64_t capacity_bytes = 1024 * kGiB;
   // The probability that an operation fails with kIo. A failed write or sync has a partial effect.
   double error_probability = 0;
+  // Reads that include this offset of any file fail with kIo, as for a bad sector.
+  std::optional<uint64_t> unreadable_offset;
 };
 
 class SimulatedDisk : public Disk {
@@ -29,7 +31,9 @@ class SimulatedDisk : public Disk {
 
   // Operations in flight take effect partly or not at all; unsynced changes stay unsynced.
   void kill_process();
-  // Also keeps only a random subset of the unsynced blocks and directory operations.
+  // As kill_process(), where no operation in flight takes effect.
+  void discard_operations() { operations_.clear(); }
+  // As kill_process(), and keeps only a random subset of the unsynced blocks and directory changes.
   void lose_power();
   void restore_snapshot(const Snapshot& snapshot);
   void wipe_files() { restore_snapshot({}); }

@@ -248,6 +248,29 @@ TEST(ReplicaStoreCrashTest, FirstAcknowledgementMakesLogNameDurable) {
   }
 }
 
+// The process is killed before it can truncate the blocks that only the page cache holds.
+TEST(ReplicaStoreCrashTest, BatchRecoveredAfterFailedSyncSurvivesPowerLoss) {
+  StoreFixture fixture;
+  fixture.commit_append(100);
+  const uint64_t durable_size = fixture.get_log_size();
+  const std::string bytes = generate_bytes(100000, 2);
+  Future<Status> write = fixture.start_write(2, fixture.content.size(), bytes);
+  fixture.simulator.run_until([&] { return fixture.disk.get_used_bytes() > durable_size; });
+  fixture.disk.get_options().error_probability = 1;
+  fixture.simulator.run_until([&] { return !fixture.store->get_log().get_status(); });
+  fixture.disk.get_options().error_probability = 0;
+  fixture.store.reset();
+  fixture.node.crash();
+  fixture.disk.discard_operations();
+  fixture.open_store();
+
+  ASSERT_TRUE(fixture.apply_commit(2));
+  get_value(fixture.simulator.run_task(fixture.store->sync_records()));
+  fixture.content += bytes;
+  fixture.restart_after_power_loss();
+  EXPECT_TRUE(has_bytes(fixture.read_content(), fixture.content));
+}
+
 // Runs random writes, commits, snapshots and seals up to a random instant, then crashes.
 class CrashScenario : public StoreFixture {
  public:
@@ -265,11 +288,9 @@ class CrashScenario : public StoreFixture {
       simulator.run_for(random.draw_boolean(0.02) ? 3s : random.draw_duration({0us, 800us}));
     }
     const uint64_t durable_version = store->get_durable_version();
-    // A kill right after a failed sync could leave blocks that only the page cache has.
-    const bool must_lose_power = !store->get_log().get_status();
     scope.cancel_all();
     kill_process();
-    if (must_lose_power || random.draw_boolean()) disk.lose_power();
+    if (random.draw_boolean()) disk.lose_power();
     disk.get_options().error_probability = 0;
     open_store();
     get_value(simulator.run_task(storage->sync_directory()));
