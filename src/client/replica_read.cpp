@@ -101,7 +101,8 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
     const uint64_t epoch = layout.get_epoch();
     Race race{layout, read, corrupt_servers, Condition(layout.get_runtime())};
     const Candidates candidates = rank_replicas(race);
-    if (candidates.empty()) co_return make_error(ErrorCode::kCorrupt, "every replica is corrupt");
+    if (candidates.empty())
+      co_return make_error(ErrorCode::kCorrupt, "every replica is corrupt or lacks committed data");
     for (const Candidate& candidate : candidates) {
       const size_t failure_count = race.failure_count;
       race.attempts.spawn(run_attempt(race, candidate.server_id));

@@ -163,6 +163,7 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   round->update_result();
 
   Status status = make_error(ErrorCode::kNotReady, "no peer has the missing data");
+  size_t exhausted_peer_count = 0;
   for (size_t i = 0; i < assignment.peer_ids.size() && !round->is_done(); ++i) {
     while (round->offers.empty()) co_await round->offer_received.wait();
     Offer offer = std::move(round->offers.front());
@@ -170,8 +171,11 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
     const std::string name = offer.server_name;
     if (const Status outcome = co_await copy_from_peer(*round, std::move(offer)); !outcome) {
       status = make_error(outcome.error().code, "peer {}: {}", name, outcome.error().message);
+    } else {
+      ++exhausted_peer_count;
     }
   }
+  round->result.has_exhausted_peers = exhausted_peer_count == assignment.peer_ids.size();
   if (store == replica.get_store()) replica.finish_copy_round(round->result);
   co_return round->is_done() ? Status() : status;
 }
@@ -220,6 +224,7 @@ Task<Status> Copier::copy_from_peer(Round& round, Offer offer) {
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
   if (replica.is_behind() && summary.version > store.get_version()) {
     CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));
+    round.corrupt_extents = co_await store.find_corrupt_extents();
   }
   if (round.corrupt_extents.empty()) co_return Status();
   const Status status = co_await session.repair_extents(std::move(round.corrupt_extents));

@@ -126,11 +126,16 @@ Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentInde
   const ExtentIndex local = co_await collect_local_extents(staged);
   const auto index = std::make_shared<ExtentIndex>();
   Status status = co_await assemble_index(local, *index);
+  if (status && std::ranges::any_of(*index, &StoredExtent::is_lost)) {
+    target_.replica.require_copy_round();
+  }
   if (status) status = co_await target_.store.install_image(std::move(summary), index);
   if (status) {
     staged = {};
   } else {
-    for (const StoredExtent& extent : *index) staged.insert(extent);
+    for (const StoredExtent& extent : *index) {
+      if (!extent.is_lost()) staged.insert(extent);
+    }
   }
   co_return status;
 }
@@ -175,12 +180,34 @@ Task<Status> CopySession::fetch_extents(const StoredExtents& extents, ExtentInde
   co_return co_await pipeline.finish();
 }
 
+Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_extents(
+    StoredExtents& extents, ExtentIndex& fetched) {
+  while (true) {
+    pb::FetchExtents::Request request;
+    *request.mutable_extents() = encode_extents(extents);
+    CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchExtents>(request));
+    CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
+    if (parts.empty()) co_return response;
+    ExtentIndex unavailable;
+    for (const StoredExtent& part : parts) unavailable.insert(part);
+    StoredExtents lost;
+    for (const StoredExtent& extent : std::exchange(extents, {})) {
+      unavailable.match_extent(extent, lost, extents);
+    }
+    if (lost.empty()) {
+      co_return make_error(ErrorCode::kCorrupt, "the peer refused offset {}; it was not requested",
+                           parts.front().offset);
+    }
+    for (const StoredExtent& extent : lost) fetched.insert_lost(extent);
+    if (extents.empty()) co_return response;
+  }
+}
+
 Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& fetched) {
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await start_transfer(get_total_length(extents)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_available_extents(extents, fetched));
+  if (extents.empty()) co_return Status();
   const uint64_t byte_count = get_total_length(extents);
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await start_transfer(byte_count));
-  pb::FetchExtents::Request request;
-  *request.mutable_extents() = encode_extents(extents);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await call_source<pb::FetchExtents>(request));
   CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
   const auto& checksums = response.reply.chunk_checksums();
   CO_RETURN_IF_ERROR(co_await verify_payload(target_.server.storage, payload, checksums));
@@ -196,9 +223,11 @@ Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& f
 Task<Status> CopySession::repair_extents(StoredExtents extents) {
   ExtentIndex fetched;
   const Status status = co_await fetch_extents(extents, fetched);
-  if (fetched.get_extent_count() > 0) {
-    CO_RETURN_IF_ERROR(co_await target_.store.relocate_extents(fetched.find_extents(kWholeFile)));
-    target_.server.metrics.repaired_extents.Increment(fetched.get_extent_count());
+  StoredExtents repaired = fetched.find_extents(kWholeFile);
+  std::erase_if(repaired, std::mem_fn(&StoredExtent::is_lost));
+  if (!repaired.empty()) {
+    CO_RETURN_IF_ERROR(co_await target_.store.relocate_extents(repaired));
+    target_.server.metrics.repaired_extents.Increment(repaired.size());
   }
   co_return status;
 }

@@ -26,7 +26,7 @@ class CopySession {
   // Brings the store to the peer's `summary` and visible extents, and fetches only the bytes that
   // neither the store nor `staged` holds. After a failure, `staged` has those that were fetched.
   Task<Status> copy_committed_state(RecordSummary summary, ExtentIndex& staged);
-  // Replaces visible extents whose stored bytes are corrupt.
+  // Replaces visible extents whose stored bytes are corrupt, as far as the peer has them.
   Task<Status> repair_extents(StoredExtents extents);
 
   // Ends a session that was opened and not used.
@@ -49,8 +49,11 @@ class CopySession {
   Task<Status> store_batch(pb::Batch batch, Buffer payload);
   // Returns every stored extent that might be visible at a later version.
   Task<ExtentIndex> collect_local_extents(const ExtentIndex& staged);
-  // Adds the fetched extents to `fetched`.
+  // Adds the fetched extents to `fetched`, and those that the peer cannot supply as lost extents.
   Task<Status> fetch_extents(const StoredExtents& extents, ExtentIndex& fetched);
+  // Moves the unavailable parts of `extents` to `fetched`. The response has the bytes of the rest.
+  Task<Result<rpc::Response<pb::FetchExtents>>> fetch_available_extents(StoredExtents& extents,
+                                                                        ExtentIndex& fetched);
   Task<Status> transfer_extents(StoredExtents extents, ExtentIndex& fetched);
   Task<Status> assemble_index(const ExtentIndex& local, ExtentIndex& index);
 

@@ -149,17 +149,22 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   StoredExtents missing;
   for (const StoredExtent& extent : requested)
     session->index->match_extent(extent, present, missing);
-  if (!missing.empty()) {
-    co_return make_error(ErrorCode::kNotFound, "the source has other data at offset {}",
-                         missing.front().offset);
-  }
-  ReadPlan plan;
-  plan.add_extents(present);
-  CO_ASSIGN_OR_RETURN(ChecksummedData data,
-                      co_await read_transfer(session->store, std::move(plan)));
   pb::FetchExtents::Reply reply;
-  reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
-  co_return rpc::Response<pb::FetchExtents>(std::move(reply), std::move(data.buffers));
+  if (missing.empty()) {
+    const StorePointer store = session->store;
+    ReadPlan plan;
+    plan.add_extents(present);
+    Result<ChecksummedData> data = co_await read_transfer(store, std::move(plan));
+    if (data) {
+      reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),
+                                           data->chunk_checksums.end());
+      co_return rpc::Response<pb::FetchExtents>(std::move(reply), std::move(data->buffers));
+    }
+    for (const StoredExtent& extent : present) store->find_corrupt_parts(extent, missing);
+    if (missing.empty()) co_return tl::unexpected(std::move(data.error()));
+  }
+  *reply.mutable_unavailable() = encode_extents(missing);
+  co_return reply;
 }
 
 CopySource::Outcome<pb::CloseCopy> CopySource::handle_close_copy(rpc::Call<pb::CloseCopy> call) {

@@ -39,6 +39,17 @@ void ExtentIndex::insert(const StoredExtent& extent) {
   overwrite(extent, {offset, range.end});
 }
 
+void ExtentIndex::insert_lost(const StoredExtent& extent) {
+  const auto payload = std::make_shared<StoredPayload>(
+      StoredPayload::kLostPosition, kChecksumChunkSize, std::vector<uint32_t>(1));
+  for (uint64_t offset = extent.offset; offset < extent.get_range().end; offset += payload->size) {
+    StoredExtent part = extent.get_slice({offset, offset + payload->size});
+    part.payload = payload;
+    part.payload_offset = 0;
+    insert(part);
+  }
+}
+
 void ExtentIndex::relocate(const StoredExtent& extent) {
   for (const StoredExtent& existing : find_extents(extent.get_range())) {
     if (existing.get_rank() == extent.get_rank()) overwrite(extent, existing.get_range());

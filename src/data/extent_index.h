@@ -13,6 +13,9 @@ namespace leasefs::data {
 
 // The file data of one log entry.
 struct StoredPayload {
+  // Stands for bytes that were corrupt at the source of a copy. Reading them fails with kCorrupt.
+  static constexpr uint64_t kLostPosition = 0;
+
   uint64_t position = 0;  // In the log.
   uint32_t size = 0;
   std::vector<uint32_t> chunk_checksums;
@@ -30,6 +33,7 @@ struct StoredExtent {
 
   [[nodiscard]] ByteRange get_range() const { return {offset, offset + length}; }
   [[nodiscard]] std::pair<ClusterTime, LayoutId> get_rank() const { return {stamp, layout_id}; }
+  [[nodiscard]] bool is_lost() const { return payload->position == StoredPayload::kLostPosition; }
   // Returns the part inside `range`, which must overlap the extent.
   [[nodiscard]] StoredExtent get_slice(ByteRange range) const;
 };
@@ -42,6 +46,8 @@ class ExtentIndex {
  public:
   // Makes `extent` visible wherever no extent of the same or a higher rank is.
   void insert(const StoredExtent& extent);
+  // As insert(), for an extent whose bytes are not stored.
+  void insert_lost(const StoredExtent& extent);
   // Points the visible bytes that have the rank of `extent` at its payload.
   void relocate(const StoredExtent& extent);
   // Removes the bytes at or beyond `size`.

@@ -19,6 +19,8 @@ constexpr size_t kMaxRunningReadCount = 256;
 constexpr uint64_t kMaxRunningReadBytes = 16 * kMiB;
 // Parts of this mean length or more are returned without a copy.
 constexpr uint64_t kMinUncopiedPartLength = 16 * kKiB;
+// After this many consecutive unreadable blocks, the rest of a failed read counts as unreadable.
+constexpr size_t kMaxSalvageErrors = 16;
 
 uint64_t get_position(const Part& part) {
   return part.payload->position + part.payload_offset;
@@ -37,7 +39,7 @@ struct DiskRead {
   ByteRange range;
   size_t first_part = 0;
   size_t end_part = 0;
-  Buffer bytes;  // Shorter than `range` after an error.
+  Buffer bytes;  // Shorter than `range` at the end of the file.
 };
 
 // The state of one plan. Parallel work shares its ownership.
@@ -106,8 +108,9 @@ class PlanExecution {
       const size_t offset = position - read.range.offset;
       const size_t length = std::min(kChecksumChunkSize, range.end - position);
       const size_t chunk_index = (position - part.payload->position) / kChecksumChunkSize;
-      if (offset + length > bytes.size() || compute_crc32c(bytes.substr(offset, length)) !=
-                                                part.payload->chunk_checksums[chunk_index]) {
+      if (position == StoredPayload::kLostPosition || offset + length > bytes.size() ||
+          compute_crc32c(bytes.substr(offset, length)) !=
+              part.payload->chunk_checksums[chunk_index]) {
         outcome_.corrupt_chunks.push_back(position);
       }
     }
@@ -157,6 +160,23 @@ class PlanExecution {
   ReadOutcome outcome_;
 };
 
+// Reads `range` block by block after a read error, so that a bad sector affects only its own
+// chunks. An unreadable block is left as zeros, which the checksums detect.
+Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
+  Buffer bytes = Buffer::allocate(range.end - range.offset);
+  std::memset(bytes.data(), 0, bytes.size());
+  size_t error_count = 0;
+  for (uint64_t position = range.offset; position < range.end && error_count < kMaxSalvageErrors;) {
+    const uint64_t end = std::min(round_up(position + 1, kBlockSize), range.end);
+    const Result<Buffer> block =
+        co_await storage.await_operation(file.read(position, end - position));
+    if (block) block->get_view().copy(bytes.data() + (position - range.offset), block->size());
+    error_count = block ? 0 : error_count + 1;
+    position = end;
+  }
+  co_return bytes;
+}
+
 // Returns the number of bytes read.
 Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>& reads) {
   std::vector<Future<Result<Buffer>>> futures;
@@ -173,6 +193,7 @@ Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>
     } else {
       spdlog::error("cannot read log position {}: {}", reads[i].range.offset,
                     bytes.error().message);
+      reads[i].bytes = co_await salvage_range(storage, file, reads[i].range);
     }
   }
   co_return byte_count;

@@ -3,6 +3,13 @@
 #include <spdlog/spdlog.h>
 
 namespace leasefs::data {
+namespace {
+
+// A complete replica lets the metadata server delete its sources, so a read error at a source must
+// first have time to prove transient.
+constexpr Duration kLossConfirmationDelay = 30s;
+
+}  // namespace
 
 ReplicaContext::ReplicaContext(Storage& shared_storage)
     : storage(shared_storage),
@@ -105,7 +112,9 @@ Task<> Replica::remove() {
   // The mutex is FIFO, so an update or a write that comes after this call outlives the removal.
   assignment_ = {};
   queued_records_.clear();
-  needs_peer_batches_ = false;
+  needs_copy_round_ = false;
+  last_round_ = {};
+  unrepairable_since_.reset();
   const StorePointer store_at_call = store_;
   release_store();
   const auto permit = co_await file_mutex_.acquire();
@@ -128,7 +137,7 @@ void Replica::apply_update(Assignment assignment, uint64_t first_version,
   const uint64_t version = std::max(assignment.version, assignment_.version);
   if (assignment.epoch >= assignment_.epoch) {
     if (assignment.state != assignment_.state) {
-      needs_peer_batches_ = assignment.state == pb::REPLICA_SYNCING;
+      needs_copy_round_ = assignment.state == pb::REPLICA_SYNCING;
       required_version_ = version;
     }
     assignment_ = std::move(assignment);
@@ -203,7 +212,7 @@ void Replica::set_stored_bytes(uint64_t stored_bytes) {
 }
 
 bool Replica::is_incomplete() const {
-  return is_behind() || needs_peer_batches_ ||
+  return is_behind() || needs_copy_round_ ||
          (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_);
 }
 
@@ -267,7 +276,7 @@ bool Replica::needs_copy() const {
   if (assignment_.epoch == 0 || !is_settled_ || assignment_.state == pb::REPLICA_RETIRED) {
     return false;
   }
-  return is_behind() || needs_peer_batches_ || !confirm_requests_.empty() ||
+  return is_behind() || needs_copy_round_ || !confirm_requests_.empty() ||
          (store_ && store_->get_corrupt_chunk_count() > 0);
 }
 
@@ -280,9 +289,31 @@ void Replica::notify_batches_copied() {
   batches_copied_.notify_all();
 }
 
+bool Replica::is_next_version_lost(uint64_t epoch) const {
+  return last_round_.has_exhausted_peers && last_round_.epoch >= epoch &&
+         version_ < last_round_.version;
+}
+
+bool Replica::confirm_loss(const CopyRound& round) {
+  if (!store_->has_lost_extents() || !round.has_exhausted_peers) {
+    unrepairable_since_.reset();
+    return false;
+  }
+  if (!unrepairable_since_) unrepairable_since_ = get_time();
+  if (get_time() - *unrepairable_since_ < kLossConfirmationDelay) return false;
+  if (needs_copy_round_) {
+    spdlog::error("log {} lacks bytes that are corrupt on every replica", key_.get_log_name());
+  }
+  return true;
+}
+
 void Replica::finish_copy_round(const CopyRound& round) {
+  last_round_ = round;
   if (round.has_all_sources) last_exhaustive_round_ = round;
-  if (round.has_enough_sources) needs_peer_batches_ = false;
+  const bool is_loss_confirmed = confirm_loss(round);
+  if (round.has_enough_sources && (!store_->has_lost_extents() || is_loss_confirmed)) {
+    needs_copy_round_ = false;
+  }
   batches_copied_.notify_all();
   refresh();
 }

@@ -74,20 +74,29 @@ class Replica {
   Task<Status> confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
                                Duration timeout);
 
+  // True if the last copy round, in `epoch` or later, found that no peer has the next version.
+  [[nodiscard]] bool is_next_version_lost(uint64_t epoch) const;
+
   // For the copier. A round asks the peers of one assignment for what the replica lacks.
   struct CopyRound {
     uint64_t number = 0;
     uint64_t epoch = 0;
+    uint64_t version = 0;  // Of the assignment.
     // The batches of a complete peer, or of every peer that the metadata server deems up, were
     // copied.
     bool has_enough_sources = false;
-    bool has_all_sources = false;  // The batches of every peer were copied.
+    bool has_all_sources = false;      // The batches of every peer were copied.
+    bool has_exhausted_peers = false;  // So was every needed extent that any peer has intact.
   };
   [[nodiscard]] bool needs_copy() const;
   [[nodiscard]] bool is_copy_urgent() const;
   [[nodiscard]] bool is_behind() const { return version_ < assignment_.version; }
   [[nodiscard]] bool has_unconfirmed_batches() const;
-  CopyRound start_copy_round() { return {++copy_round_count_, assignment_.epoch}; }
+  CopyRound start_copy_round() {
+    return {++copy_round_count_, assignment_.epoch, assignment_.version};
+  }
+  // Keeps the replica incomplete until a round has enough sources and settles the lost extents.
+  void require_copy_round() { needs_copy_round_ = true; }
   void notify_batches_copied();
   void finish_copy_round(const CopyRound& round);
 
@@ -117,6 +126,8 @@ class Replica {
 
   [[nodiscard]] LocalTime get_time() const { return context_.storage.get_runtime().get_time(); }
   [[nodiscard]] bool has_batches(const ConfirmRequest& request) const;
+  // Returns true once the lost extents have been unrepairable for kLossConfirmationDelay.
+  bool confirm_loss(const CopyRound& round);
   Task<Status> open_store();
   void release_store();
   void set_stored_bytes(uint64_t stored_bytes);
@@ -138,11 +149,14 @@ class Replica {
   bool is_version_known_;
   bool is_settled_ = true;
   bool has_load_failed_ = false;
-  // A syncing replica is complete once it has its peers' batches and this durable version.
-  bool needs_peer_batches_ = false;
+  // A syncing replica is complete after a copy round, and at this durable version.
+  bool needs_copy_round_ = false;
   uint64_t required_version_ = 0;
   uint64_t copy_round_count_ = 0;
   CopyRound last_exhaustive_round_;
+  CopyRound last_round_;
+  // Since then, every round has exhausted the peers and left lost extents.
+  std::optional<LocalTime> unrepairable_since_;
   std::list<ConfirmRequest> confirm_requests_;
   ReportedState reported_state_;
   LocalTime last_use_time_;

@@ -63,7 +63,15 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
       index_mutex_(storage.get_runtime(), 1),
       snapshot_mutex_(storage.get_runtime(), 1),
       records_flushed_(storage.get_runtime()),
-      log_(storage, std::move(recovered.log), on_change_) {}
+      log_(storage, std::move(recovered.log), on_change_) {
+  register_lost_extents();
+}
+
+void ReplicaStore::register_lost_extents() {
+  if (std::ranges::any_of(*index_, &StoredExtent::is_lost)) {
+    corrupt_chunks_.insert(StoredPayload::kLostPosition);
+  }
+}
 
 Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> extents,
                                           Buffer payload) {
@@ -259,6 +267,7 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
     state_.set_summary(std::move(summary));
     index_ = std::move(index);
     index_changes_.clear();
+    register_lost_extents();
     ++change_count_;
     extent_count_ = index_->get_extent_count() + count_extents(state_);
   }

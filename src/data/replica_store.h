@@ -57,6 +57,12 @@ class ReplicaStore {
   // returns the visible extents in the others.
   Task<StoredExtents> find_corrupt_extents();
   [[nodiscard]] size_t get_corrupt_chunk_count() const { return corrupt_chunks_.size(); }
+  // True if a visible extent may be lost; see StoredPayload::kLostPosition.
+  [[nodiscard]] bool has_lost_extents() const {
+    return corrupt_chunks_.contains(StoredPayload::kLostPosition);
+  }
+  // Appends the parts of `extent` that lie in known corrupt chunks to `parts`.
+  void find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const;
   // The corrupt regions that recovery found, until a snapshot supersedes them.
   [[nodiscard]] size_t get_corrupt_region_count() const { return corrupt_region_count_; }
   // True if no chunk of `payload` is known to be corrupt.
@@ -84,8 +90,8 @@ class ReplicaStore {
   Task<> update_index();
   // Needs snapshot_mutex_. `image` reflects the groups before `replay_position`.
   Task<Status> append_snapshot(ReplicaImage image, uint64_t replay_position);
-  // Appends the parts of `extent` that lie in known corrupt chunks to `parts`.
-  void find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const;
+  // Makes the lost extents of index_ a known corrupt chunk, which has them repaired.
+  void register_lost_extents();
 
   Storage& storage_;
   std::function<void()> on_change_;

@@ -172,13 +172,13 @@ def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directo
 
 
 def test_read_fails_if_both_copies_are_damaged_during_a_crash(cluster):
-    """Recovery may take the damage for a torn log tail, so the error can also be a timeout."""
+    """Recovery may take the damage for a torn log tail, and drop the commit on both mirrors."""
     files = ExpectedFiles(cluster).write_files(count=1)
     stored_bytes = bytes(files.contents["/file0"][5000:5032])
     corrupt_bytes(cluster, list_mirrors(cluster, "/file0"), stored_bytes)
-    client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="5s"))
-    with pytest.raises(ClientError, match=r"bytes 4999 to 5999 of file \d+"):
-        client.open_file("/file0").read(4999, 1000)
+    with pytest.raises(ClientError, match=r"bytes 4999 to 5999 of file \d+") as caught:
+        cluster.start_client().open_file("/file0").read(4999, 1000)
+    assert caught.value.errno == errno.EIO
 
 
 def test_commit_waits_or_fails_with_too_few_servers(start_cluster):

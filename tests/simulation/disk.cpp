@@ -40,8 +40,13 @@ class SimulatedDisk::SimulatedFile : public DiskFile {
   }
 
   Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
-    return disk_.start_operation<Buffer>(
-        [image = image_, offset, length](Outcome) { return image->read_range(offset, length); });
+    return disk_.start_operation<Buffer>([file = *this, offset, length](Outcome) -> Result<Buffer> {
+      const auto& bad_offset = file.disk_.options_.unreadable_offset;
+      if (bad_offset && offset <= *bad_offset && *bad_offset < offset + length) {
+        return make_error(ErrorCode::kIo, "simulated bad sector at offset {}", *bad_offset);
+      }
+      return file.image_->read_range(offset, length);
+    });
   }
 
   Future<Status> sync() override {

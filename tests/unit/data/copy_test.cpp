@@ -190,5 +190,87 @@ TEST_F(CopyTest, ScrubReportsCorruptionThatNoPeerCanRepair) {
   EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kCorrupt);
 }
 
+// Servers 0 and 1 hold one commit of 1 MiB. Server 2 is the target of the copy.
+class LostChunkTest : public CopyTest {
+ protected:
+  static constexpr uint64_t kChunkOffset = 5 * kChecksumChunkSize;
+  static constexpr uint64_t kChunkEnd = kChunkOffset + kChecksumChunkSize;
+  static constexpr uint64_t kChunkPosition = kFirstPayloadPosition + kChunkOffset;
+
+  LostChunkTest() {
+    commit_bytes(0, kMiB);
+    trim_records();
+  }
+  void expect_only_chunk_unreadable() {
+    EXPECT_TRUE(has_bytes(read_bytes(2, 0, kChunkOffset), content_.substr(0, kChunkOffset)));
+    EXPECT_EQ(get_error_code(read_bytes(2, kChunkOffset, 1)), ErrorCode::kCorrupt);
+    EXPECT_EQ(get_error_code(read_bytes(2, kChunkEnd - 1, 1)), ErrorCode::kCorrupt);
+    EXPECT_TRUE(has_bytes(read_bytes(2, kChunkEnd, kMiB - kChunkEnd), content_.substr(kChunkEnd)));
+  }
+};
+
+TEST_F(LostChunkTest, NewReplicaCompletesWithoutChunkThatNoSourceCanRead) {
+  hosts_[0].disk.flip_bit(kLogName, kChunkPosition);
+  hosts_[1].disk.get_options().unreadable_offset = kChunkPosition + 1;
+  place_replica(2, pb::REPLICA_SYNCING);
+  ASSERT_TRUE(wait_until_complete(2, 60s));
+  place_replica(2, pb::REPLICA_IN_SYNC);
+  cut_power(2);
+  get_value(start_server(2));
+  expect_only_chunk_unreadable();
+  EXPECT_EQ(run_scrub(2).corrupt_count(), 1);
+  EXPECT_TRUE(wait_until_complete(2, 0s));
+
+  commit_bytes(kChunkOffset, kChecksumChunkSize);
+  EXPECT_TRUE(has_bytes(read_content(2), content_));
+}
+
+TEST_F(LostChunkTest, NewReplicaStaysIncompleteWhileAPeerMayHaveTheChunk) {
+  hosts_[0].disk.flip_bit(kLogName, kChunkPosition);
+  cut_power(1);
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_FALSE(wait_until_complete(2, 120s));
+  cut_power(2);
+  get_value(start_server(2));
+  EXPECT_FALSE(wait_until_complete(2, 120s));
+  expect_only_chunk_unreadable();
+
+  get_value(start_server(1));
+  expect_complete_copy(2, 1);
+}
+
+TEST_F(LostChunkTest, TransientReadErrorAtTheOnlySourceLosesNothing) {
+  place_replica(1, std::nullopt);
+  hosts_[0].disk.get_options().unreadable_offset = kChunkPosition;
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_FALSE(wait_until_complete(2, 20s));
+  hosts_[0].disk.get_options().unreadable_offset.reset();
+  expect_complete_copy(2, 0);
+}
+
+TEST_F(LostChunkTest, NewReplicaCombinesSourcesWithDifferentCorruptChunks) {
+  hosts_[0].disk.flip_bit(kLogName, kChunkPosition);
+  hosts_[1].disk.flip_bit(kLogName, kFirstPayloadPosition);
+  place_replica(2, pb::REPLICA_SYNCING);
+  expect_complete_copy(2, 0);
+}
+
+// Recovery cannot tell the damage from a torn tail, so both replicas drop the committed batch.
+TEST_F(CopyTest, ReadReportsCorruptionOnceNoPeerHasTheVersion) {
+  commit_bytes(0, kMiB);
+  for (const size_t host : {0, 1}) {
+    cut_power(host);
+    hosts_[host].disk.flip_bit(kLogName, kFirstPayloadPosition);
+  }
+  get_value(start_server(0));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kNotReady);
+  get_value(start_server(1));
+  simulator_.run_for(3s);
+  for (const size_t host : {0, 1}) {
+    EXPECT_EQ(get_error_code(read_content(host)), ErrorCode::kCorrupt);
+  }
+}
+
 }  // namespace
 }  // namespace leasefs::data

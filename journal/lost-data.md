@@ -1,0 +1,38 @@
+# Data that no replica has
+
+## Problem
+
+Two cases of damage on every mirror had effects beyond the damaged bytes:
+
+- One chunk was corrupt at every source, so each copy failed. The rest of the stripe got no second copy,
+  and a drain never ended. The usual way there is a dead disk plus one latent bad sector on its mirror.
+- Recovery dropped the last commit on both mirrors as a torn tail. Both then answered "not ready" for
+  ever, and a read ended with `ETIMEDOUT` after two minutes.
+
+## A chunk that no source has
+
+| Option | Verdict |
+| --- | --- |
+| Leave a hole | Rejected: it reads as zeros |
+| Store zeros under a wrong checksum | Rejected: in the unproved tail of the log, recovery would cut the log there, with the acknowledged batches behind it |
+| An extent with no payload (position 0) in the snapshot | Chosen: reads, scrub and repair already handle it, as one more corrupt chunk |
+
+When the new replica may report itself complete matters more, because the metadata server then deletes
+its sources.
+
+| Rule | Verdict |
+| --- | --- |
+| At once | Rejected: a peer that is down may have the chunk |
+| Once every peer has answered | Rejected: a transient read error at a draining source would lose the chunk |
+| Once every peer has answered for 30 s | Chosen |
+
+A failed disk read used to mark all its chunks, up to 2 MiB, as corrupt. That was harmless while every
+such chunk was fetched from a peer, but now it would be lost, so the read is repeated block by block.
+
+## A version that no replica has
+
+Keeping a tail group whose payload fails its checksum would limit the loss to the chunk. It was
+rejected: the next append would prove the group durable, and after another restart CONFIRM would accept
+a torn batch. Instead a replica that has asked every peer, and is still behind, answers `kCorrupt`. The
+client fails only when all replicas do, so one outdated verdict cannot fail a read. This also covers
+stripes whose disks were all replaced.
