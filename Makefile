@@ -42,7 +42,7 @@ test-unit: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
 
 test-cluster: build-all
-	$(PYTEST) tests/cluster tests/history tests/unit/api
+	$(PYTEST) tests/cluster tests/formats tests/history tests/unit/api
 
 test-applications: build-all
 	$(PYTEST) tests/applications

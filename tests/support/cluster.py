@@ -109,12 +109,12 @@ class Cluster:
     def list_etcd_endpoints(self):
         return self.read_node_config("mds0")["etcd_endpoints"]
 
-    def run_etcdctl(self, *arguments):
+    def run_etcdctl(self, *arguments, text=True, **options):
         keys = self.directory / "etcdctl"
         return subprocess.run(
             ["etcdctl", f"--endpoints={','.join(self.list_etcd_endpoints())}",
              f"--cacert={keys}/ca.crt", f"--cert={keys}/etcd.crt", f"--key={keys}/etcd.key",
-             *arguments], text=True, capture_output=True)
+             *arguments], text=text, capture_output=True, **options)
 
     def wait_until_etcd_is_healthy(self):
         """Waits until every member votes; a learner fails the health check."""

@@ -1,0 +1,1 @@
+"""Stored clusters of each released format version, which every later release must open."""

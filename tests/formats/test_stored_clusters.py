@@ -1,0 +1,58 @@
+"""The current build opens the clusters that generate_fixture.py has stored."""
+
+import base64
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from formats.manifest import describe_tree
+from support.processes import wait_until
+
+
+def load_journal_keys(cluster, fixture_directory):
+    assert cluster.run_etcdctl("del", "--prefix", "leasefs/").returncode == 0
+    for key, encoded_value in json.loads((fixture_directory / "journal.json").read_text()).items():
+        value = base64.b64decode(encoded_value)
+        # etcdctl takes an empty value only as an argument.
+        result = cluster.run_etcdctl("put", key, *([] if value else [""]), input=value, text=False)
+        assert result.returncode == 0, result.stderr
+
+
+def restore_backup(cluster, fixture_directory):
+    cluster.run_command("metadata", "restore", "--force", fixture_directory / "metadata.backup",
+                        "--config", cluster.directory / "mds0/config.toml")
+
+
+@pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
+@pytest.mark.parametrize("version", [1])
+def test_stored_cluster_has_its_content_on_every_mirror(
+        start_cluster, work_directory, version, load_metadata):
+    fixture_directory = work_directory / "fixture"
+    shutil.unpack_archive(Path(__file__).with_name(f"version_{version}.tar.xz"), fixture_directory)
+    expected = json.loads((fixture_directory / "manifest.json").read_text())
+    cluster = start_cluster(data_servers=3, metadata_servers=1, repair_delay="1h")
+    data_servers = cluster.list_nodes("ds")
+    cluster.kill_nodes("mds0", *data_servers)
+    for node in data_servers:
+        shutil.rmtree(cluster.get_disk_path(node))
+        (fixture_directory / node).rename(cluster.get_disk_path(node))
+    load_metadata(cluster, fixture_directory)
+    cluster.start_all_nodes()
+    cluster.wait_until_healthy()
+
+    wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0, "fsck passes")
+    assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
+    for node in data_servers:
+        cluster.kill_nodes(node)
+        mount = cluster.mount()
+        assert describe_tree(mount.path) == expected, f"without {node}"
+        mount.unmount()
+        cluster.start_node(node)
+        cluster.wait_until_healthy()
+
+    client = cluster.start_client()
+    client.write_file("/recent/abandoned", b"later", offset=2000)
+    assert client.read_file("/recent/abandoned")[100:] == bytes(1900) + b"later"
+    assert cluster.run_json_command("stat", "/settled/abandoned")["lost_transaction_count"] == 1
