@@ -24,6 +24,16 @@ for every failed `LOCK_NB` (slow for each real conflict), scanning `/proc` for o
 (unsound), or marking the lock at the server in FLUSH so that only conflicts with a marked lock wait.
 I chose the mark. It costs one journal record per locked handle.
 
+At first the mark was a reserved process id and the contender's mount did the waiting. That left out
+`F_OFD_SETLK` locks, `F_GETLK` and library clients. Marking a record lock that way would have meant
+setting each of its ranges again, from a copy in the mount that races with other threads. Now one
+request flags all locks of an owner, and the metadata server does the waiting.
+
+FUSE does not say whether a record lock belongs to a process or to a description, and flagging every
+owner would slow each conflict with a process whose forked child has closed the descriptor. But the
+process that set the lock must close at some point, and its FLUSH then carries another owner id than
+the lock. That identifies the description's locks no later than the last close.
+
 ## Lock waits
 
 I planned to run waits as coroutines. But invalidating mapped pages after a grant blocks on

@@ -60,3 +60,18 @@ was no faster than FUSE (segmented 1,201, 771, 884 MiB/s against 1,224, 1,101, 1
 418, 608 against 868, 530, 879). A threshold of 0 and a 24 MiB write buffer changed nothing beyond the
 noise. In the profile, scheduling takes 20% and the first touch of each process's buffers 10%; the
 mounts reuse theirs. This needs a quiet machine.
+
+## Stopped processes
+
+A read waited 150 s for a stopped process to commit, and so did the next read. Answering at once would
+miss writes that had returned. After one lease without a renewal those writes are lost anyway, so that
+is the shortest correct wait, and the one that other machines have.
+
+The mount keeps the connection of the oldest command that the process has not read (`SIOCOUTQ`). That
+measures the stall across requests, also under a cgroup freezer, which `/proc` does not show as stopped.
+A timeout no longer fails the process's descriptor, unless the command was a recall, whose reply is the
+only report of a loss. The size query used to give up after a second on a process that was merely short
+of CPU, and `stat` then reported too small a size; it now does so only for a stopped one.
+
+Not built: a shared page with the size and a dirty flag, which would spare the wait for a stopped
+process that has nothing to commit.

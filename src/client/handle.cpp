@@ -125,6 +125,7 @@ Task<> Handle::accept_recall(pb::LayoutRecall::Request recall) {
 }
 
 Task<> Handle::complete_recall(LayoutRelease release) {
+  co_await writer_.wait_for_appended_record();
   // A failure ends the layout, which the next call on the handle reports.
   std::ignore = co_await release_rights(release);
 }

@@ -29,6 +29,7 @@ class Lease {
   // 0 until the first CONNECT has succeeded.
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] bool is_expired() const { return is_expired_; }
+  [[nodiscard]] Duration get_duration() const { return duration_; }
   StampClock& get_clock() { return clock_; }
 
   // Fills in the request's context and sends it, with one request id, until it has an outcome.

@@ -3,6 +3,7 @@
 namespace leasefs::client {
 
 void LockTable::apply_lock(FileId file_id, const pb::FileLock& lock) {
+  if (lock.is_closing()) return;
   const Key key{file_id, lock.owner(), lock.is_flock()};
   const ByteRange range = lock.is_flock() ? kWholeFile : decode_range(lock.range());
   SegmentSet& ranges = locked_ranges_[key];

@@ -17,6 +17,7 @@ class ConnectedSession final : public Session {
   }
 
   [[nodiscard]] ClientId get_client_id() const override { return state_.get_client_id(); }
+  [[nodiscard]] Duration get_lease_duration() const override { return state_.get_lease_duration(); }
   Task<Status> disconnect() override { return state_.disconnect(); }
   Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
 

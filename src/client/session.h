@@ -40,7 +40,10 @@ class File {
   // Copies `pieces`, of which later ones win, and returns once any later write outranks them.
   virtual Task<Status> write(std::span<const WritePiece> pieces) = 0;
   // Writes `bytes` at the end of the file, atomically across clients. Returns their offset.
-  virtual Task<Result<uint64_t>> append(std::string_view bytes) = 0;
+  // While `may_continue` (may be empty) returns true, for at most half a lease, recalls wait, so a
+  // record that arrives in several calls stays contiguous.
+  virtual Task<Result<uint64_t>> append(std::string_view bytes,
+                                        std::function<bool()> may_continue = {}) = 0;
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.
   virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
   // Commits every write that has returned, and refreshes the size and versions.
@@ -99,6 +102,7 @@ class Session {
   virtual ~Session() = default;
 
   [[nodiscard]] virtual ClientId get_client_id() const = 0;
+  [[nodiscard]] virtual Duration get_lease_duration() const = 0;
   virtual Task<Status> disconnect() = 0;
   // Connects to every data server that is up, so that the first I/O does not have to.
   virtual Task<> connect_to_data_servers() = 0;

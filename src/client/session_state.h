@@ -21,6 +21,7 @@ class SessionState {
   DataServerPool& get_pool() { return *pool_; }
   LockTable& get_locks() { return locks_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
+  [[nodiscard]] Duration get_lease_duration() const { return lease_duration_; }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
   Result<std::shared_ptr<Lease>> get_lease();
   Task<Status> disconnect();
@@ -73,6 +74,7 @@ class SessionState {
   std::deque<std::pair<uint64_t, std::shared_ptr<SharedFile>>> retained_files_;
   Condition open_finished_;
   bool is_disconnected_ = false;
+  Duration lease_duration_{};  // Of the last lease that was granted.
   std::shared_ptr<Lease> lease_;
   TaskScope scope_;
   std::optional<rpc::Dispatcher> dispatcher_;

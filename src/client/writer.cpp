@@ -11,6 +11,7 @@ constexpr size_t kCopySliceSize = 2 * kMiB;
 constexpr size_t kMinDeferredCopySize = 512;
 // An urgent commit splits only a write call that has been running for this long.
 constexpr Duration kMinTimeBeforeSplit = 100ms;
+constexpr Duration kRecordPollInterval = 500us;
 
 }  // namespace
 
@@ -19,7 +20,8 @@ struct Writer::WriteCall {
   std::span<const WritePiece> pieces;
   ByteRange range;
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
-  std::optional<Stamp> first_stamp;      // Piece `i` has this stamp plus `i`.
+  std::function<bool()> may_continue;
+  std::optional<Stamp> first_stamp;  // Piece `i` has this stamp plus `i`.
   ClusterTime merge_floor = 0;
   size_t piece_index = 0;
   size_t piece_offset = 0;
@@ -61,18 +63,38 @@ Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range) 
   co_return co_await run_call(call);
 }
 
-Task<Result<uint64_t>> Writer::append(std::string_view bytes) {
+Task<Result<uint64_t>> Writer::append(std::string_view bytes, std::function<bool()> may_continue) {
   const auto permit = co_await append_mutex_.acquire();
   WritePiece piece{.bytes = bytes};
-  WriteCall call{.pieces = {&piece, 1}, .range = kWholeFile, .appended_piece = &piece};
+  WriteCall call{.pieces = {&piece, 1},
+                 .range = kWholeFile,
+                 .appended_piece = &piece,
+                 .may_continue = std::move(may_continue)};
   CO_RETURN_IF_ERROR(co_await run_call(call));
   co_return piece.offset;
+}
+
+Task<> Writer::wait_for_appended_record() {
+  Runtime& runtime = layout_.get_runtime();
+  const LocalTime deadline = runtime.get_time() + layout_.get_lease()->get_duration() / 2;
+  ++record_waiter_count_;
+  while (may_append_continue_ && may_append_continue_() && runtime.get_time() < deadline) {
+    co_await changed_.wait(kRecordPollInterval);
+  }
+  may_append_continue_ = nullptr;
+  if (--record_waiter_count_ == 0) changed_.notify_all();
+}
+
+// True if an append would start a new record although a recall waits for the end of the last one.
+bool Writer::must_append_yield() const {
+  return record_waiter_count_ > 0 && !(may_append_continue_ && may_append_continue_());
 }
 
 Task<Status> Writer::run_call(WriteCall& call) {
   while (!call.is_complete()) {
     if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
     if (WritePiece* piece = call.appended_piece) {
+      may_append_continue_ = call.may_continue;
       piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
       if (piece->bytes.size() > kMaxFileSize - piece->offset) {
         co_return make_error(ErrorCode::kFileTooLarge, "appending {} bytes at offset {} exceeds {}",
@@ -92,8 +114,9 @@ Task<Status> Writer::run_call(WriteCall& call) {
 // Returns true if `call` has the layout and the stamps that it needs, and may proceed now.
 bool Writer::try_admit_call(WriteCall& call) {
   if (pause_count_ > 0 || !layout_.permits(call.range, pb::IOMODE_WRITE)) return false;
-  if (call.appended_piece != nullptr && !layout_.is_only_writer() &&
-      !layout_.permits(kWholeFile, pb::IOMODE_EXCLUSIVE)) {
+  if (call.appended_piece != nullptr &&
+      (must_append_yield() ||
+       (!layout_.is_only_writer() && !layout_.permits(kWholeFile, pb::IOMODE_EXCLUSIVE)))) {
     return false;
   }
   if (!call.first_stamp) {
@@ -111,7 +134,7 @@ Task<Status> Writer::admit_call(WriteCall& call) {
   Backoff backoff = layout_.create_backoff();
   do {
     CO_RETURN_IF_ERROR(layout_.get_status());
-    if (pause_count_ > 0) {
+    if (pause_count_ > 0 || (call.appended_piece != nullptr && must_append_yield())) {
       co_await changed_.wait();
       continue;
     }

@@ -33,7 +33,9 @@ class Writer {
 
   // `range` is the hull of `pieces`, and is not empty.
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range);
-  Task<Result<uint64_t>> append(std::string_view bytes);
+  Task<Result<uint64_t>> append(std::string_view bytes, std::function<bool()> may_continue);
+  // Returns when no appended record is incomplete. See File::append().
+  Task<> wait_for_appended_record();
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
   Task<> wait_for_last_stamp();
@@ -59,6 +61,7 @@ class Writer {
   void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
   Task<Status> commit_open_transaction(bool close);
   Task<Status> close_clean_layout();
+  [[nodiscard]] bool must_append_yield() const;
   [[nodiscard]] Status describe_loss() const;
 
   Layout& layout_;
@@ -76,6 +79,8 @@ class Writer {
   size_t admitted_call_count_ = 0;
   size_t pause_count_ = 0;
   size_t urgent_commit_count_ = 0;
+  std::function<bool()> may_append_continue_;  // Of the last append that was admitted.
+  size_t record_waiter_count_ = 0;
   Condition changed_;
   Semaphore commit_mutex_;
   Semaphore append_mutex_;

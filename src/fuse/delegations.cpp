@@ -1,43 +1,82 @@
 #include "fuse/delegations.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
-#include <csignal>
-#include <fstream>
 
 #include "fuse/open_files.h"
+#include "fuse/process_state.h"
 #include "system/files.h"
 
 namespace leasefs::fuse {
-namespace {
 
 using Clock = std::chrono::steady_clock;
+using Connection = std::shared_ptr<const system::FileDescriptor>;
+
+// Measures for how long a process has received no command. Thread-safe.
+class StallDetector {
+ public:
+  void observe_command(Connection connection) {
+    const std::scoped_lock lock(mutex_);
+    if (is_command_unread()) return;
+    connection_ = std::move(connection);
+    send_time_ = Clock::now();
+  }
+  bool is_stalled_for(Duration duration) {
+    const std::scoped_lock lock(mutex_);
+    if (!is_command_unread()) connection_.reset();
+    return connection_ && Clock::now() - send_time_ >= duration;
+  }
+
+ private:
+  [[nodiscard]] bool is_command_unread() const {
+    int unread_size = 0;
+    return connection_ && ioctl(connection_->get_number(), SIOCOUTQ, &unread_size) == 0 &&
+           unread_size > 0;
+  }
+
+  std::mutex mutex_;
+  Connection connection_;  // Of the oldest command that may be unread.
+  Clock::time_point send_time_;
+};
+
+namespace {
 
 // Longer than the default operation_timeout, after which a running process replies by itself.
-constexpr Duration kCommitTimeout = 150s;
+constexpr Duration kReplyTimeout = 150s;
 // A stopped process must not block `ls -l` for long.
-constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kQueryStallTimeout = 1s;
 constexpr size_t kMaxDelegationCount = 4096;  // For one file.
 
 constexpr std::chrono::milliseconds kExitCheckInterval = 10ms;
+constexpr Duration kProbeInterval = 1s;
 
-// A killed process waits for the replies to its FLUSH requests before the kernel releases its
-// sockets, so they still accept connections. Its threads have given up their memory by then.
 bool is_running(const Delegation& delegation) {
-  std::ifstream statistics(
-      fmt::format("/proc/{}/task/{}/statm", delegation.process_id, delegation.id.server_thread_id));
-  uint64_t page_count = 0;
-  statistics >> page_count;
-  return page_count > 0;
+  return is_thread_alive(delegation.process_id, delegation.id.server_thread_id);
+}
+
+// After a lease without a renewal, the process has no writes left to commit.
+Status check_progress(const Delegation& delegation, DelegationAction action) {
+  StallDetector& detector = *delegation.stall_detector;
+  if (detector.is_stalled_for(delegation.lease_duration) ||
+      (action == DelegationAction::kGetUncommittedEnd &&
+       detector.is_stalled_for(kQueryStallTimeout) &&
+       is_thread_stopped(delegation.process_id, delegation.id.server_thread_id))) {
+    return make_error(ErrorCode::kTimeout, "it is stopped");
+  }
+  return {};
 }
 
 // Fails with kNotFound if the process has closed its socket, which it does after its last commit.
-Result<system::FileDescriptor> send_command(const Delegation& delegation, DelegationAction action) {
-  system::FileDescriptor connection(
+Result<Connection> send_command(const Delegation& delegation, DelegationAction action) {
+  // A stopped process must find its recall when it continues. Other commands would only pile up.
+  if (action != DelegationAction::kRecall) RETURN_IF_ERROR(check_progress(delegation, action));
+  auto connection = std::make_shared<const system::FileDescriptor>(
       socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (connection.get_number() < 0) return make_system_error(errno, "socket");
-  const int number = connection.get_number();
+  if (connection->get_number() < 0) return make_system_error(errno, "socket");
+  const int number = connection->get_number();
   const sockaddr_un address = make_delegation_address(delegation.id.socket_token);
   const bool is_connected =
       connect(number, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
@@ -48,53 +87,71 @@ Result<system::FileDescriptor> send_command(const Delegation& delegation, Delega
       send(number, &command, sizeof(command), MSG_NOSIGNAL) < 0) {
     return make_error(ErrorCode::kNotFound, "process {} has exited", delegation.process_id);
   }
+  delegation.stall_detector->observe_command(connection);
   return connection;
 }
 
-Result<DelegationReply> receive_reply(const Delegation& delegation,
-                                      const system::FileDescriptor& connection,
-                                      Clock::time_point deadline) {
-  pollfd event{.fd = connection.get_number(), .events = POLLIN};
-  while (poll(&event, 1, kExitCheckInterval.count()) <= 0) {
-    // A process that exits normally closes its socket first.
-    if (!is_running(delegation) && poll(&event, 1, 0) <= 0) {
-      return make_error(ErrorCode::kDataLost, "it was killed");
-    }
-    if (Clock::now() >= deadline) return make_error(ErrorCode::kTimeout, "it does not answer");
-  }
-  DelegationReply reply;
-  if (recv(event.fd, &reply, sizeof(reply), 0) != sizeof(reply)) {
+// Returns nothing if no reply arrives within `timeout` but one may still follow.
+std::optional<Result<DelegationReply>> receive_reply(const Delegation& delegation,
+                                                     DelegationAction action,
+                                                     const Result<Connection>& connection,
+                                                     std::chrono::milliseconds timeout) {
+  if (!connection) return tl::unexpected(connection.error());
+  pollfd event{.fd = (*connection)->get_number(), .events = POLLIN};
+  if (poll(&event, 1, static_cast<int>(timeout.count())) > 0) {
+    DelegationReply reply;
+    if (recv(event.fd, &reply, sizeof(reply), 0) == sizeof(reply)) return reply;
     return make_error(ErrorCode::kNotFound, "a preloaded process has exited");
   }
-  return reply;
+  // A process that exits normally closes its socket first.
+  if (!is_running(delegation) && poll(&event, 1, 0) <= 0) {
+    return make_error(ErrorCode::kDataLost, "it was killed");
+  }
+  const Status progress = check_progress(delegation, action);
+  if (!progress) return tl::unexpected(progress.error());
+  return std::nullopt;
 }
 
 std::vector<Result<DelegationReply>> run_command(const std::vector<Delegation>& delegations,
-                                                 DelegationAction action, Duration timeout) {
-  std::vector<Result<system::FileDescriptor>> connections;
-  connections.reserve(delegations.size());
-  for (const Delegation& delegation : delegations) {
-    connections.push_back(send_command(delegation, action));
-  }
-  const Clock::time_point deadline = Clock::now() + timeout;
-  std::vector<Result<DelegationReply>> replies;
-  replies.reserve(delegations.size());
+                                                 DelegationAction action) {
+  std::map<size_t, Result<Connection>> pending;  // By index of the delegation.
   for (size_t index = 0; index < delegations.size(); ++index) {
-    const Result<system::FileDescriptor>& connection = connections[index];
-    replies.push_back(connection ? receive_reply(delegations[index], *connection, deadline)
-                                 : tl::unexpected(connection.error()));
+    pending.emplace(index, send_command(delegations[index], action));
+  }
+  std::vector<Result<DelegationReply>> replies(delegations.size());
+  const Clock::time_point deadline = Clock::now() + kReplyTimeout;
+  Clock::time_point probe_time = Clock::now() + kProbeInterval;
+  while (!pending.empty() && Clock::now() < deadline) {
+    const bool must_probe = Clock::now() >= probe_time;
+    if (must_probe) probe_time = Clock::now() + kProbeInterval;
+    std::erase_if(pending, [&](const auto& entry) {
+      const auto& [index, connection] = entry;
+      // Detects a process that stops after it has received the command.
+      if (must_probe)
+        std::ignore = send_command(delegations[index], DelegationAction::kGetUncommittedEnd);
+      const auto timeout = index == pending.begin()->first ? kExitCheckInterval : 0ms;
+      auto reply = receive_reply(delegations[index], action, connection, timeout);
+      if (reply) replies[index] = std::move(*reply);
+      return reply.has_value();
+    });
+  }
+  for (const auto& [index, connection] : pending) {
+    replies[index] = make_error(ErrorCode::kTimeout, "it does not answer");
   }
   return replies;
 }
 
 Status commit_delegations(const std::vector<Delegation>& delegations, DelegationAction action) {
-  const auto replies = run_command(delegations, action, kCommitTimeout);
+  const auto replies = run_command(delegations, action);
   Status status;
   for (size_t index = 0; index < replies.size(); ++index) {
     const Result<DelegationReply>& reply = replies[index];
     if (!delegations[index].is_writable) continue;
     if (reply ? reply->has_lost_writes == 0 : has_error(reply, ErrorCode::kNotFound)) continue;
-    delegations[index].handle->has_lost_writes = true;
+    // The process repeats a loss in its reply to every later command, until it is recalled.
+    if (action == DelegationAction::kRecall || !has_error(reply, ErrorCode::kTimeout)) {
+      delegations[index].handle->has_lost_writes = true;
+    }
     status = make_error(ErrorCode::kDataLost, "process {} did not commit its writes: {}",
                         delegations[index].process_id,
                         reply ? "the commit failed" : reply.error().message);
@@ -105,7 +162,7 @@ Status commit_delegations(const std::vector<Delegation>& delegations, Delegation
 }  // namespace
 
 bool Delegation::is_held_by(pid_t thread_id) const {
-  return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
+  return is_thread_of_process(thread_id, process_id);
 }
 
 Status Delegations::grant(Delegation delegation) {
@@ -118,6 +175,7 @@ Status Delegations::grant(Delegation delegation) {
       delegations_.size() >= kMaxDelegationCount) {
     return make_error(ErrorCode::kWouldBlock, "the file cannot be delegated now");
   }
+  delegation.stall_detector = std::make_shared<StallDetector>();
   delegations_.push_back(std::move(delegation));
   return {};
 }
@@ -149,7 +207,7 @@ std::optional<uint64_t> Delegations::get_uncommitted_end() {
   if (get_writer_generation() == 0) return std::nullopt;
   uint64_t end = 0;
   for (const auto& reply :
-       run_command(select(select_writable), DelegationAction::kGetUncommittedEnd, kQueryTimeout)) {
+       run_command(select(select_writable), DelegationAction::kGetUncommittedEnd)) {
     if (reply) end = std::max(end, std::min(reply->uncommitted_end, kMaxFileSize));
   }
   return end;

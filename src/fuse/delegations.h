@@ -13,12 +13,15 @@
 namespace leasefs::fuse {
 
 struct Handle;
+class StallDetector;
 
 struct Delegation {
   DelegationId id;
   pid_t process_id = 0;
   bool is_writable = false;
   std::shared_ptr<Handle> handle;  // The handle on which it was requested.
+  Duration lease_duration{};
+  std::shared_ptr<StallDetector> stall_detector;  // Set by grant().
 
   [[nodiscard]] bool is_held_by(pid_t thread_id) const;
 };
@@ -38,7 +41,8 @@ class Delegations {
   void disable();
 
   // These methods act on the selected delegations in parallel. If one has lost writes, its handle
-  // fails from then on, and the result is kDataLost.
+  // fails from then on, and the result is kDataLost. They wait for a stopped process until its
+  // lease has expired; sync() then fails, and leaves it to the process to report any loss.
   Status sync(const Filter& filter);
   Status recall(const Filter& filter);
   // Returns one past the highest offset of the uncommitted writes, or 0. Returns nothing if no

@@ -98,12 +98,12 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   Handle& handle = get_handle(info);
   // Every step runs, so that a failed commit still releases the locks.
-  const std::array statuses = {
-      handle.inode->delegations.recall([&](const Delegation& delegation) {
-        return delegation.is_held_by(request.get_thread_id());
-      }),
-      check_delegated_writes(handle), request.run_task(handle.file->flush()),
-      release_descriptor_locks(request.get_file_system(), handle, info->lock_owner)};
+  const std::array statuses = {handle.inode->delegations.recall([&](const Delegation& delegation) {
+                                 return delegation.is_held_by(request.get_thread_id());
+                               }),
+                               check_delegated_writes(handle),
+                               request.run_task(handle.file->flush()),
+                               release_descriptor_locks(request, handle, info->lock_owner)};
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
 }
@@ -133,6 +133,9 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
   std::memcpy(&message, input, sizeof(message));
   Delegation delegation{message.id, message.process_id, handle.is_writable,
                         handle.shared_from_this()};
+  FileSystem& file_system = request.get_file_system();
+  file_system.context.get_runtime().run_locked(
+      [&] { delegation.lease_duration = file_system.session.get_lease_duration(); });
   if (!delegation.is_held_by(request.get_thread_id())) {
     return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
   }
@@ -141,7 +144,7 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
   if (handle.was_only_writer)
     RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
-  message.mount = request.get_file_system().identity;
+  message.mount = file_system.identity;
   fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
   return {};
 }

@@ -1,25 +1,28 @@
 // Requests for cluster-wide fcntl() and flock() locks. A waiting request keeps its worker thread;
 // the pool grows on demand, so waiters cannot starve the request that releases the lock.
+//
+// flock() and F_OFD_SETLK locks end with the last descriptor of their open file description, but
+// the kernel reports that only after close() has returned. So each close() marks them as closing,
+// and the metadata server lets a conflicting request wait for their release.
 #include <sys/file.h>
 
 #include "fuse/operations.h"
+#include "fuse/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
-
-using Clock = std::chrono::steady_clock;
-
-// An flock() lock ends with the last descriptor of its open file description, but the kernel
-// reports that only after close() has returned. So each close() first marks the lock with this
-// process_id, and a non-blocking request that conflicts with a marked lock waits for its release.
-constexpr uint32_t kClosingProcessId = UINT32_MAX;
-constexpr Duration kReleaseTimeout = 500ms;
 
 pb::FileLock make_lock(pb::LockType type, uint64_t owner, ByteRange range = kWholeFile) {
   pb::FileLock lock;
   lock.set_type(type);
   lock.set_owner(owner);
   *lock.mutable_range() = encode_range(range);
+  return lock;
+}
+
+pb::FileLock make_unlock(const LockOwner& owner) {
+  pb::FileLock lock = make_lock(pb::LOCK_TYPE_UNLOCKED, owner.id);
+  lock.set_is_flock(owner.is_flock);
   return lock;
 }
 
@@ -61,23 +64,25 @@ Status sync_bypassing_data(const Request& request, Handle& handle, bool is_writa
   });
 }
 
-// A wait that passes `deadline` fails with kWouldBlock.
-Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait,
-                   Clock::time_point deadline = Clock::time_point::max()) {
+Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait) {
   // The request may release or downgrade a lock. A failed commit must not keep the lock.
   Status commit_status;
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) {
     commit_status = sync_bypassing_data(request, handle, /*is_writable=*/true);
   }
   const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
-    return fuse_req_interrupted(request.get_raw()) != 0 || Clock::now() >= deadline ||
+    return fuse_req_interrupted(request.get_raw()) != 0 ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
   }));
-  if (has_error(status, ErrorCode::kInterrupted) && Clock::now() >= deadline) {
-    return make_error(ErrorCode::kWouldBlock, "file {} is locked", handle.file_id);
-  }
   RETURN_IF_ERROR(status);
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return commit_status;
+  {
+    const std::scoped_lock guard(handle.lock_mutex);
+    LockOwnerState& state = handle.lock_owners[{lock.owner(), lock.is_flock()}];
+    state.process_id = static_cast<pid_t>(lock.process_id());
+    state.is_description = state.is_description || lock.is_flock();
+    state.is_marked_closing = false;
+  }
   return sync_bypassing_data(request, handle, /*is_writable=*/false);
 }
 
@@ -92,32 +97,8 @@ Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_
 
 Status set_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                        struct flock* record, int wait) {
-  Handle& handle = get_handle(info);
-  RETURN_IF_ERROR(
-      change_lock(request, handle, encode_record_lock(*record, info->lock_owner), wait != 0));
-  {
-    const std::scoped_lock guard(handle.lock_mutex);
-    handle.record_lock_owners.insert(info->lock_owner);
-  }
-  return request.reply_status();
-}
-
-Status try_whole_file_lock(const Request& request, Handle& handle, const pb::FileLock& lock) {
-  Status status = change_lock(request, handle, lock, /*wait=*/false);
-  if (!has_error(status, ErrorCode::kWouldBlock)) return status;
-  ASSIGN_OR_RETURN(const auto conflict, request.run_task(handle.file->test_lock(lock)));
-  if (conflict && conflict->process_id() != kClosingProcessId) return status;
-  return change_lock(request, handle, lock, /*wait=*/true, Clock::now() + kReleaseTimeout);
-}
-
-void store_whole_file_lock(Handle& handle, std::optional<pb::FileLock> lock) {
-  const std::scoped_lock guard(handle.lock_mutex);
-  handle.whole_file_lock = std::move(lock);
-}
-
-bool has_other_whole_file_lock(Handle& handle, pb::LockType type) {
-  const std::scoped_lock guard(handle.lock_mutex);
-  return handle.whole_file_lock && handle.whole_file_lock->type() != type;
+  const pb::FileLock lock = encode_record_lock(*record, info->lock_owner);
+  return request.reply_status(change_lock(request, get_handle(info), lock, wait != 0));
 }
 
 Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
@@ -126,50 +107,46 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
   const pb::LockType type = (operation & LOCK_SH) != 0   ? pb::LOCK_TYPE_SHARED
                             : (operation & LOCK_EX) != 0 ? pb::LOCK_TYPE_EXCLUSIVE
                                                          : pb::LOCK_TYPE_UNLOCKED;
-  pb::FileLock lock = make_lock(pb::LOCK_TYPE_UNLOCKED, info->lock_owner);
-  lock.set_is_flock(true);
+  pb::FileLock lock = make_unlock({info->lock_owner, /*is_flock=*/true});
   lock.set_process_id(request.get_thread_id());
   // As in flock(2), an upgrade releases the shared lock first, so two upgrades cannot deadlock.
-  if (type != pb::LOCK_TYPE_SHARED && has_other_whole_file_lock(handle, type)) {
-    store_whole_file_lock(handle, std::nullopt);
+  const pb::LockType held_type = handle.flock_type;
+  if (type != pb::LOCK_TYPE_SHARED && held_type != pb::LOCK_TYPE_UNLOCKED && held_type != type) {
+    handle.flock_type = pb::LOCK_TYPE_UNLOCKED;
     RETURN_IF_ERROR(change_lock(request, handle, lock, /*wait=*/false));
   }
   if (type == pb::LOCK_TYPE_UNLOCKED) return request.reply_status();
   lock.set_type(type);
-  RETURN_IF_ERROR((operation & LOCK_NB) != 0 ? try_whole_file_lock(request, handle, lock)
-                                             : change_lock(request, handle, lock, /*wait=*/true));
-  store_whole_file_lock(handle, std::move(lock));
+  RETURN_IF_ERROR(change_lock(request, handle, lock, /*wait=*/(operation & LOCK_NB) == 0));
+  handle.flock_type = type;
   return request.reply_status();
 }
 
 }  // namespace
 
-Status release_descriptor_locks(FileSystem& file_system, Handle& handle, uint64_t owner) {
+Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id) {
+  FileSystem& file_system = request.get_file_system();
   const std::scoped_lock guard(handle.lock_mutex);
-  handle.record_lock_owners.erase(owner);
-  Status status =
-      set_without_waiting(file_system, handle, make_lock(pb::LOCK_TYPE_UNLOCKED, owner));
-  if (handle.whole_file_lock && handle.whole_file_lock->process_id() != kClosingProcessId) {
-    handle.whole_file_lock->set_process_id(kClosingProcessId);
-    RETURN_IF_ERROR(set_without_waiting(file_system, handle, *handle.whole_file_lock));
+  handle.lock_owners.erase({owner_id});
+  const Status status = set_without_waiting(file_system, handle, make_unlock({owner_id}));
+  for (auto& [owner, state] : handle.lock_owners) {
+    // The kernel does not name the kind of a record lock. If the process that set it closes under
+    // another owner id, it was F_OFD_SETLK; that close is the last one or precedes the last one.
+    state.is_description = state.is_description || state.process_id == 0 ||
+                           is_thread_of_process(request.get_thread_id(), state.process_id);
+    if (!state.is_description || std::exchange(state.is_marked_closing, true)) continue;
+    pb::FileLock mark = make_unlock(owner);
+    mark.set_is_closing(true);
+    RETURN_IF_ERROR(set_without_waiting(file_system, handle, std::move(mark)));
   }
   return status;
 }
 
 Status release_handle_locks(FileSystem& file_system, Handle& handle) {
-  // Each process has removed itself with its close(), so the remaining owners are F_OFD_SETLK's.
-  std::vector<pb::FileLock> locks;
-  locks.reserve(handle.record_lock_owners.size() + 1);
-  for (const uint64_t owner : handle.record_lock_owners) {
-    locks.push_back(make_lock(pb::LOCK_TYPE_UNLOCKED, owner));
-  }
-  if (handle.whole_file_lock) {
-    locks.push_back(*handle.whole_file_lock);
-    locks.back().set_type(pb::LOCK_TYPE_UNLOCKED);
-  }
+  // Each process has removed itself with its close(), so only the description's locks remain.
   Status result;
-  for (pb::FileLock& lock : locks) {
-    Status status = set_without_waiting(file_system, handle, std::move(lock));
+  for (const auto& [owner, state] : handle.lock_owners) {
+    Status status = set_without_waiting(file_system, handle, make_unlock(owner));
     if (!status) result = std::move(status);
   }
   return result;

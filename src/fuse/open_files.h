@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <set>
 
 #include "client/session.h"
@@ -33,6 +34,19 @@ struct OpenInode {
   }
 };
 
+struct LockOwner {
+  uint64_t id = 0;
+  bool is_flock = false;
+
+  auto operator<=>(const LockOwner&) const = default;
+};
+
+struct LockOwnerState {
+  pid_t process_id = 0;         // Of the last lock request; 0 in another PID namespace.
+  bool is_description = false;  // Known to be the open file description, and not a process.
+  bool is_marked_closing = false;
+};
+
 // One open file description.
 struct Handle : std::enable_shared_from_this<Handle> {
   FileId file_id = 0;
@@ -50,9 +64,9 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::atomic<uint64_t> change_count = 0;
   std::atomic<uint64_t> delegation_generation = 0;
 
-  std::mutex lock_mutex;  // Guards the following members.
-  std::set<uint64_t> record_lock_owners;
-  std::optional<pb::FileLock> whole_file_lock;  // From flock().
+  std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
+  std::mutex lock_mutex;
+  std::map<LockOwner, LockOwnerState> lock_owners;  // Guarded by `lock_mutex`.
 };
 
 // Thread-safe.

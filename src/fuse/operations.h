@@ -25,8 +25,8 @@ void close_handle(FileSystem& file_system, Handle& handle);
 // Fails if a delegation of `handle` has lost writes.
 Status check_delegated_writes(const Handle& handle);
 
-// Does what the close of one descriptor means for locks. `owner` identifies the closing process.
-Status release_descriptor_locks(FileSystem& file_system, Handle& handle, uint64_t owner);
+// Does what the close of one descriptor means for locks. `owner_id` names the closing process.
+Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id);
 // Releases the locks that belong to the open file description.
 Status release_handle_locks(FileSystem& file_system, Handle& handle);
 

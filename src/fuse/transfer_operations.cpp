@@ -5,11 +5,14 @@
 #include <cstring>
 
 #include "fuse/operations.h"
+#include "fuse/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
 
 constexpr uint64_t kKernelSizeMargin = 1024 * kGiB;
+// The kernel ends a request after 256 pages, and each buffer of a writev() takes at least one.
+constexpr size_t kMinSplitRequestSize = 256;
 
 // Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
 // delegations. The protocol already guarantees both for a writable handle.
@@ -72,12 +75,23 @@ void raise_kernel_size(const Request& request, const Handle& handle, uint64_t wr
                              static_cast<off_t>(offset), &bytes, {});
 }
 
+// The kernel splits a long write call into requests and does not mark the last one, so the layout
+// is kept until the calling thread has returned. See journal/fuse-appends.md.
+Status append_bytes(const Request& request, Handle& handle, std::string_view bytes) {
+  handle.inode->require_exact_kernel_size();  // F_SETFL may have set O_APPEND.
+  const pid_t thread_id = request.get_thread_id();
+  const auto call =
+      bytes.size() < kMinSplitRequestSize ? std::nullopt : identify_write_call(thread_id);
+  const auto is_call_running = [=] { return call && identify_write_call(thread_id) == call; };
+  RETURN_IF_ERROR(request.run_task(handle.file->append(bytes, is_call_running)));
+  return {};
+}
+
 // `flags` are the descriptor's current status flags.
 Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags) {
   RETURN_IF_ERROR(check_delegated_writes(handle));
   if ((flags & O_APPEND) != 0) {
-    handle.inode->require_exact_kernel_size();  // F_SETFL may have set the flag.
-    RETURN_IF_ERROR(request.run_task(handle.file->append(piece.bytes)));
+    RETURN_IF_ERROR(append_bytes(request, handle, piece.bytes));
   } else {
     RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
     // The kernel locks the inode exclusively for a write that passes its cached size, so the

@@ -6,6 +6,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kWaitTimeout = 1s;
+constexpr Duration kClosingLockTimeout = 500ms;
 constexpr Duration kPositionRetention = 2s;
 
 bool has_open_handle(const State& state, const Client& client, const File& file) {
@@ -81,15 +82,15 @@ Task<Result<pb::SetLock::Reply>> LockService::set_lock(const Caller& caller,
   co_return reply;
 }
 
-Result<pb::TestLock::Reply> LockService::test_lock(const Caller& caller,
-                                                   const pb::TestLock::Request& request) {
+Task<Result<pb::TestLock::Reply>> LockService::test_lock(const Caller& caller,
+                                                         const pb::TestLock::Request& request) {
   const Lock lock = decode_lock(caller.client_id, request.lock());
-  RETURN_IF_ERROR(check_request(caller, request.file_id(), lock));
+  std::optional<Waiter> waiter;
+  CO_ASSIGN_OR_RETURN(const auto conflict, co_await wait_until_free(caller, request.file_id(), lock,
+                                                                    /*wait=*/false, waiter));
   pb::TestLock::Reply reply;
-  if (const Lock* conflict = find_conflict(request.file_id(), lock)) {
-    *reply.mutable_conflict() = encode_lock(*conflict);
-  }
-  return reply;
+  if (conflict) *reply.mutable_conflict() = encode_lock(*conflict);
+  co_return reply;
 }
 
 Status LockService::check_request(const Caller& caller, FileId file_id, const Lock& lock) const {
@@ -117,24 +118,32 @@ const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {
   return table == nullptr ? nullptr : table->find_conflict(lock);
 }
 
-Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::Request& request) {
-  const FileId file_id = request.file_id();
-  const Lock lock = decode_lock(caller.client_id, request.lock());
-  const LocalTime deadline = term_.runtime.get_time() + (request.wait() ? kWaitTimeout : 0s);
-  std::optional<Waiter> waiter;
+Task<Result<std::optional<Lock>>> LockService::wait_until_free(const Caller& caller, FileId file_id,
+                                                               Lock lock, bool wait,
+                                                               std::optional<Waiter>& waiter) {
+  const LocalTime start_time = term_.runtime.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(check_request(caller, file_id, lock));
     const Lock* conflict = find_conflict(file_id, lock);
-    if (conflict == nullptr) break;
-    const Duration timeout = deadline - term_.runtime.get_time();
-    if (timeout <= 0s) {
-      if (waiter) waiter->save_position();
-      co_return make_error(ErrorCode::kWouldBlock, "client {} has locked [{}, {}) of file {}",
-                           conflict->client_id, conflict->range.offset, conflict->range.end,
-                           file_id);
-    }
+    if (conflict == nullptr) co_return std::nullopt;
+    const Duration limit = wait ? kWaitTimeout : conflict->is_closing ? kClosingLockTimeout : 0s;
+    const Duration timeout = start_time + limit - term_.runtime.get_time();
+    if (timeout <= 0s) co_return *conflict;
     if (!waiter) waiter.emplace(*this, file_id, lock);
     co_await waiter->wait_for_turn(timeout);
+  }
+}
+
+Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::Request& request) {
+  const FileId file_id = request.file_id();
+  const Lock lock = decode_lock(caller.client_id, request.lock());
+  std::optional<Waiter> waiter;
+  CO_ASSIGN_OR_RETURN(const auto conflict,
+                      co_await wait_until_free(caller, file_id, lock, request.wait(), waiter));
+  if (conflict) {
+    if (waiter) waiter->save_position();
+    co_return make_error(ErrorCode::kWouldBlock, "client {} has locked [{}, {}) of file {}",
+                         conflict->client_id, conflict->range.offset, conflict->range.end, file_id);
   }
   stored::Record record;
   if (term_.state.files.contains(file_id)) {

@@ -15,7 +15,8 @@ class LockService {
 
   Task<Result<pb::SetLock::Reply>> set_lock(const Caller& caller,
                                             const pb::SetLock::Request& request);
-  Result<pb::TestLock::Reply> test_lock(const Caller& caller, const pb::TestLock::Request& request);
+  Task<Result<pb::TestLock::Reply>> test_lock(const Caller& caller,
+                                              const pb::TestLock::Request& request);
 
  private:
   class Waiter;
@@ -27,6 +28,10 @@ class LockService {
 
   [[nodiscard]] Status check_request(const Caller& caller, FileId file_id, const Lock& lock) const;
   [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
+  // Returns the lock that still conflicts at the timeout, if any. Enters `waiter` into the queue if
+  // it has to wait.
+  Task<Result<std::optional<Lock>>> wait_until_free(const Caller& caller, FileId file_id, Lock lock,
+                                                    bool wait, std::optional<Waiter>& waiter);
   Task<Status> acquire_lock(const Caller& caller, const pb::SetLock::Request& request);
   // Wakes the earliest waiters in `range` that can all be granted.
   void wake_waiters(FileId file_id, ByteRange range);

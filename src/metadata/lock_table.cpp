@@ -16,7 +16,8 @@ Lock decode_lock(ClientId client_id, const pb::FileLock& message) {
           .is_flock = message.is_flock(),
           .type = message.type(),
           .range = message.is_flock() ? kWholeFile : decode_range(message.range()),
-          .process_id = message.process_id()};
+          .process_id = message.process_id(),
+          .is_closing = message.is_closing()};
 }
 
 pb::FileLock encode_lock(const Lock& lock) {
@@ -26,10 +27,15 @@ pb::FileLock encode_lock(const Lock& lock) {
   message.set_owner(lock.owner);
   message.set_is_flock(lock.is_flock);
   message.set_process_id(lock.process_id);
+  message.set_is_closing(lock.is_closing);
   return message;
 }
 
 void LockTable::set_lock(Lock lock) {
+  if (lock.is_closing && lock.type == pb::LOCK_TYPE_UNLOCKED) {
+    for (Lock& held : locks_) held.is_closing = held.is_closing || held.has_same_owner(lock);
+    return;
+  }
   const ByteRange range = lock.range;
   if (range.is_empty()) return;
   std::vector<Lock> remainders;

@@ -15,6 +15,7 @@ struct Lock {
   pb::LockType type = pb::LOCK_TYPE_UNLOCKED;
   ByteRange range;
   uint32_t process_id = 0;
+  bool is_closing = false;
 
   [[nodiscard]] bool has_same_owner(const Lock& other) const {
     return client_id == other.client_id && owner == other.owner && is_flock == other.is_flock;
@@ -29,6 +30,7 @@ pb::FileLock encode_lock(const Lock& lock);
 class LockTable {
  public:
   // Replaces what the owner holds in `lock.range`, splitting and merging as POSIX requires.
+  // See pb::FileLock for the meaning of `lock.is_closing`.
   void set_lock(Lock lock);
   void remove_client_locks(ClientId client_id);
 

@@ -107,6 +107,28 @@ def test_expired_process_gets_errors_and_continues(start_cluster, first_call):
     assert path.read_bytes() == b"new lease"
 
 
+def test_stopped_process_delays_reads_only_until_its_lease_expires(start_cluster):
+    path = start_cluster(lease="3s").mount().path / "file"
+    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'a'); os.fsync(descriptor)") == "ok"
+        with pause_process(interpreter.pid):
+            assert subprocess.check_output(["cat", *[path] * 30], timeout=60) == b"a" * 30
+        # It had nothing to lose.
+        assert execute_line(interpreter, "os.write(descriptor, b'b'); os.close(descriptor)") == "ok"
+    assert path.read_bytes() == b"ab"
+
+
+def test_read_waits_for_the_writes_of_a_briefly_stopped_process(cluster):
+    path = cluster.mount().path / "file"
+    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'data')") == "ok"
+        with pause_process(interpreter.pid):
+            reader = subprocess.Popen(["cat", path], stdout=subprocess.PIPE)
+            with pytest.raises(subprocess.TimeoutExpired):
+                reader.wait(2)
+        assert reader.communicate()[0] == b"data"
+
+
 def test_killed_process_fails_the_shared_descriptor(start_cluster):
     path = start_cluster(lease="3s").mount().path / "file"
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)

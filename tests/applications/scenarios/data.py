@@ -113,6 +113,24 @@ def check_append_from_several_mounts(first, second, third):
         (rank, index) for rank in range(6) for index in range(30)]
 
 
+def check_appends_that_the_kernel_splits(first, second, third):
+    record_count = 12
+    # The last size is that of a writev() with more buffers than one request holds.
+    for buffer_size, buffer_count in [(3_000_001, 1), (2 << 20, 1), (3, 1000)]:
+        wait_for_scripts(*[start_script(f"""
+            descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+            for index in range({record_count}):
+                buffer = bytes([{rank * record_count} + index]) * {buffer_size}
+                os.writev(descriptor, [buffer] * {buffer_count})
+            os.close(descriptor)
+            """, directory / "log") for rank, directory in enumerate([first, second, third] * 2)])
+        content, record_size = (first / "log").read_bytes(), buffer_size * buffer_count
+        assert sorted(content[::record_size]) == list(range(6 * record_count))
+        for offset in range(0, len(content), record_size):
+            assert content.count(content[offset], offset, offset + record_size) == record_size
+        (first / "log").unlink()
+
+
 def check_synchronous_write_commits(first, second):
     with open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as descriptor:
         os.write(descriptor, b"data")

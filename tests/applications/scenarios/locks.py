@@ -14,6 +14,15 @@ from applications.system_calls import (expect_error, open_descriptor, start_scri
 
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 FLOCK_LAYOUT = "hhqqi4x"
+WRITE_LOCK_REQUEST = struct.pack(FLOCK_LAYOUT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+
+
+def set_description_lock(descriptor, _operation):
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, WRITE_LOCK_REQUEST)
+
+
+def get_conflict(descriptor):
+    return struct.unpack(FLOCK_LAYOUT, fcntl.fcntl(descriptor, fcntl.F_GETLK, WRITE_LOCK_REQUEST))
 
 
 def check_record_lock_ranges(first, second):
@@ -22,15 +31,13 @@ def check_record_lock_ranges(first, second):
         fcntl.lockf(contender, TRY_EXCLUSIVE, 0, 110)
         with expect_error(errno.EAGAIN):
             fcntl.lockf(contender, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 109)
-        query = struct.pack(FLOCK_LAYOUT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-        conflict = struct.unpack(FLOCK_LAYOUT, fcntl.fcntl(contender, fcntl.F_GETLK, query))
-        assert conflict[:4] == (fcntl.F_WRLCK, os.SEEK_SET, 100, 10)
+        assert get_conflict(contender)[:4] == (fcntl.F_WRLCK, os.SEEK_SET, 100, 10)
         fcntl.lockf(holder, fcntl.LOCK_UN, 1, 109)
         fcntl.lockf(contender, TRY_EXCLUSIVE, 1, 109)
 
 
 def check_locks_are_free_when_close_returns(first, second):
-    for set_lock in [fcntl.lockf, fcntl.flock]:
+    for set_lock in [fcntl.lockf, fcntl.flock, set_description_lock]:
         for directory in [first, second] * 30:
             with open_descriptor(directory / set_lock.__name__) as descriptor:
                 set_lock(descriptor, TRY_EXCLUSIVE)
@@ -48,14 +55,20 @@ def check_flock_belongs_to_the_description(first, second):
 
 
 def check_description_lock_ends_with_the_last_close(first, second):
-    request = struct.pack(FLOCK_LAYOUT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
     with open_descriptor(second / "file") as contender:
         with open_descriptor(first / "file") as holder:
-            fcntl.fcntl(holder, fcntl.F_OFD_SETLK, request)
+            set_description_lock(holder, TRY_EXCLUSIVE)
             os.close(os.dup(holder))
             with expect_error(errno.EAGAIN):
                 fcntl.lockf(contender, TRY_EXCLUSIVE)
-        fcntl.lockf(contender, fcntl.LOCK_EX)
+        for _ in range(200):
+            assert get_conflict(contender)[0] == fcntl.F_UNLCK
+            with open_descriptor(first / "file") as holder:
+                set_description_lock(holder, TRY_EXCLUSIVE)
+            fcntl.lockf(contender, TRY_EXCLUSIVE)
+            fcntl.lockf(contender, fcntl.LOCK_UN)
+            with open_descriptor(first / "file") as holder:
+                set_description_lock(holder, TRY_EXCLUSIVE)
 
 
 def check_counter_under_lock(first, second, third):

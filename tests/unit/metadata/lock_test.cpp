@@ -82,6 +82,26 @@ TEST_F(LockTest, WaiterKeepsItsPositionAcrossAttempts) {
   EXPECT_LT(measure_time([&] { EXPECT_TRUE(waiter_.finish_call(std::move(second))); }), 10ms);
 }
 
+TEST_F(LockTest, ConflictWithClosingLockWaitsForItsRelease) {
+  get_value(holder_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_EXCLUSIVE, 1)));
+  pb::SetLock::Request mark = make_request(pb::LOCK_TYPE_UNLOCKED, 1);
+  mark.mutable_lock()->set_is_closing(true);
+  get_value(holder_.call<pb::SetLock>(mark));
+  fail_over();
+  EXPECT_EQ(get_error_code(waiter_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_SHARED, 1))),
+            ErrorCode::kWouldBlock);
+
+  pb::TestLock::Request query;
+  query.set_file_id(file_id_);
+  *query.mutable_lock() = make_request(pb::LOCK_TYPE_SHARED, 2).lock();
+  auto test = waiter_.start_call<pb::TestLock>(query);
+  auto attempt = waiter_.start_call<pb::SetLock>(make_request(pb::LOCK_TYPE_SHARED, 1));
+  simulator_.run_for(300ms);
+  get_value(holder_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_UNLOCKED, 1)));
+  EXPECT_FALSE(get_value(waiter_.finish_call(std::move(test))).has_conflict());
+  EXPECT_TRUE(waiter_.finish_call(std::move(attempt)));
+}
+
 TEST_F(LockTest, NeedsOpenHandle) {
   waiter_.close_layout(waiter_layout_);
   EXPECT_EQ(get_error_code(waiter_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_SHARED, 1))),

@@ -1,0 +1,24 @@
+# Appends that the kernel splits
+
+## Problem
+
+The kernel splits a write after 256 pages, and a `writev` after 256 buffers however small. Each request
+was one atomic append, so another machine could append in between. `check_appends_that_the_kernel_splits`
+fails without the change. No request says that it is the last of its call.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Collect the requests and append them together | A call whose last request is full would return before its bytes are ordered or readable. |
+| Keep the exclusive layout for a fixed time after each full request | Right only if the caller is scheduled in time, and a continuous appender never gives it up. |
+| Return a short count after an interleaving | Programs retry the rest, which interleaves just the same. |
+| Read the length from `/proc/TID/syscall` | Needs the right to attach a debugger, which Yama denies by default. |
+| Take the kernel's inode lock, which the call holds | The daemon would have to open the file through its own mount. |
+| Keep the layout until `/proc/TID/io` changes | Chosen. `syscw` increases exactly when the call returns. |
+
+A recall polls the counter. The next call of the same appender has another value, so it queues behind
+the recall, and appenders alternate. The wait ends after half a lease, because the metadata server
+would otherwise revoke the layout and the writes would be lost.
+
+It costs one read of `/proc` for each request of 256 bytes or more.
