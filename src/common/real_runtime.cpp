@@ -1,21 +1,21 @@
 #include "common/real_runtime.h"
 
-#include <absl/container/inlined_vector.h>
-#include <semaphore.h>
+#include <absl/container/btree_map.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
-#include <csignal>
-#include <map>
-#include <mutex>
+#include <bit>
 #include <random>
 #include <thread>
 
 namespace leasefs {
 namespace {
+
+constexpr Duration kMinCoalescedDelay = 20ms;
+constexpr Duration kMaxTimerSlack = 10ms;
 
 struct ParallelJob {
   Callback work;
@@ -24,11 +24,8 @@ struct ParallelJob {
 
 // An application thread inside run_task(). While it waits, it serves as a worker for parallel jobs.
 struct BlockedThread {
-  BlockedThread() { sem_init(&wakeup, 0, 0); }
-  BlockedThread(const BlockedThread&) = delete;
-  ~BlockedThread() { sem_destroy(&wakeup); }
-
-  sem_t wakeup{};  // Posted once per sleep: with `job` set, or else because the task is done.
+  ThreadSignal
+      wakeup;  // Notified once per sleep: with `job` set, or else because the task is done.
   std::optional<ParallelJob> job;
   std::optional<std::list<BlockedThread*>::iterator> sleep_position;
   bool is_done = false;
@@ -41,28 +38,15 @@ LocalTime read_clock() {
   return LocalTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-// Spins briefly before it sleeps: the lock is usually held for less than a context switch takes.
-class AdaptiveMutex {
- public:
-  void lock() { pthread_mutex_lock(&mutex_); }
-  void unlock() { pthread_mutex_unlock(&mutex_); }
-
- private:
-  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
-};
+// Delays a long timer by at most 1/16, so that the timers of many clients share one wakeup.
+LocalTime compute_expiry_time(Duration delay) {
+  const LocalTime time = read_clock() + std::min<Duration>(delay, 24h * 365);
+  if (delay < kMinCoalescedDelay) return time;
+  const Duration step(std::bit_floor<uint64_t>(std::min(delay / 16, kMaxTimerSlack).count()));
+  return time + (step - time.time_since_epoch() % step);
+}
 
 }  // namespace
-
-std::thread start_background_thread(const char* name, Callback function) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread(std::move(function));
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  pthread_setname_np(thread.native_handle(), name);
-  return thread;
-}
 
 class RealRuntime::Implementation {
  public:
@@ -82,7 +66,7 @@ class RealRuntime::Implementation {
   ~Implementation() {
     stop();
     // Destroying a callback may cancel a timer or post another callback.
-    while (!timers_.empty() || !ready_.empty()) {
+    while (lock_.discard_deferred() || !timers_.empty() || !ready_.empty()) {
       const auto timers = std::exchange(timers_, {});
       const auto ready = std::exchange(ready_, {});
     }
@@ -90,14 +74,15 @@ class RealRuntime::Implementation {
   }
 
   void stop() {
-    {
-      const std::lock_guard lock(mutex_);
+    if (threads_.empty()) return;
+    lock_.run_urgently([this] {
       is_stopping_ = true;
       set_timer_descriptor(0ns);
-    }
+    });
     for (asio::io_context& context : io_contexts_) context.stop();
     for (std::thread& thread : threads_) thread.join();
     threads_.clear();
+    lock_.stop();
   }
 
   uint64_t generate_random() { return random_(); }
@@ -105,22 +90,31 @@ class RealRuntime::Implementation {
   void post_parallel(ParallelJob job) { jobs_.push_back(std::move(job)); }
 
   TimerId schedule_timer(Duration delay, Callback callback) {
-    const TimerId id{read_clock() + std::min<Duration>(delay, 24h * 365), next_timer_number_++};
+    const TimerId id{compute_expiry_time(delay), next_timer_number_++};
     timers_.emplace(id, std::move(callback));
     return id;
   }
   void cancel_timer(TimerId id) { const auto destroyed_after_removal = timers_.extract(id); }
 
-  void run_locked(Callback callback, BlockedThread* self = nullptr) {
-    while (std::optional<ParallelJob> job = run_callbacks(std::move(callback), self)) {
-      std::exchange(job->work, nullptr)();
-      callback = std::move(job->on_done);
-    }
-  }
+  CombiningLock& get_lock() { return lock_; }
 
   void block_on(Task<> task) {
     BlockedThread self;
-    run_locked([&] { blocked_tasks_.spawn(run_blocked_task(std::move(task), self)); }, &self);
+    Callback step = [&] { blocked_tasks_.spawn(run_blocked_task(std::move(task), self)); };
+    while (true) {
+      lock_.submit(
+          [this, &self, &step] {
+            self.sleep_position = sleepers_.insert(sleepers_.end(), &self);
+            std::exchange(step, nullptr)();
+            if (self.is_done) wake_thread(self);
+          },
+          /*should_spin=*/true);
+      self.wakeup.wait();
+      if (!self.job) return;
+      std::exchange(self.job->work, nullptr)();
+      step = std::move(self.job->on_done);
+      self.job.reset();
+    }
   }
 
   asio::io_context& select_io_context() {
@@ -129,54 +123,36 @@ class RealRuntime::Implementation {
   }
 
  private:
-  // Runs `callback` and what it posts. Then, if `self` is set, sleeps until its task is done or it
-  // is given a job. Returns the job that the calling thread should run next, if any.
-  std::optional<ParallelJob> run_callbacks(Callback callback, BlockedThread* self) {
-    std::unique_lock lock(mutex_);
-    std::exchange(callback, nullptr)();
+  void finish_section() {
     while (!ready_.empty()) {
       Callback next = std::move(ready_.front());
       ready_.pop_front();
       next();
     }
     arm_timer();
-    std::optional<ParallelJob> job = distribute_jobs(self);
-    const bool must_sleep = self != nullptr && !self->is_done && !job;
-    if (must_sleep) self->sleep_position = sleepers_.insert(sleepers_.end(), self);
-    const auto threads_to_wake = std::exchange(threads_to_wake_, {});
-    lock.unlock();
-
-    for (BlockedThread* thread : threads_to_wake) sem_post(&thread->wakeup);
-    if (!must_sleep) return job;
-    while (sem_wait(&self->wakeup) != 0) LEASEFS_CHECK(errno == EINTR);
-    return std::exchange(self->job, std::nullopt);
+    for (ParallelJob& job : jobs_) start_job(std::move(job));
+    jobs_.clear();
   }
 
-  // Prefers application threads, which would otherwise be idle, to I/O threads.
-  std::optional<ParallelJob> distribute_jobs(const BlockedThread* self) {
-    std::optional<ParallelJob> own_job;
-    const bool is_waiting = self != nullptr && !self->is_done;
-    for (ParallelJob& job : jobs_) {
-      if (!own_job && (is_waiting || (self == nullptr && sleepers_.empty()))) {
-        own_job = std::move(job);
-      } else if (!sleepers_.empty()) {
-        sleepers_.back()->job = std::move(job);
-        wake_thread(*sleepers_.back());
-      } else {
-        asio::post(select_io_context(), [this, job = std::move(job)]() mutable {
-          std::exchange(job.work, nullptr)();
-          run_locked(std::move(job.on_done));
-        });
-      }
+  // Prefers application threads, which would otherwise be idle, to I/O threads. The last sleeper is
+  // usually the thread whose task has posted the job.
+  void start_job(ParallelJob job) {
+    if (!sleepers_.empty()) {
+      sleepers_.back()->job = std::move(job);
+      return wake_thread(*sleepers_.back());
     }
-    jobs_.clear();
-    return own_job;
+    lock_.defer([this, job = std::move(job)]() mutable {
+      asio::post(select_io_context(), [this, job = std::move(job)]() mutable {
+        std::exchange(job.work, nullptr)();
+        lock_.submit(std::move(job.on_done));
+      });
+    });
   }
 
   void wake_thread(BlockedThread& thread) {
     if (!thread.sleep_position) return;
     sleepers_.erase(*std::exchange(thread.sleep_position, std::nullopt));
-    threads_to_wake_.push_back(&thread);
+    lock_.defer([&thread] { thread.wakeup.notify(); });
   }
 
   Task<> run_blocked_task(Task<> task, BlockedThread& thread) {
@@ -206,7 +182,7 @@ class RealRuntime::Implementation {
       uint64_t expiration_count = 0;
       LEASEFS_CHECK(read(timer_descriptor_, &expiration_count, sizeof(expiration_count)) > 0 ||
                     errno == EINTR);
-      run_locked([&] {
+      lock_.run_urgently([&] {
         is_running = !is_stopping_;
         armed_time_ = LocalTime::max();
         const LocalTime now = read_clock();
@@ -217,17 +193,17 @@ class RealRuntime::Implementation {
     }
   }
 
-  AdaptiveMutex mutex_;  // Guards every member below, up to `blocked_tasks_`.
+  // Guarded by `lock_`, up to `blocked_tasks_`.
   std::deque<Callback> ready_;
   std::vector<ParallelJob> jobs_;
-  std::map<TimerId, Callback> timers_;
+  absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_number_ = 0;
   LocalTime armed_time_ = LocalTime::max();
   bool is_stopping_ = false;
   std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
   std::list<BlockedThread*> sleepers_;
-  absl::InlinedVector<BlockedThread*, 8> threads_to_wake_;
   TaskScope blocked_tasks_;
+  CombiningLock lock_{[this] { finish_section(); }};
 
   const int timer_descriptor_;
   std::deque<asio::io_context> io_contexts_;
@@ -269,7 +245,15 @@ void RealRuntime::cancel_timer(TimerId id) {
 }
 
 void RealRuntime::run_locked(Callback callback) {
-  implementation_->run_locked(std::move(callback));
+  implementation_->get_lock().run_urgently(std::move(callback));
+}
+
+void RealRuntime::submit_callback(Callback callback) {
+  implementation_->get_lock().submit(std::move(callback));
+}
+
+void RealRuntime::defer_system_call(Callback callback) {
+  implementation_->get_lock().defer(std::move(callback));
 }
 
 void RealRuntime::block_on(Task<> task) {

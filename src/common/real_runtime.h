@@ -6,15 +6,13 @@
 #include <thread>
 
 #include "common/async.h"
+#include "common/combining_lock.h"
 
 namespace asio {
 class io_context;
 }
 
 namespace leasefs {
-
-// Starts a thread that blocks all signals, which belong to the application's threads.
-std::thread start_background_thread(const char* name, Callback function);
 
 // Callbacks run on whichever thread holds the mutex, so neither a received frame nor a call from an
 // application thread needs a context switch.
@@ -32,11 +30,19 @@ class RealRuntime final : public Runtime {
   void post_parallel(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId id) override;
+  // Runs `callback` soon after the current one, if possible outside the mutex. It must be
+  // thread-safe and must not block.
+  void defer_system_call(Callback callback);
 
   // The following methods are thread-safe and must not be called from a callback or task.
 
-  // Runs `callback`, and everything that it posts, on the calling thread.
+  // Returns after `callback` and everything that it posts have run, possibly on another thread.
+  // It overtakes callbacks from submit_callback(), so that timers and journal appends keep their
+  // pace under a flood of requests.
   void run_locked(Callback callback);
+  // Returns at once if another thread holds the mutex and its queue has room. Callbacks run in the
+  // order of submission.
+  void submit_callback(Callback callback);
 
   // Runs `task` and blocks until it completes.
   template <typename T>

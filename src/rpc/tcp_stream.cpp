@@ -74,6 +74,12 @@ void TcpStream::post_to_io_thread(Function function) {
              });
 }
 
+void TcpStream::defer_to_io_thread(void (TcpStream::*method)()) {
+  environment_->runtime.defer_system_call([self = shared_from_this(), method] {
+    self->post_to_io_thread([stream = self.get(), method] { (stream->*method)(); });
+  });
+}
+
 void TcpStream::start_as_client(const std::string& address) {
   peer_ = {.role = Role::kServer, .address = address};
   post_to_io_thread([this] { connect_socket(); });
@@ -135,8 +141,8 @@ void TcpStream::accept_proof() {
   }
   peer_.role = peer->role;
   peer_.user_id = peer->user_id;
-  environment_->runtime.run_locked(
-      [this] { std::exchange(on_authenticated_, nullptr)(shared_from_this()); });
+  environment_->runtime.submit_callback(
+      [self = shared_from_this()] { std::exchange(self->on_authenticated_, nullptr)(self); });
   start_transfer();
 }
 
@@ -188,11 +194,12 @@ void TcpStream::decode_frames(size_t received_size) {
   has_progressed_ = true;
   const Status status = decoder_.decode_frames(received_size, received_frames_);
   if (!received_frames_.empty()) {
-    environment_->runtime.run_locked([this] {
-      for (Frame& frame : received_frames_) {
-        if (!is_detached_) callbacks_.on_frame(std::move(frame));
-      }
-    });
+    environment_->runtime.submit_callback(
+        [self = shared_from_this(), frames = std::move(received_frames_)]() mutable {
+          for (Frame& frame : frames) {
+            if (!self->is_detached_) self->callbacks_.on_frame(std::move(frame));
+          }
+        });
     received_frames_.clear();
   }
   if (!status) {
@@ -228,7 +235,7 @@ void TcpStream::send_frame(Frame frame) {
     });
   }
   queued_frames_.push_back({std::move(frame)});
-  if (!std::exchange(is_flushing_, true)) post_to_io_thread([this] { flush_frames(); });
+  if (!std::exchange(is_flushing_, true)) defer_to_io_thread(&TcpStream::flush_frames);
 }
 
 void TcpStream::flush_frames() {
@@ -270,14 +277,15 @@ void TcpStream::send_bytes() {
 
 void TcpStream::detach() {
   is_detached_ = true;
-  post_to_io_thread([this] { close_socket(); });
+  defer_to_io_thread(&TcpStream::close_socket);
 }
 
 void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {
   close_socket();
-  environment_->runtime.run_locked([&] {
-    if (!std::exchange(is_detached_, true) && callbacks_.on_close) {
-      callbacks_.on_close({code, fmt::format("connection with {}: {}", peer_.address, cause)});
+  Error error{code, fmt::format("connection with {}: {}", peer_.address, cause)};
+  environment_->runtime.submit_callback([self = shared_from_this(), error = std::move(error)] {
+    if (!std::exchange(self->is_detached_, true) && self->callbacks_.on_close) {
+      self->callbacks_.on_close(error);
     }
   });
 }

@@ -50,6 +50,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   auto continue_with(Next next);
   template <typename Function>
   void post_to_io_thread(Function function);
+  // Under the mutex: wakes the I/O thread later, once for all frames of a burst.
+  void defer_to_io_thread(void (TcpStream::*method)());
 
   void connect_socket();
   void send_hello();

@@ -1,0 +1,154 @@
+#include "common/combining_lock.h"
+
+#include <csignal>
+#include <mutex>
+#include <optional>
+
+#include "common/result.h"
+
+namespace leasefs {
+namespace {
+
+// Bounds both the delay of deferred callbacks and the time that a caller works for other threads.
+constexpr Duration kSliceDuration = 200us;
+// Further input stays in the socket buffers.
+constexpr size_t kMaxQueueLength = 256;
+constexpr int kSpinCount = 200;
+
+void pause_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#else
+  asm volatile("yield");
+#endif
+}
+
+}  // namespace
+
+void ThreadSignal::wait() {
+  while (sem_wait(&semaphore_) != 0) LEASEFS_CHECK(errno == EINTR);
+}
+
+std::thread start_background_thread(const char* name, Callback function) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread(std::move(function));
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  pthread_setname_np(thread.native_handle(), name);
+  return thread;
+}
+
+CombiningLock::CombiningLock(Callback finish_section)
+    : finish_section_(std::move(finish_section)),
+      dedicated_thread_(
+          start_background_thread("leasefs-logic", [this] { run_dedicated_thread(); })) {}
+
+void CombiningLock::run_urgently(Callback section) {
+  spin_while_locked();
+  if (acquire_or_enqueue(section, /*is_urgent=*/true)) run_as_holder(std::move(section));
+}
+
+void CombiningLock::submit(Callback section, bool should_spin) {
+  if (should_spin) spin_while_locked();
+  if (acquire_or_enqueue(section, /*is_urgent=*/false)) run_as_holder(std::move(section));
+}
+
+void CombiningLock::stop() {
+  if (!dedicated_thread_.joinable()) return;
+  ThreadSignal stopped;
+  submit([&] {
+    is_stopped_ = true;
+    defer([&stopped] { stopped.notify(); });
+  });
+  stopped.wait();
+  should_exit_ = true;
+  handover_.notify();
+  dedicated_thread_.join();
+}
+
+void CombiningLock::spin_while_locked() const {
+  for (int count = 0; count < kSpinCount && is_locked_.load(std::memory_order_relaxed); ++count) {
+    pause_processor();
+  }
+}
+
+bool CombiningLock::acquire_or_enqueue(Callback& section, bool is_urgent) {
+  std::unique_lock guard(queue_mutex_);
+  if (!is_locked_.load(std::memory_order_relaxed)) {
+    is_locked_.store(true, std::memory_order_relaxed);
+    return true;
+  }
+  if (!is_urgent && queue_.size() < kMaxQueueLength) {
+    queue_.push_back({std::move(section)});
+    return false;
+  }
+  ThreadSignal completion;
+  if (is_urgent) {
+    urgent_queue_.push_back({std::move(section), &completion});
+    has_urgent_section_.store(true, std::memory_order_relaxed);
+  } else {
+    queue_.push_back({std::move(section), &completion});
+  }
+  guard.unlock();
+  completion.wait();
+  return false;
+}
+
+void CombiningLock::run_as_holder(Callback section) {
+  run_section({std::move(section)});
+  while (!run_slice()) {
+    if (!is_stopped_) return handover_.notify();
+  }
+}
+
+void CombiningLock::run_section(QueuedSection queued) {
+  std::exchange(queued.section, nullptr)();
+  finish_section_();
+  if (queued.completion != nullptr) defer([signal = queued.completion] { signal->notify(); });
+}
+
+bool CombiningLock::run_slice() {
+  std::optional<std::chrono::steady_clock::time_point> deadline;
+  std::vector<Callback> deferred;
+  bool is_released = false;
+  while (true) {
+    std::vector<QueuedSection> urgent_sections;
+    if (batch_.empty() || has_urgent_section_.load(std::memory_order_relaxed)) {
+      const std::lock_guard guard(queue_mutex_);
+      urgent_sections.swap(urgent_queue_);
+      has_urgent_section_.store(false, std::memory_order_relaxed);
+      if (batch_.empty()) batch_.swap(queue_);
+      is_released = batch_.empty() && urgent_sections.empty();
+      if (is_released) {
+        deferred.swap(deferred_);
+        is_locked_.store(false, std::memory_order_relaxed);
+        break;
+      }
+    }
+    if (!deadline) deadline = std::chrono::steady_clock::now() + kSliceDuration;
+    for (QueuedSection& queued : urgent_sections) run_section(std::move(queued));
+    if (!batch_.empty()) {
+      run_section(std::move(batch_.front()));
+      batch_.pop_front();
+    }
+    if (std::chrono::steady_clock::now() >= *deadline) {
+      deferred.swap(deferred_);
+      break;
+    }
+  }
+  for (Callback& callback : deferred) std::exchange(callback, nullptr)();
+  return is_released;
+}
+
+void CombiningLock::run_dedicated_thread() {
+  while (true) {
+    handover_.wait();
+    if (should_exit_) return;
+    while (!run_slice()) {
+    }
+  }
+}
+
+}  // namespace leasefs

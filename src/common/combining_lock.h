@@ -1,0 +1,99 @@
+// A mutex whose holder runs the critical sections of the threads that find it locked.
+#pragma once
+
+#include <pthread.h>
+#include <semaphore.h>
+
+#include <atomic>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "common/runtime.h"
+
+namespace leasefs {
+
+// A counting semaphore that may be destroyed as soon as wait() has returned.
+class ThreadSignal {
+ public:
+  ThreadSignal() { sem_init(&semaphore_, 0, 0); }
+  ThreadSignal(const ThreadSignal&) = delete;
+  ~ThreadSignal() { sem_destroy(&semaphore_); }
+
+  void notify() { sem_post(&semaphore_); }
+  void wait();
+
+ private:
+  sem_t semaphore_{};
+};
+
+// The lock is never passed to a sleeping thread, so its throughput does not depend on the latency
+// of a wakeup. Under sustained load a dedicated thread holds it, and the others only enqueue.
+// See journal/combining-lock.md.
+class CombiningLock {
+ public:
+  // `finish_section` runs under the lock after each critical section.
+  explicit CombiningLock(Callback finish_section);
+  ~CombiningLock() { stop(); }
+
+  // Returns after `section` has run. It overtakes the sections that submit() has queued.
+  void run_urgently(Callback section);
+  // May return before `section` has run; blocks while the queue is full. Sections run in the order
+  // of submission. With `should_spin`, first waits a few microseconds for the lock.
+  void submit(Callback section, bool should_spin = false);
+  // Called under the lock. Runs `callback` soon, after the lock is released unless sections are
+  // queued. For wakeups and other system calls.
+  void defer(Callback callback) { deferred_.push_back(std::move(callback)); }
+  // Runs the queued sections and joins the dedicated thread. The lock remains usable.
+  void stop();
+  // Destroys the deferred callbacks. Returns false if there were none.
+  bool discard_deferred() { return !std::exchange(deferred_, {}).empty(); }
+
+ private:
+  // Spins briefly before it sleeps.
+  class AdaptiveMutex {
+   public:
+    void lock() { pthread_mutex_lock(&mutex_); }
+    void unlock() { pthread_mutex_unlock(&mutex_); }
+
+   private:
+    pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  };
+
+  struct QueuedSection {
+    Callback section;
+    ThreadSignal* completion = nullptr;
+  };
+
+  void spin_while_locked() const;
+  // Returns true if the caller has acquired the lock. Otherwise queues `section` and, if it is
+  // urgent or the queue is full, waits until it has run.
+  bool acquire_or_enqueue(Callback& section, bool is_urgent);
+  void run_as_holder(Callback section);
+  void run_section(QueuedSection queued);
+  // Runs queued sections for one time slice. Returns true if it has released the lock.
+  bool run_slice();
+  void run_dedicated_thread();
+
+  Callback finish_section_;
+
+  // Guarded by the lock.
+  std::deque<QueuedSection> batch_;  // Taken from `queue_`.
+  std::vector<Callback> deferred_;
+  bool is_stopped_ = false;
+
+  alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next four members.
+  std::deque<QueuedSection> queue_;
+  std::vector<QueuedSection> urgent_queue_;
+  alignas(64) std::atomic<bool> is_locked_ = false;
+  std::atomic<bool> has_urgent_section_ = false;
+
+  ThreadSignal handover_;
+  std::atomic<bool> should_exit_ = false;
+  std::thread dedicated_thread_;
+};
+
+// Starts a thread that blocks all signals, which belong to the application's threads.
+std::thread start_background_thread(const char* name, Callback function);
+
+}  // namespace leasefs
