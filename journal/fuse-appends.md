@@ -21,4 +21,8 @@ A recall polls the counter. The next call of the same appender has another value
 the recall, and appenders alternate. The wait ends after half a lease, because the metadata server
 would otherwise revoke the layout and the writes would be lost.
 
+My first version read the counter inside the client's runtime. `/proc/TID/io` takes the lock that `exec`
+holds while it closes descriptors, and such a close waits for the mount, so that could deadlock. A
+thread now does the polling, and starts only if a recall asks.
+
 It costs one read of `/proc` for each request of 256 bytes or more.

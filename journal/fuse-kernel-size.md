@@ -29,6 +29,10 @@ Who reads `i_size`, and why each stays right:
 My first version set the `O_APPEND` flag only at the first append, and the descriptor's offset came
 out 1 TiB too high. `check_size_while_local_writers_extend` caught it.
 
+`pwritev2(RWF_APPEND)` writes at `i_size` too, and its request carries no flag, so its bytes landed 1 TiB
+past the end. The size is now raised to a constant above the largest valid offset, and a write there is
+an append (`check_append_flag_of_a_call_beside_other_writers`).
+
 The opposite error existed in the preload library: its writes left `i_size` too low, and `sendfile`
 returned a short count without asking the mount (`check_kernel_paths_see_an_extending_write`). It now
 triggers the same raise with `fallocate(FALLOC_FL_KEEP_SIZE)`, which holds the inode lock and, unlike

@@ -11,7 +11,7 @@ constexpr size_t kCopySliceSize = 2 * kMiB;
 constexpr size_t kMinDeferredCopySize = 512;
 // An urgent commit splits only a write call that has been running for this long.
 constexpr Duration kMinTimeBeforeSplit = 100ms;
-constexpr Duration kRecordPollInterval = 500us;
+constexpr Duration kRecordPollInterval = 200us;
 
 }  // namespace
 

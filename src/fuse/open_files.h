@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/session.h"
+#include "fuse/append_tracker.h"
 #include "fuse/delegations.h"
 #include "fuse/page_baseline.h"
 
@@ -15,6 +16,7 @@ namespace leasefs::fuse {
 // What the handles of one file share.
 struct OpenInode {
   Delegations delegations;
+  AppendTracker append_tracker;
   PageBaseline page_baseline;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_baseline = false;

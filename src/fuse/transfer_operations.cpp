@@ -5,14 +5,14 @@
 #include <cstring>
 
 #include "fuse/operations.h"
-#include "fuse/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
 
-constexpr uint64_t kKernelSizeMargin = 1024 * kGiB;
-// The kernel ends a request after 256 pages, and each buffer of a writev() takes at least one.
-constexpr size_t kMinSplitRequestSize = 256;
+// Beyond every valid write. The offset of its last byte is odd and so never starts a page, which
+// the kernel would take for valid content.
+constexpr uint64_t kRaisedKernelSize = kMaxFileSize + kMaxFileSize / 3 / 2 * 2;
+static_assert((kRaisedKernelSize - 1) % 2 == 1);
 
 // Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
 // delegations. The protocol already guarantees both for a writable handle.
@@ -60,45 +60,40 @@ Status write_back_pages(const Request& request, Handle& handle, client::WritePie
   return baseline.store_pages(pages.offset, pages.bytes);
 }
 
-// Raises the size that the kernel has cached far beyond `write_end`, by storing one byte in the
+// Raises the size that the kernel has cached to kRaisedKernelSize, by storing one byte in the
 // page cache. No program sees that size: stat() and SEEK_END fetch the true one first. Call it only
 // for requests that hold the inode lock, which excludes SEEK_END. See journal/fuse-kernel-size.md.
-void raise_kernel_size(const Request& request, const Handle& handle, uint64_t write_end) {
+void raise_kernel_size(const Request& request, const Handle& handle) {
   OpenInode& inode = *handle.inode;
   if (inode.needs_exact_kernel_size) return;
-  // An odd offset never starts a page, so the kernel does not take the page for valid content.
-  const uint64_t offset = (write_end + kKernelSizeMargin) | 1;
-  inode.kernel_size = offset;
+  inode.kernel_size = kRaisedKernelSize;
   char byte = 0;
   fuse_bufvec bytes = {.count = 1, .buf = {{.size = 1, .mem = &byte}}};
   fuse_lowlevel_notify_store(request.get_file_system().kernel_session, handle.file_id,
-                             static_cast<off_t>(offset), &bytes, {});
+                             kRaisedKernelSize - 1, &bytes, {});
 }
 
-// The kernel splits a long write call into requests and does not mark the last one, so the layout
-// is kept until the calling thread has returned. See journal/fuse-appends.md.
-Status append_bytes(const Request& request, Handle& handle, std::string_view bytes) {
-  handle.inode->require_exact_kernel_size();  // F_SETFL may have set O_APPEND.
-  const pid_t thread_id = request.get_thread_id();
-  const auto call =
-      bytes.size() < kMinSplitRequestSize ? std::nullopt : identify_write_call(thread_id);
-  const auto is_call_running = [=] { return call && identify_write_call(thread_id) == call; };
-  RETURN_IF_ERROR(request.run_task(handle.file->append(bytes, is_call_running)));
-  return {};
+// No flag of a request shows RWF_APPEND, but the kernel places such a write at its cached size.
+bool is_append(uint64_t offset, int flags) {
+  return (flags & O_APPEND) != 0 ||
+         (offset >= kRaisedKernelSize && offset - kRaisedKernelSize < kMaxFileSize / 8);
 }
 
 // `flags` are the descriptor's current status flags.
 Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags) {
   RETURN_IF_ERROR(check_delegated_writes(handle));
-  if ((flags & O_APPEND) != 0) {
-    RETURN_IF_ERROR(append_bytes(request, handle, piece.bytes));
+  if (is_append(piece.offset, flags)) {
+    handle.inode->require_exact_kernel_size();  // Unless the file was opened with O_APPEND.
+    auto may_continue =
+        handle.inode->append_tracker.track_request(request.get_thread_id(), piece.bytes.size());
+    RETURN_IF_ERROR(request.run_task(handle.file->append(piece.bytes, std::move(may_continue))));
   } else {
     RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
     // The kernel locks the inode exclusively for a write that passes its cached size, so the
     // processes of one machine would extend a file one write at a time.
     const uint64_t end = piece.offset + piece.bytes.size();
     if (end > handle.inode->kernel_size && handle.inode->delegations.get_writer_count() > 1) {
-      raise_kernel_size(request, handle, end);
+      raise_kernel_size(request, handle);
     }
   }
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (flags & O_DSYNC) != 0;
@@ -126,7 +121,7 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   if (mode == FALLOC_FL_KEEP_SIZE) {
     // A delegation announces its writes this way. See delegation_protocol.h.
     if (handle.inode->delegations.get_writer_generation() > 0) {
-      raise_kernel_size(request, handle, offset + length);
+      raise_kernel_size(request, handle);
     }
     return request.reply_status();
   }

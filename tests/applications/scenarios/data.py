@@ -195,6 +195,15 @@ def check_size_while_local_writers_extend(first):
     assert (first / "file").read_bytes() == b"x" * (record_count * record_size + 2)
 
 
+def check_append_flag_of_a_call_beside_other_writers(first):
+    with open_descriptor(first / "file") as left, open_descriptor(first / "file") as right:
+        os.write(left, b"head ")
+        for word in [b"one ", b"two"]:
+            os.pwritev(right, [word], 0, os.RWF_APPEND)
+    assert (first / "file").stat().st_size == 12
+    assert (first / "file").read_bytes() == b"head one two"
+
+
 def check_sendfile_and_execution(first, second):
     shutil.copy("/bin/echo", first / "program")
     shutil.copy(first / "program", first / "copy")
