@@ -1,8 +1,8 @@
 // `leasefs metadata backup` and `leasefs metadata restore`.
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/metadata_settings.h"
+#include "cli/output.h"
 #include "cluster/key_directory.h"
 #include "etcd/store.h"
 #include "journal/backup.h"
@@ -94,8 +94,8 @@ class BackupCommand {
 
   void print_result(std::string_view verb, const journal::Backup& backup, size_t size) const {
     if (is_json_) {
-      nlohmann::json result{{"index", backup.index()}, {"term", backup.term()}, {"bytes", size}};
-      fmt::print("{}\n", result.dump());
+      cli::print_result({{"index", backup.index()}, {"term", backup.term()}, {"bytes", size}},
+                        is_json_);
     } else {
       fmt::print("{} the metadata up to journal entry {} ({})\n", verb, backup.index(),
                  format_size(size));

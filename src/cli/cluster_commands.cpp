@@ -1,8 +1,8 @@
 // `leasefs cluster up`, `down` and `start`.
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cluster/local_cluster.h"
 
 namespace leasefs::cli {
@@ -61,8 +61,7 @@ Status start_cluster(const ClusterOptions& options) {
   RETURN_IF_ERROR(cluster::start_cluster(options.directory, options.shape));
   std::string config = (std::filesystem::absolute(options.directory) / "client.toml").string();
   if (options.is_json) {
-    fmt::print("{}\n", nlohmann::json{{"config", config}}.dump(
-                           -1, ' ', false, nlohmann::json::error_handler_t::replace));
+    print_result({{"config", config}}, /*is_json=*/true);
   } else {
     fmt::print("The cluster is ready. Set LEASEFS_CONFIG={}\n", config);
   }

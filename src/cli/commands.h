@@ -21,7 +21,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
 void add_cluster_commands(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_etcd_commands(CLI::App& app);
-void add_metadata_commands(CLI::App& app);
+void add_metadata_server_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_data_server_command(CLI::App& app);
 void add_file_commands(CLI::App& app);

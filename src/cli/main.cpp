@@ -43,7 +43,7 @@ int main(int argc, char** argv) {
   leasefs::cli::add_mount_command(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
-  leasefs::cli::add_metadata_commands(app);
+  leasefs::cli::add_metadata_server_command(app);
   leasefs::cli::add_data_server_command(app);
   leasefs::cli::add_backup_commands(app);
 

@@ -4,9 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <climits>
 #include <csignal>
-#include <thread>
 
 #include "cluster/key_directory.h"
 #include "rpc/tcp_network.h"
@@ -24,30 +22,18 @@ sigset_t get_termination_signals() {
   return signals;
 }
 
-uint64_t get_usable_core_count() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cores);
-}
-
 }  // namespace
 
 void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_count) {
   using enum Settings::Presence;
   name = get_host_name();
-  io_thread_count = std::min(get_usable_core_count(), max_default_thread_count);
+  io_thread_count = std::min<uint64_t>(get_usable_core_count(), max_default_thread_count);
   settings.add_setting("name", name, "Name of the server, unique in the cluster", kRequired);
   settings.add_setting("listen_address", listen_address, "HOST:PORT to listen on", kRequired);
   settings.add_setting("key_file", key_file, "The cluster's server key", kRequired);
   settings.add_setting("metrics_address", metrics_address,
                        "IP:PORT on which to serve Prometheus metrics, without authentication");
   settings.add_setting("io_threads", io_thread_count, "Number of network threads");
-}
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
 }
 
 Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSettings& settings) {

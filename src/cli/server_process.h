@@ -4,6 +4,7 @@
 #include <prometheus/registry.h>
 
 #include "cli/settings.h"
+#include "common/host.h"
 #include "common/real_runtime.h"
 #include "protocol/ticket.h"
 #include "rpc/keys.h"
@@ -20,8 +21,6 @@ struct ServerSettings {
   // The default thread count is the number of usable cores, up to `max_default_thread_count`.
   void add_to(Settings& settings, uint64_t max_default_thread_count);
 };
-
-std::string get_host_name();
 
 class ServerProcess {
  public:

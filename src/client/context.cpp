@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <climits>
 #include <cstdlib>
 
 #include "common/config_file.h"
+#include "common/host.h"
 #include "rpc/tcp_network.h"
 
 namespace leasefs::client {
@@ -14,12 +14,6 @@ namespace {
 constexpr Duration kConnectTimeout = 30s;
 constexpr uint64_t kMinWriteBufferBytes = 64 * kKiB;
 constexpr uint64_t kMaxIoThreadCount = 256;
-
-std::string get_process_name() {
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  gethostname(host.data(), host.size() - 1);
-  return fmt::format("{}:{}", host.data(), getpid());
-}
 
 pb::Credentials get_process_credentials() {
   pb::Credentials credentials;
@@ -69,7 +63,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     return make_error(ErrorCode::kInvalidArgument, "{}: {}", path.string(), *violation);
   }
   ASSIGN_OR_RETURN(config.key, rpc::load_key(key_path));
-  config.session.name = get_process_name();
+  config.session.name = fmt::format("{}:{}", get_host_name(), getpid());
   config.session.credentials = get_process_credentials();
   return config;
 }

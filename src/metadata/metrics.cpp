@@ -1,56 +1,49 @@
 #include "metadata/metrics.h"
 
-#include <prometheus/registry.h>
+#include "common/metric_factory.h"
 
 namespace leasefs::metadata {
 namespace {
 
-constexpr char kPrefix[] = "leasefs_metadata_";
-
-prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name,
-                             const std::string& help) {
-  return prometheus::BuildGauge().Name(kPrefix + name).Help(help).Register(registry).Add({});
-}
-
-prometheus::Counter& add_counter(prometheus::Registry& registry, const std::string& name,
-                                 const std::string& help) {
-  return prometheus::BuildCounter()
-      .Name(kPrefix + name + "_total")
-      .Help(help)
-      .Register(registry)
-      .Add({});
-}
+constexpr MetricFactory kFactory{"leasefs_metadata_"};
 
 }  // namespace
 
 Metrics::Metrics(prometheus::Registry& registry)
-    : is_active(add_gauge(registry, "active", "1 on the active server, 0 on a standby")),
-      term(add_gauge(registry, "term", "The term of the active server")),
-      in_grace(add_gauge(registry, "in_grace", "1 while clients have yet to reclaim")),
-      clients(add_gauge(registry, "clients", "Clients with a lease")),
-      layouts(add_gauge(registry, "layouts", "Layouts, one per open handle")),
-      inodes(add_gauge(registry, "inodes", "Inodes of all types")),
-      data_servers_up(add_gauge(registry, "data_servers_up", "Data servers that are up")),
-      data_servers_down(add_gauge(registry, "data_servers_down", "Data servers that are down")),
-      degraded_stripes(add_gauge(registry, "degraded_stripes",
-                                 "Stripes with data and too few in-sync replicas that are up")),
-      syncing_replicas(add_gauge(registry, "syncing_replicas", "Replicas that are being copied")),
-      journal_records(add_counter(registry, "journal_records", "Records appended to the journal")),
-      journal_bytes(add_counter(registry, "journal_bytes", "Bytes appended to the journal")),
-      commits(add_counter(registry, "commits", "Committed write transactions")),
-      lost_transactions(add_counter(registry, "lost_transactions", "Aborted write transactions")),
-      expired_leases(add_counter(registry, "expired_leases", "Client leases that expired")),
-      recalls(add_counter(registry, "recalls", "Layout recalls started")),
-      revocations(add_counter(registry, "revocations", "Layouts revoked at a recall deadline")),
-      fences(add_counter(registry, "fences", "Fences of an epoch or a client")),
-      placement_changes(add_counter(registry, "placement_changes",
-                                    "Placement changes by repair, drain or rebalance")),
-      overload_refusals(add_counter(registry, "overload_refusals",
-                                    "Requests refused with a retry because of overload")),
-      request_durations(prometheus::BuildHistogram()
-                            .Name(std::string(kPrefix) + "request_duration_seconds")
-                            .Help("Time from the receipt of a request to its reply")
-                            .Register(registry)) {}
+    : is_active(kFactory.add_gauge(registry, "active", "1 on the active server, 0 on a standby")),
+      term(kFactory.add_gauge(registry, "term", "The term of the active server")),
+      in_grace(kFactory.add_gauge(registry, "in_grace", "1 while clients have yet to reclaim")),
+      clients(kFactory.add_gauge(registry, "clients", "Clients with a lease")),
+      layouts(kFactory.add_gauge(registry, "layouts", "Layouts, one per open handle")),
+      inodes(kFactory.add_gauge(registry, "inodes", "Inodes of all types")),
+      data_servers_up(kFactory.add_gauge(registry, "data_servers_up", "Data servers that are up")),
+      data_servers_down(
+          kFactory.add_gauge(registry, "data_servers_down", "Data servers that are down")),
+      degraded_stripes(
+          kFactory.add_gauge(registry, "degraded_stripes",
+                             "Stripes with data and too few in-sync replicas that are up")),
+      syncing_replicas(
+          kFactory.add_gauge(registry, "syncing_replicas", "Replicas that are being copied")),
+      journal_records(
+          kFactory.add_counter(registry, "journal_records", "Records appended to the journal")),
+      journal_bytes(
+          kFactory.add_counter(registry, "journal_bytes", "Bytes appended to the journal")),
+      commits(kFactory.add_counter(registry, "commits", "Committed write transactions")),
+      lost_transactions(
+          kFactory.add_counter(registry, "lost_transactions", "Aborted write transactions")),
+      expired_leases(
+          kFactory.add_counter(registry, "expired_leases", "Client leases that expired")),
+      recalls(kFactory.add_counter(registry, "recalls", "Layout recalls started")),
+      revocations(
+          kFactory.add_counter(registry, "revocations", "Layouts revoked at a recall deadline")),
+      fences(kFactory.add_counter(registry, "fences", "Fences of an epoch or a client")),
+      placement_changes(kFactory.add_counter(registry, "placement_changes",
+                                             "Placement changes by repair, drain or rebalance")),
+      overload_refusals(kFactory.add_counter(registry, "overload_refusals",
+                                             "Requests refused with a retry because of overload")),
+      request_durations(
+          kFactory.add_histogram_family(registry, "request_duration_seconds",
+                                        "Time from the receipt of a request to its reply")) {}
 
 prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_name) {
   return request_durations.Add(

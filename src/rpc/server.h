@@ -16,7 +16,6 @@ class Server {
   Result<std::string> listen(Network& network, const std::string& address);
   // Closes every accepted channel, without invoking `on_close`, and keeps listening.
   void close_channels();
-  [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);

@@ -57,7 +57,6 @@ class Simulator {
   // A hash of the time and node of every event so far, and of the values of add_to_trace().
   [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
   void add_to_trace(uint64_t value);
-  [[nodiscard]] uint64_t get_event_count() const { return event_count_; }
 
  private:
   friend class Node;

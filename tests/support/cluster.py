@@ -213,9 +213,6 @@ class Cluster:
     def pause_node(self, node):
         os.kill(self.get_pid(node), signal.SIGSTOP)
 
-    def resume_node(self, node):
-        os.kill(self.get_pid(node), signal.SIGCONT)
-
     def isolate_node(self, name):
         """Returns a context in which a node or client reaches no other one.
 

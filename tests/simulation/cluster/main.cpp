@@ -1,6 +1,5 @@
 // Runs seeds of the simulated cluster, each in its own process, so that an abort names its seed.
 #include <fmt/core.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -8,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "common/host.h"
 #include "common/result.h"
 #include "simulation/cluster/random_run.h"
 
@@ -23,12 +23,6 @@ struct Child {
   uint64_t seed;
   FILE* counter_file;
 };
-
-unsigned count_cores() {
-  cpu_set_t cores;
-  LEASEFS_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  return CPU_COUNT(&cores);
-}
 
 [[noreturn]] void run_child(const Child& child) {
   const rlimit limit{kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed};
@@ -89,7 +83,7 @@ int run_program(int argument_count, char** arguments) {
   uint64_t seed_count = 1;
   uint64_t seeds_per_job = 0;
   uint64_t max_failure_count = 20;
-  unsigned job_count = count_cores();
+  unsigned job_count = get_usable_core_count();
   CLI::App app("Runs the simulated cluster under random faults.");
   app.add_option("--seed", first_seed, "The first seed");
   auto* count_option = app.add_option("--count", seed_count, "The number of consecutive seeds");

@@ -32,7 +32,7 @@ class MetadataServerCommand {
 
 }  // namespace
 
-void add_metadata_commands(CLI::App& app) {
+void add_metadata_server_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("metadata-server", "Run one metadata server in the foreground");
   set_action(command, [state = std::make_shared<MetadataServerCommand>(command)] {
