@@ -26,7 +26,7 @@ Fitness FilePlanner::get_fitness(uint32_t stripe, ServerId server_id) const {
     return is_due ? Fitness::kDown : Fitness::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
-  if ((rejected_until != nullptr && now_ < *rejected_until) ||
+  if ((options_.is_written && rejected_until != nullptr && now_ < *rejected_until) ||
       tracker_.has_failed(file_.id, stripe, server_id)) {
     return Fitness::kUnwritable;
   }

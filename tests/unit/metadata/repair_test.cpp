@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "unit/metadata/cluster_fixture.h"
 
 namespace leasefs::metadata {
@@ -244,6 +246,23 @@ TEST_F(RepairTest, RebalanceFillsNewServerAndEndsAcrossFailover) {
   for (const FakeDataServer& server : data_servers_) {
     EXPECT_NEAR(get_server_status(server).replica_count(), 24, 1);
   }
+}
+
+TEST_F(RepairTest, RejectedServerKeepsItsReplicasOnceTheFileHasNoWriter) {
+  write_file("/file");
+  const pb::Layout layout = client_.open_file("/file");
+  for (FakeDataServer& server : data_servers_ | std::views::drop(1)) set_draining(server);
+  get_value(report_error(layout, data_servers_[1], false));
+  simulator_.run_for(5s);
+  get_value(report_error(layout, victim_, false));
+  pb::LayoutCommit::Request close = make_commit_request(layout, 1, 1);
+  close.set_close(true);
+  close.set_known_epoch(get_placement("/file").epoch);
+  ASSERT_TRUE(get_value(client_.call<pb::LayoutCommit>(close)).is_applied());
+  const int replica_count = count_in_sync("/file", victim_);
+  for (FakeDataServer& server : data_servers_ | std::views::drop(1)) set_draining(server, false);
+  simulator_.run_for(57s);  // The expiry of the first rejection has the file planned again.
+  EXPECT_EQ(count_in_sync("/file", victim_), replica_count);
 }
 
 }  // namespace
