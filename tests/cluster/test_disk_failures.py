@@ -1,14 +1,19 @@
 """The file system under a data server hangs, fills up, fails or loses power."""
 
 import contextlib
+import itertools
 import os
 import random
+import re
+import shutil
 import signal
 
 import pytest
 
 from cluster.workloads import MIB, Checkpoint, ExpectedFiles, generate_bytes
 from support.loop_disk import LoopDisk, has_loop_devices
+from support.processes import wait_until
+from support.protocol import Protocol
 
 pytestmark = pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
 
@@ -16,12 +21,20 @@ pytestmark = pytest.mark.skipif(not has_loop_devices(), reason="needs root and l
 @pytest.fixture
 def attach_disk(cluster, request):
     """Returns a function that restarts a data server on an empty LoopDisk."""
+    # New files avoid a server that has far less free space than the others.
+    for server in cluster.list_nodes("ds"):
+        cluster.reconfigure_node(server, capacity="1GiB")
+
     def attach(node, size=1024 * MIB):
         cluster.wipe_disk(node)
         disk = LoopDisk(cluster.directory / f"{node}.image", cluster.get_disk_path(node), size)
         request.addfinalizer(disk.remove)
         cluster.start_node(node)
         cluster.wait_until_healthy()
+        client = cluster.start_client()
+        client.write_file(f"/probe_{node}", b"")
+        placement = Protocol(client).describe_placement(f"/probe_{node}")
+        assert node in [server["name"] for stripe in placement for server in stripe]
         return disk
 
     return attach
@@ -53,6 +66,42 @@ def test_full_file_system_sends_writes_elsewhere(cluster, attach_disk):
     attach_disk("ds0", size=48 * MIB)
     files = ExpectedFiles(cluster)
     files.write_range("/file", 0, 200 * MIB)
+    files.verify_without_each_server()
+
+
+def allocate_all_blocks(directory):
+    with open(directory / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, 1024 * MIB)
+
+
+def allocate_all_inodes(directory):
+    for index in itertools.count():
+        (directory / str(index)).touch()
+
+
+@pytest.mark.parametrize("fill_file_system", [allocate_all_blocks, allocate_all_inodes])
+def test_writes_survive_enospc_from_the_file_system(cluster, attach_disk, fill_file_system):
+    """Another program fills the disk while the server's last measurement still shows room."""
+    attach_disk("ds0", size=128 * MIB)
+    files = ExpectedFiles(cluster)
+    filler_directory = cluster.get_disk_path("ds0") / "filler"
+
+    def write_to_full_disk():
+        """Returns False if the server measured the free space before a write could fail."""
+        path, data = f"/file{len(files.contents)}", generate_bytes(8 * MIB)
+        with cluster.start_client().open_file(path, "w") as file:
+            filler_directory.mkdir()
+            with pytest.raises(OSError, match="No space left"):
+                fill_file_system(filler_directory)
+            file.write(0, data)
+        files.record_write(path, 0, data)
+        files.verify_files()
+        shutil.rmtree(filler_directory)
+        cluster.wait_until_healthy()
+        return re.search("cannot append to log .*No space left", cluster.read_log("ds0"))
+
+    wait_until(write_to_full_disk, "a write fails with ENOSPC")
+    files.write_files(count=3)
     files.verify_without_each_server()
 
 
