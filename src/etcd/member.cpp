@@ -45,7 +45,15 @@ class MemberStarter {
 
   Status prepare_directory() {
     if (is_directory_current(options_.directory)) {
-      if (!write_through_peers()) return {};
+      if (const Status status = write_through_peers(); !status) {
+        if (peers_) {
+          spdlog::warn(
+              "{} starts on {} without a check for a rolled-back disk, which needs a quorum of the "
+              "other members: {}",
+              self_.name, options_.directory.string(), status.error().message);
+        }
+        return {};
+      }
       // A majority without this member now has every entry. If the disk was rolled back below the
       // file system, etcd exits when the leader refers to an entry that it lacks.
       ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
