@@ -35,8 +35,10 @@ class BackupCommand {
     command.add_flag("--json", is_json_, "Print the result as JSON");
   }
 
-  void add_force_flag(CLI::App& command) {
+  void add_restore_options(CLI::App& command) {
     command.add_flag("--force", is_forced_, "Replace the metadata that etcd holds");
+    command.add_option("--number", restore_number_,
+                       "The number of this restore, if a data server has refused the default one");
   }
 
   Status save_backup() {
@@ -57,8 +59,12 @@ class BackupCommand {
                         backup.error().message);
     }
     std::vector<std::string> records(backup->records().begin(), backup->records().end());
-    ASSIGN_OR_RETURN(std::string state, metadata::prepare_restored_state(backup->state(), records));
     ASSIGN_OR_RETURN(uint64_t last_index, connect_to_store());
+    pb::RestoreIdentity restore;
+    restore.set_number(restore_number_);
+    restore.set_id(runtime_->generate_random());
+    ASSIGN_OR_RETURN(std::string state,
+                     metadata::prepare_restored_state(backup->state(), records, restore));
     if (last_index != 0) RETURN_IF_ERROR(check_replaceable(last_index));
     RETURN_IF_ERROR(runtime_->run_task(store_->erase_all()));
     RETURN_IF_ERROR(runtime_->run_task(journal::initialize_store(
@@ -105,6 +111,7 @@ class BackupCommand {
   Settings settings_;
   MetadataSettings metadata_;
   std::string path_;
+  uint32_t restore_number_ = 0;
   bool is_forced_ = false;
   bool is_json_ = false;
   std::optional<RealRuntime> runtime_;
@@ -126,7 +133,7 @@ void add_backup_commands(CLI::App& app) {
   CLI::App& restore =
       *group.add_subcommand("restore", "Load a backup into etcd while no metadata server runs");
   auto state = std::make_shared<BackupCommand>(restore);
-  state->add_force_flag(restore);
+  state->add_restore_options(restore);
   set_action(restore, [state] { return state->restore_backup(); });
 }
 

@@ -68,6 +68,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
                                                             : options.failure_domain);
   request.set_boot_id(boot_id_);
   request.set_cluster_id(identity_.cluster_id());
+  *request.mutable_restore() = identity_.restore();
   request.set_needs_listing(!has_listing_);
   const auto response = co_await channel->call<pb::Register>(request, kCallTimeout);
   if (!response) {
@@ -79,18 +80,20 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
     co_return tl::unexpected(error);
   }
   incarnation_ = response->reply.incarnation();
-  if (identity_.cluster_id() == 0) {
-    CO_RETURN_IF_ERROR(co_await update_identity(response->reply.cluster_id(), 0));
+  if (identity_.cluster_id() == 0 || identity_.restore().id() != response->reply.restore().id()) {
+    pb::DiskIdentity changes;
+    changes.set_cluster_id(response->reply.cluster_id());
+    *changes.mutable_restore() = response->reply.restore();
+    CO_RETURN_IF_ERROR(co_await update_identity(changes));
   }
   server_.replicas.get_context().report_urgent.notify_all();
   co_return Status();
 }
 
-Task<Status> ControlLoop::update_identity(uint64_t cluster_id, uint64_t completed_scrub_id) {
+Task<Status> ControlLoop::update_identity(pb::DiskIdentity changes) {
   const auto permit = co_await identity_mutex_.acquire();
   pb::DiskIdentity identity = identity_;
-  identity.set_cluster_id(cluster_id);
-  identity.set_completed_scrub_id(completed_scrub_id);
+  identity.MergeFrom(changes);
   Status status = co_await save_identity(server_.storage, identity);
   if (status) {
     identity_ = std::move(identity);
@@ -244,8 +247,10 @@ Task<> ControlLoop::run_scrubs() {
     scrub_progress_ = {};
     scrub_progress_.set_scrub_id(requested_scrub_id_);
     co_await scrub_replicas(server_, scrub_progress_);
+    pb::DiskIdentity changes;
+    changes.set_completed_scrub_id(scrub_progress_.scrub_id());
     // After a failure the scrub is merely repeated at the next start.
-    std::ignore = co_await update_identity(identity_.cluster_id(), scrub_progress_.scrub_id());
+    std::ignore = co_await update_identity(changes);
     scrub_progress_.set_is_done(true);
   }
 }

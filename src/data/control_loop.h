@@ -22,7 +22,8 @@ class ControlLoop {
   using Outcome = Task<Result<rpc::Response<M>>>;
 
   Task<Status> register_server(rpc::ChannelPointer channel);
-  Task<Status> update_identity(uint64_t cluster_id, uint64_t completed_scrub_id);
+  // Durably overwrites the fields of the identity that are not zero in `changes`.
+  Task<Status> update_identity(pb::DiskIdentity changes);
   Outcome<pb::ApplyFences> handle_apply_fences(rpc::Call<pb::ApplyFences> call);
   Outcome<pb::UpdateReplicas> handle_update_replicas(rpc::Call<pb::UpdateReplicas> call);
 

@@ -127,7 +127,7 @@ Task<> Replica::remove() {
   }
   has_log_ = has_load_failed_ = false;
   is_version_known_ = true;
-  version_ = durable_version_ = 0;
+  version_ = durable_version_ = end_offset_ = 0;
   set_stored_bytes(0);
 }
 
@@ -143,7 +143,7 @@ void Replica::apply_update(Assignment assignment, uint64_t first_version,
     assignment_ = std::move(assignment);
   }
   assignment_.version = version;
-  is_settled_ = store_ != nullptr;
+  is_settled_ = store_ != nullptr && !is_ahead();
   if (!is_settled_) return;
   context_.unreported.insert(key_);
   refresh();
@@ -161,6 +161,11 @@ Task<> Replica::settle() {
   queued_records_.erase(queued_records_.begin(), queued_records_.upper_bound(version_));
   // A failure is reported through has_failed().
   if (!is_version_known_ || !queued_records_.empty()) std::ignore = co_await load_store();
+  if (is_ahead()) {
+    if (const Result<StorePointer> store = co_await load_store()) {
+      end_offset_ = (co_await (*store)->get_view()).index->get_end_offset();
+    }
+  }
   is_settled_ = true;
   context_.unreported.insert(key_);
   refresh();
@@ -221,7 +226,8 @@ bool Replica::has_failed() const {
 }
 
 std::optional<pb::ReplicaReport> Replica::make_report() const {
-  const bool is_expected = assignment_.version > 0 || assignment_.state == pb::REPLICA_SYNCING;
+  const bool is_expected =
+      assignment_.version > 0 || assignment_.state == pb::REPLICA_SYNCING || is_ahead();
   if (!is_settled_ || !(is_expected || has_failed())) return std::nullopt;
   pb::ReplicaReport report;
   report.set_file_id(key_.file_id);
@@ -231,6 +237,7 @@ std::optional<pb::ReplicaReport> Replica::make_report() const {
   report.set_is_incomplete(is_incomplete());
   report.set_has_failed(has_failed());
   report.set_stored_bytes(stored_bytes_);
+  if (is_ahead()) report.set_end_offset(end_offset_);
   return report;
 }
 

@@ -125,6 +125,10 @@ class Replica {
   };
 
   [[nodiscard]] LocalTime get_time() const { return context_.storage.get_runtime().get_time(); }
+  // True after a restore of the metadata, or briefly after a copy from a peer with later records.
+  [[nodiscard]] bool is_ahead() const {
+    return assignment_.epoch > 0 && version_ > assignment_.version;
+  }
   [[nodiscard]] bool has_batches(const ConfirmRequest& request) const;
   // Returns true once the lost extents have been unrepairable for kLossConfirmationDelay.
   bool confirm_loss(const CopyRound& round);
@@ -145,6 +149,7 @@ class Replica {
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;
   uint64_t stored_bytes_ = 0;
+  uint64_t end_offset_ = 0;  // Of the visible bytes when settle() last found the replica ahead.
   bool has_log_;
   bool is_version_known_;
   bool is_settled_ = true;

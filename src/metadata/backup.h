@@ -5,13 +5,16 @@
 #include <string>
 
 #include "common/result.h"
+#include "protocol/control.pb.h"
 
 namespace leasefs::metadata {
 
 // Applies `records` to `snapshot`, drops every client, and advances the id counter, the
 // incarnations, the epochs and the cluster time beyond any value that the lost part of the journal
-// can have used. Returns the new snapshot.
+// can have used. A `restore` with number 0 gets the one after the backup's. Returns the new
+// snapshot.
 Result<std::string> prepare_restored_state(std::string_view snapshot,
-                                           std::span<const std::string> records);
+                                           std::span<const std::string> records,
+                                           pb::RestoreIdentity restore);
 
 }  // namespace leasefs::metadata

@@ -16,7 +16,24 @@ Result<pb::Register::Reply> ControlService::register_server(const Caller& caller
   reply.set_server_id(*server_id);
   reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
   reply.set_cluster_id(term_.state.settings.cluster_id());
+  *reply.mutable_restore() = term_.state.settings.restore();
   return reply;
+}
+
+void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report) {
+  const File* file = term_.state.find_file(report.file_id());
+  if (file == nullptr || report.stripe() >= file->stripes.size() || report.durable_version() == 0 ||
+      !servers_.accepts_unplaced_replicas(*file, report.stripe()) ||
+      find_replica(file->placement.stripes[report.stripe()], server_id) != nullptr) {
+    return;
+  }
+  Placement placement = file->placement;
+  placement.stripes[report.stripe()].replicas.push_back({server_id, pb::REPLICA_RETIRED});
+  stored::Record record;
+  stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+  change.set_file_id(file->id);
+  *change.mutable_placement() = encode_placement(placement);
+  term_.write_record(std::move(record));
 }
 
 Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
@@ -24,6 +41,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   // The reports come first: once the server is up, its in-sync replicas are relied on.
   for (const pb::ReplicaReport& report : request.reports()) {
+    adopt_unplaced_replica(server_id, report);
     tracker_.process_report(server_id, report);
     if (report.has_failed()) repair_.schedule_file(report.file_id());
   }

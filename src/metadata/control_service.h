@@ -25,6 +25,9 @@ class ControlService {
                                                  const pb::Heartbeat::Request& request);
 
  private:
+  // Adds the reported replica to the placement of a restored file that needs it, as retired.
+  void adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report);
+
   Term& term_;
   DataServers& servers_;
   Fences& fences_;

@@ -18,7 +18,8 @@ constexpr Duration kMinorityRegistrationWait = 1s;
 constexpr int kOverloadTimeoutFactor = 10;
 constexpr size_t kMaxLabelLength = 255;
 
-Status check_registration(const pb::Register::Request& request, uint64_t cluster_id) {
+Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
+  const uint64_t cluster_id = settings.cluster_id();
   if (request.name().empty() || request.address().empty() ||
       std::max({request.name().size(), request.address().size(), request.failure_domain().size()}) >
           kMaxLabelLength) {
@@ -30,6 +31,14 @@ Status check_registration(const pb::Register::Request& request, uint64_t cluster
     return make_error(ErrorCode::kNotPermitted,
                       "the disk of data server {} belongs to cluster {:016x}, not to {:016x}",
                       request.name(), request.cluster_id(), cluster_id);
+  }
+  const pb::RestoreIdentity& restore = request.restore();
+  if (restore.number() >= settings.restore().number() && restore.id() != settings.restore().id()) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "the disk of data server {} was used after another restore of the metadata, "
+                      "whose ids this one would reuse; repeat `leasefs metadata restore` with "
+                      "--force --number {}",
+                      request.name(), restore.number() + 1);
   }
   return {};
 }
@@ -64,7 +73,7 @@ void DataServers::track_server(ServerId id) {
 
 Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel,
                                               const pb::Register::Request& request) {
-  RETURN_IF_ERROR(check_registration(request, term_.state.settings.cluster_id()));
+  RETURN_IF_ERROR(check_registration(request, term_.state.settings));
   const ServerId id = find_server_id(request.name()).value_or(servers_.size() + 1);
   if (id > kMaxServerCount) {
     return make_error(ErrorCode::kLimitExceeded, "the cluster has {} data servers",
@@ -207,6 +216,11 @@ uint32_t DataServers::count_available_replicas(const StripePlacement& stripe) co
   return std::ranges::count_if(stripe.replicas, [&](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC && get_server(replica.server_id).is_up();
   });
+}
+
+bool DataServers::accepts_unplaced_replicas(const File& file, uint32_t stripe) const {
+  return file.is_restored &&
+         count_available_replicas(file.placement.stripes[stripe]) < file.mirror_count;
 }
 
 std::vector<Candidate> DataServers::get_candidates() const {

@@ -59,6 +59,9 @@ class DataServers {
   [[nodiscard]] size_t count_servers(Health health) const;
   // Returns how many replicas of `stripe` are in sync and up.
   [[nodiscard]] uint32_t count_available_replicas(const StripePlacement& stripe) const;
+  // True if the stripe may have moved since the backup that `file` was restored from, so that a
+  // replica outside its placement must be kept as a source.
+  [[nodiscard]] bool accepts_unplaced_replicas(const File& file, uint32_t stripe) const;
   // The servers that can take new replicas: up, not full and not draining.
   [[nodiscard]] std::vector<Candidate> get_candidates() const;
   // True early in a term, while a new placement would omit servers that are about to register.

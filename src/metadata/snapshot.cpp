@@ -68,6 +68,7 @@ void encode_file(const File& file, stored::File& message) {
   message.set_released_expiry(file.released_expiry);
   encode_released_ranges(file.fenced, *message.mutable_fenced());
   message.set_fence_id(file.fence_id);
+  message.set_is_restored(file.is_restored);
   for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);
 }
 

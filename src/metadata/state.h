@@ -83,6 +83,8 @@ struct File {
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t lost_transaction_count = 0;
+  // From a backup, and without a stripe record since: data servers may hold a later state of it.
+  bool is_restored = false;
 
   ReleasedRanges released;  // Since the last fence.
   ClusterTime released_expiry = 0;

@@ -11,7 +11,8 @@ Result<Stripe*> get_stripe(File& file, uint32_t stripe) {
   return make_error(ErrorCode::kCorrupt, "file {} has no stripe {}", file.id, stripe);
 }
 
-void append_record(Stripe& stripe, const StripeRecord& record) {
+void append_record(File& file, Stripe& stripe, const StripeRecord& record) {
+  file.is_restored = false;
   ++stripe.version;
   stripe.records.push_back(record);
 }
@@ -45,6 +46,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .change_count = message.view().change_count(),
             .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
+            .is_restored = message.is_restored(),
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
@@ -75,10 +77,11 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   File& file = state_.files.at(layout->file_id);
   for (int index = 0; index < commit.stripes_size(); ++index) {
     ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(file, commit.stripes(index)));
-    append_record(*stripe, {.kind = pb::RECORD_COMMIT,
-                            .batch_count = commit.batch_counts(index),
-                            .subject = layout->id,
-                            .argument = commit.transaction()});
+    append_record(file, *stripe,
+                  {.kind = pb::RECORD_COMMIT,
+                   .batch_count = commit.batch_counts(index),
+                   .subject = layout->id,
+                   .argument = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
   file.size = std::max(file.size, commit.end_offset());
@@ -107,7 +110,7 @@ Status RecordApplier::flush_aborts(FileId file_id) {
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
     const StripeRecord record{
         .kind = pb::RECORD_ABORT, .subject = *first, .argument = *std::prev(end)};
-    for (Stripe& stripe : file->stripes) append_record(stripe, record);
+    for (Stripe& stripe : file->stripes) append_record(*file, stripe, record);
     first = end;
   }
   ++file->change_count;
@@ -121,7 +124,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
     const uint64_t epoch = ++file->placement.epoch;
     for (Stripe& stripe : file->stripes) {
       if (stripe.version == 0) continue;
-      append_record(stripe,
+      append_record(*file, stripe,
                     {.kind = pb::RECORD_TRUNCATE, .subject = change.size(), .argument = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);

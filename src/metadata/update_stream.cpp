@@ -20,7 +20,7 @@ constexpr size_t kMaxFilesPerPoll = 4096;
 
 // False if no server can store anything for the stripe.
 bool may_have_data(const File& file, uint32_t stripe) {
-  return file.stripes[stripe].version > 0 || !file.writer_ids.empty() ||
+  return file.stripes[stripe].version > 0 || file.is_restored || !file.writer_ids.empty() ||
          !file.aborted_layout_ids.empty() ||
          count_syncing_replicas(file.placement.stripes[stripe]) > 0;
 }
@@ -209,7 +209,10 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
   for (uint32_t index = 0; index < file->stripes.size(); ++index) {
     const StripePlacement& stripe = file->placement.stripes[index];
     const ReplicaPlacement* replica = find_replica(stripe, server_id);
-    if (replica == nullptr) continue;
+    if (replica == nullptr) {
+      if (servers_.accepts_unplaced_replicas(*file, index)) update.add_unprotected_stripes(index);
+      continue;
+    }
     pb::ReplicaUpdate& message = *update.add_replicas();
     message.set_stripe(index);
     message.set_state(replica->state);

@@ -139,7 +139,7 @@ TEST(SnapshotTest, RefusesOtherVersionsAndRecordsThatDoNotFit) {
 TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
   const std::string records[] = {serialize_record(kRecordText)};
   State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records).value(), state));
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
   EXPECT_TRUE(state.clients.empty() && state.layouts.empty() && state.locks.empty());
   EXPECT_EQ(state.settings.cluster_id(), 5);
   EXPECT_EQ(state.files.at(5).size, 50);
@@ -149,6 +149,24 @@ TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
   EXPECT_GT(state.next_id, state.get_server(1).incarnation());
   EXPECT_GT(state.files.at(5).placement.epoch, kBillion);
   EXPECT_GT(Duration(state.settings.time_ceiling()), 24h * 365);
+}
+
+TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
+  const std::string records[] = {serialize_record(kRecordText)};
+  std::array<State, 2> states;
+  pb::RestoreIdentity restore;
+  for (State& state : states) {
+    restore.set_number(restore.number() + 1);
+    ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, restore).value(), state));
+    EXPECT_TRUE(state.files.at(5).is_restored);
+  }
+  EXPECT_EQ(states[1].next_id - states[0].next_id, uint64_t{1} << 40);
+  EXPECT_EQ(states[1].files.at(5).placement.epoch - states[0].files.at(5).placement.epoch,
+            uint64_t{1} << 32);
+  EXPECT_GT(Duration(states[1].settings.time_ceiling() - states[0].settings.time_ceiling()),
+            24h * 365);
+  EXPECT_TRUE(has_error(prepare_restored_state(serialize_snapshot(states[1]), {}, restore),
+                        ErrorCode::kInvalidArgument));
 }
 
 }  // namespace
