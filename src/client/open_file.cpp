@@ -67,11 +67,12 @@ class OpenFile final : public File {
     return attributes;
   }
 
-  Task<Status> write(std::span<const WritePiece> pieces) override {
+  Task<Status> write(std::span<const WritePiece> pieces, LocalTime* return_time) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     co_return co_await run_on_handle<Status>([&](Handle& handle) {
-      return range.is_empty() ? do_nothing() : handle.get_writer().write(pieces, range);
+      return range.is_empty() ? do_nothing()
+                              : handle.get_writer().write(pieces, range, return_time);
     });
   }
 

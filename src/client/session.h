@@ -38,7 +38,9 @@ class File {
   [[nodiscard]] virtual std::string get_ticket() const = 0;
 
   // Copies `pieces`, of which later ones win, and returns once any later write outranks them.
-  virtual Task<Status> write(std::span<const WritePiece> pieces) = 0;
+  // With `return_time`, returns before that and stores there the time until which to wait.
+  virtual Task<Status> write(std::span<const WritePiece> pieces,
+                             LocalTime* return_time = nullptr) = 0;
   // Writes `bytes` at the end of the file, atomically across clients. Returns their offset.
   // While `may_continue` (may be empty) returns true, for at most half a lease, recalls wait, so a
   // record that arrives in several calls stays contiguous.

@@ -19,6 +19,7 @@ constexpr Duration kRecordPollInterval = 200us;
 struct Writer::WriteCall {
   std::span<const WritePiece> pieces;
   ByteRange range;
+  LocalTime* return_time = nullptr;
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
   std::function<bool()> may_continue;
   std::optional<Stamp> first_stamp;  // Piece `i` has this stamp plus `i`.
@@ -58,8 +59,9 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
       append_mutex_(layout.get_runtime(), 1),
       sender_(layout) {}
 
-Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range) {
-  WriteCall call{.pieces = pieces, .range = range};
+Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
+                           LocalTime* return_time) {
+  WriteCall call{.pieces = pieces, .range = range, .return_time = return_time};
   co_return co_await run_call(call);
 }
 
@@ -104,7 +106,13 @@ Task<Status> Writer::run_call(WriteCall& call) {
     co_await buffer_pieces(call);
   }
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
-    co_await layout_.get_lease()->get_clock().wait_until_passed(call.get_last_stamp());
+    StampClock& clock = layout_.get_lease()->get_clock();
+    if (call.return_time == nullptr) {
+      co_await clock.wait_until_passed(call.get_last_stamp());
+    } else {
+      const Duration delay = clock.get_ordering_delay(call.get_last_stamp());
+      *call.return_time = layout_.get_runtime().get_time() + delay;
+    }
   }
   // A commit may have included this call before the layout ended.
   if (!layout_.get_status()) co_return co_await commit();

@@ -32,7 +32,7 @@ class Writer {
   Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end);
 
   // `range` is the hull of `pieces`, and is not empty.
-  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range);
+  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
   Task<Result<uint64_t>> append(std::string_view bytes, std::function<bool()> may_continue);
   // Returns when no appended record is incomplete. See File::append().
   Task<> wait_for_appended_record();

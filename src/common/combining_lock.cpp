@@ -23,9 +23,21 @@ void pause_processor() {
 #endif
 }
 
+thread_local constinit Callback* blocking_hook = nullptr;
+
 }  // namespace
 
+void set_blocking_hook(Callback* hook) {
+  blocking_hook = hook;
+}
+
+void announce_blocking() {
+  if (blocking_hook != nullptr) (*blocking_hook)();
+}
+
 void ThreadSignal::wait() {
+  if (sem_trywait(&semaphore_) == 0) return;
+  announce_blocking();
   while (sem_wait(&semaphore_) != 0) LEASEFS_CHECK(errno == EINTR);
 }
 

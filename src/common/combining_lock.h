@@ -13,6 +13,11 @@
 
 namespace leasefs {
 
+// For an event loop that runs handlers on its own thread, and must hand over before one blocks. The
+// hook belongs to the calling thread. ThreadSignal::wait() announces itself.
+void set_blocking_hook(Callback* hook);
+void announce_blocking();
+
 // A counting semaphore that may be destroyed as soon as wait() has returned.
 class ThreadSignal {
  public:

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/combining_lock.h"
 #include "fuse/open_files.h"
 #include "fuse/process_state.h"
 #include "system/files.h"
@@ -114,6 +115,8 @@ std::optional<Result<DelegationReply>> receive_reply(const Delegation& delegatio
 
 std::vector<Result<DelegationReply>> run_command(const std::vector<Delegation>& delegations,
                                                  DelegationAction action) {
+  if (delegations.empty()) return {};
+  announce_blocking();
   std::map<size_t, Result<Connection>> pending;  // By index of the delegation.
   for (size_t index = 0; index < delegations.size(); ++index) {
     pending.emplace(index, send_command(delegations[index], action));

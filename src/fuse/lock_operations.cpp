@@ -48,6 +48,15 @@ struct flock decode_record_lock(const std::optional<pb::FileLock>& lock) {
           .l_pid = static_cast<pid_t>(lock->process_id())};
 }
 
+// Its holder may be waiting for the metadata server.
+std::unique_lock<std::mutex> acquire_lock_mutex(Handle& handle) {
+  std::unique_lock guard(handle.lock_mutex, std::try_to_lock);
+  if (guard) return guard;
+  announce_blocking();
+  guard.lock();
+  return guard;
+}
+
 Status set_without_waiting(FileSystem& file_system, Handle& handle, pb::FileLock lock) {
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
@@ -56,6 +65,7 @@ Status set_without_waiting(FileSystem& file_system, Handle& handle, pb::FileLock
 // with the given `is_writable`.
 Status sync_bypassing_data(const Request& request, Handle& handle, bool is_writable) {
   if (handle.inode->has_cached_pages) {
+    announce_blocking();  // It waits for write-back.
     fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0,
                                      0);
   }
@@ -77,7 +87,7 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
   RETURN_IF_ERROR(status);
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return commit_status;
   {
-    const std::scoped_lock guard(handle.lock_mutex);
+    const auto guard = acquire_lock_mutex(handle);
     LockOwnerState& state = handle.lock_owners[{lock.owner(), lock.is_flock()}];
     state.process_id = static_cast<pid_t>(lock.process_id());
     state.is_description = state.is_description || lock.is_flock();
@@ -126,7 +136,7 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
 
 Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id) {
   FileSystem& file_system = request.get_file_system();
-  const std::scoped_lock guard(handle.lock_mutex);
+  const auto guard = acquire_lock_mutex(handle);
   handle.lock_owners.erase({owner_id});
   const Status status = set_without_waiting(file_system, handle, make_unlock({owner_id}));
   for (auto& [owner, state] : handle.lock_owners) {

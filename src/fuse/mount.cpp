@@ -8,9 +8,6 @@
 namespace leasefs::fuse {
 namespace {
 
-// Each request in progress has its own thread, so this limit exceeds any machine's process count.
-constexpr unsigned kMaxThreadCount = 100'000;
-constexpr unsigned kMaxIdleThreadCount = 64;
 // Read-ahead, write-back and releases in progress.
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 
@@ -43,16 +40,6 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
-Status run_workers(fuse_session* session) {
-  fuse_loop_config* config = fuse_loop_cfg_create();
-  fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
-  fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
-  const int result = fuse_session_loop_mt(session, config);
-  fuse_loop_cfg_destroy(config);
-  if (result < 0) return make_system_error(-result, "read from /dev/fuse");
-  return {};
-}
-
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     const std::function<void()>& on_mounted) {
   fuse_session* session = create_kernel_session(file_system, options);
@@ -71,8 +58,10 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                       options.mount_point.native());
   }
   RETURN_IF_ERROR(install_reply_hook(session));
+  RequestLoop request_loop(session, file_system.context.get_runtime());
+  file_system.request_loop = &request_loop;
   on_mounted();
-  return run_workers(session);
+  return request_loop.run();
 }
 
 // The daemon leaves its working directory, and preloaded processes never shared it.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "common/combining_lock.h"
+
 namespace leasefs::fuse {
 
 Status PageBaseline::store_pages(uint64_t offset, std::string_view pages) {
@@ -35,6 +37,7 @@ Result<std::vector<client::WritePiece>> PageBaseline::find_changes(uint64_t offs
 }
 
 Result<int> PageBaseline::open_storage() {
+  announce_blocking();  // The callers go on to read or write the file.
   const std::scoped_lock lock(mutex_);
   if (!storage_) {
     std::error_code ignored_error;

@@ -1,7 +1,7 @@
 // One kernel request, and what its handlers share. Inode numbers are file ids.
 //
-// A handler blocks its worker thread. It either sends a reply and returns success, or returns an
-// error, which becomes the reply.
+// A handler may block its thread; see request_loop.h. It either sends a reply and returns success,
+// or returns an error, which becomes the reply.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -9,6 +9,7 @@
 #include "client/context.h"
 #include "fuse/lookup_cache.h"
 #include "fuse/open_files.h"
+#include "fuse/request_loop.h"
 
 namespace leasefs::fuse {
 
@@ -17,6 +18,7 @@ struct FileSystem {
   client::Session& session;
   MountIdentity identity;
   fuse_session* kernel_session = nullptr;
+  RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
   LookupCache lookup_cache;
 };

@@ -14,6 +14,9 @@ namespace {
 constexpr uint64_t kRaisedKernelSize = kMaxFileSize + kMaxFileSize / 3 / 2 * 2;
 static_assert((kRaisedKernelSize - 1) % 2 == 1);
 
+// Copying this much takes longer than handing the next request to another thread.
+constexpr size_t kMinParallelTransferSize = 256 * kKiB;
+
 // Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
 // delegations. The protocol already guarantees both for a writable handle.
 Status refresh_stale_view(const Request& request, Handle& handle) {
@@ -33,6 +36,7 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
                  fuse_file_info* info) {
   Handle& handle = get_handle(info);
   OpenInode& inode = *handle.inode;
+  if (size >= kMinParallelTransferSize) announce_blocking();
   const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
   if (fills_page_cache) {
     inode.has_cached_pages = true;
@@ -67,6 +71,7 @@ void raise_kernel_size(const Request& request, const Handle& handle) {
   OpenInode& inode = *handle.inode;
   if (inode.needs_exact_kernel_size) return;
   inode.kernel_size = kRaisedKernelSize;
+  announce_blocking();  // The store waits for the lock of its page.
   char byte = 0;
   fuse_bufvec bytes = {.count = 1, .buf = {{.size = 1, .mem = &byte}}};
   fuse_lowlevel_notify_store(request.get_file_system().kernel_session, handle.file_id,
@@ -79,8 +84,9 @@ bool is_append(uint64_t offset, int flags) {
          (offset >= kRaisedKernelSize && offset - kRaisedKernelSize < kMaxFileSize / 8);
 }
 
-// `flags` are the descriptor's current status flags.
-Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags) {
+// `flags` are the descriptor's current status flags. The write must not return before `reply_time`.
+Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags,
+                      LocalTime& reply_time) {
   RETURN_IF_ERROR(check_delegated_writes(handle));
   if (is_append(piece.offset, flags)) {
     handle.inode->require_exact_kernel_size();  // Unless the file was opened with O_APPEND.
@@ -88,7 +94,7 @@ Status write_directly(const Request& request, Handle& handle, client::WritePiece
         handle.inode->append_tracker.track_request(request.get_thread_id(), piece.bytes.size());
     RETURN_IF_ERROR(request.run_task(handle.file->append(piece.bytes, std::move(may_continue))));
   } else {
-    RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1})));
+    RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1}, &reply_time)));
     // The kernel locks the inode exclusively for a write that passes its cached size, so the
     // processes of one machine would extend a file one write at a time.
     const uint64_t end = piece.offset + piece.bytes.size();
@@ -104,10 +110,13 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
                   off_t offset, fuse_file_info* info) {
   Handle& handle = get_handle(info);
   const client::WritePiece piece{static_cast<uint64_t>(offset), {data, size}};
-  const Status status = info->writepage != 0 ? write_back_pages(request, handle, piece)
-                                             : write_directly(request, handle, piece, info->flags);
+  if (size >= kMinParallelTransferSize) announce_blocking();
+  LocalTime reply_time;
+  const Status status = info->writepage != 0
+                            ? write_back_pages(request, handle, piece)
+                            : write_directly(request, handle, piece, info->flags, reply_time);
   if (status) {
-    fuse_reply_write(request.get_raw(), size);
+    request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, reply_time);
   } else {
     handle.has_failed_write = true;
   }

@@ -1,0 +1,180 @@
+#include "fuse/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+namespace leasefs::fuse {
+namespace {
+
+constexpr size_t kMaxParkedThreadCount = 64;
+// A reader that has found requests waiting for this long gets help.
+constexpr Duration kBacklogDuration = 200us;
+// Sleeping for less than this costs more CPU time than it saves.
+constexpr Duration kMinSleepDuration = 30us;
+
+}  // namespace
+
+RequestLoop::RequestLoop(fuse_session* session, const Runtime& runtime)
+    : session_(session), runtime_(runtime), stop_event_(eventfd(0, EFD_CLOEXEC)) {}
+
+Status RequestLoop::run() {
+  if (stop_event_.get_number() < 0 || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error(errno, "prepare to poll /dev/fuse");
+  }
+  std::unique_lock lock(mutex_);
+  add_reader();
+  if (thread_count_ == 0) return make_system_error(EAGAIN, "start a thread");
+  lock.unlock();
+
+  // Signals arrive only within ppoll(), so none is missed after the check.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  pollfd event{.fd = stop_event_.get_number(), .events = POLLIN};
+  while (fuse_session_exited(session_) == 0) ppoll(&event, 1, nullptr, &previous_signals);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  stop({});
+
+  lock.lock();
+  thread_exited_.wait(lock, [this] { return thread_count_ == 0; });
+  for (const auto& [time, reply] : deferred_replies_) {
+    while (runtime_.get_time() < time) std::this_thread::sleep_for(time - runtime_.get_time());
+    fuse_reply_write(reply.request, reply.byte_count);
+  }
+  return result_.value_or(Status());
+}
+
+void RequestLoop::reply_write_at(fuse_req_t request, size_t byte_count, LocalTime time) {
+  if (time <= runtime_.get_time()) {
+    fuse_reply_write(request, byte_count);
+    return;
+  }
+  // The caller becomes a reader when its handler returns, and then sees this entry.
+  const std::scoped_lock lock(mutex_);
+  deferred_replies_.emplace(time, WriteReply{request, byte_count});
+}
+
+void RequestLoop::run_worker() {
+  prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as most deferrals.
+  bool is_reader = true;
+  Callback resign = [&] {
+    if (std::exchange(is_reader, false)) resign_reader();
+  };
+  fuse_buf buffer{};
+  std::optional<LocalTime> busy_since;
+  while (true) {
+    send_due_replies();
+    const int size = fuse_session_receive_buf(session_, &buffer);
+    if (size == -EAGAIN || size == -EINTR) {
+      busy_since.reset();
+      if (wait_for_work()) continue;
+      break;
+    }
+    if (size <= 0) {
+      stop(size == 0 ? Status() : make_system_error(-size, "read from /dev/fuse"));
+      break;
+    }
+    const LocalTime now = runtime_.get_time();
+    if (!busy_since) {
+      busy_since = now;
+    } else if (now - *busy_since >= kBacklogDuration) {
+      busy_since = now;
+      const std::scoped_lock lock(mutex_);
+      if (polling_count_ == 0) add_reader();
+    }
+    set_blocking_hook(&resign);
+    fuse_session_process_buf(session_, &buffer);
+    set_blocking_hook(nullptr);
+    if (!std::exchange(is_reader, true)) {
+      busy_since.reset();
+      const std::scoped_lock lock(mutex_);
+      ++reader_count_;
+    }
+  }
+  std::free(buffer.mem);
+  const std::scoped_lock lock(mutex_);
+  if (--thread_count_ == 0) thread_exited_.notify_one();
+}
+
+void RequestLoop::send_due_replies() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (deferred_replies_.empty() || deferred_replies_.begin()->first > runtime_.get_time()) return;
+    const WriteReply reply = deferred_replies_.extract(deferred_replies_.begin()).mapped();
+    lock.unlock();
+    fuse_reply_write(reply.request, reply.byte_count);
+  }
+}
+
+bool RequestLoop::wait_for_work() {
+  std::unique_lock lock(mutex_);
+  if (result_) return false;
+  // A reader that is already polling may not know of the earliest deferred reply.
+  if (reader_count_ > 1 && (deferred_replies_.empty() || reader_count_ - polling_count_ > 1)) {
+    --reader_count_;
+    if (parked_threads_.size() >= kMaxParkedThreadCount) return false;
+    ThreadSignal wakeup;
+    parked_threads_.push_back(&wakeup);
+    lock.unlock();
+    wakeup.wait();
+    return true;
+  }
+  std::optional<timespec> timeout;
+  if (!deferred_replies_.empty()) {
+    const Duration delay = deferred_replies_.begin()->first - runtime_.get_time();
+    if (delay < kMinSleepDuration) return true;
+    timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+  }
+  ++polling_count_;
+  lock.unlock();
+  std::array events = {pollfd{.fd = fuse_session_fd(session_), .events = POLLIN},
+                       pollfd{.fd = stop_event_.get_number(), .events = POLLIN}};
+  ppoll(events.data(), events.size(), timeout ? &*timeout : nullptr, nullptr);
+  lock.lock();
+  --polling_count_;
+  return true;
+}
+
+void RequestLoop::resign_reader() {
+  const std::scoped_lock lock(mutex_);
+  --reader_count_;
+  if (reader_count_ == 0 || (!deferred_replies_.empty() && reader_count_ == polling_count_)) {
+    add_reader();
+  }
+}
+
+void RequestLoop::add_reader() {
+  if (result_) return;
+  if (!parked_threads_.empty()) {
+    // The thread that parked last has the warmest stack and buffer.
+    parked_threads_.back()->notify();
+    parked_threads_.pop_back();
+    ++reader_count_;
+    return;
+  }
+  try {
+    start_background_thread("leasefs-fuse", [this] { run_worker(); }).detach();
+    ++thread_count_;
+    ++reader_count_;
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread; requests wait for {} others: {}", thread_count_,
+                 error.what());
+  }
+}
+
+void RequestLoop::stop(Status status) {
+  const std::scoped_lock lock(mutex_);
+  if (result_) return;
+  result_ = std::move(status);
+  fuse_session_exit(session_);
+  eventfd_write(stop_event_.get_number(), 1);
+  for (ThreadSignal* thread : std::exchange(parked_threads_, {})) thread->notify();
+}
+
+}  // namespace leasefs::fuse

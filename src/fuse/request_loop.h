@@ -1,0 +1,58 @@
+// The threads that read and serve the kernel's requests. See journal/fuse-request-loop.md.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "common/real_runtime.h"
+#include "system/files.h"
+
+namespace leasefs::fuse {
+
+// One thread, the *reader*, serves request after request without a context switch. It hands that
+// role to another thread before a handler blocks, which the handler must announce with
+// announce_blocking() unless it waits for a task. A backlog adds readers, and they park again when
+// it has ended. The number of blocked handlers has no limit.
+class RequestLoop {
+ public:
+  RequestLoop(fuse_session* session, const Runtime& runtime);
+
+  // Returns when the file system is unmounted or fuse_session_exit() has been called by a signal
+  // handler, and every handler has returned.
+  Status run();
+  // For handlers. Answers a WRITE, but not before `time`.
+  void reply_write_at(fuse_req_t request, size_t byte_count, LocalTime time);
+
+ private:
+  struct WriteReply {
+    fuse_req_t request;
+    size_t byte_count;
+  };
+
+  void run_worker();
+  void send_due_replies();
+  // Returns false if the calling thread, which is then no reader, should exit.
+  bool wait_for_work();
+  void resign_reader();
+  void stop(Status status);
+  // Call it with `mutex_` held.
+  void add_reader();
+
+  fuse_session* session_;
+  const Runtime& runtime_;
+  system::FileDescriptor stop_event_;
+
+  std::mutex mutex_;  // Guards the following members.
+  std::multimap<LocalTime, WriteReply> deferred_replies_;
+  std::vector<ThreadSignal*> parked_threads_;
+  size_t thread_count_ = 0;
+  size_t reader_count_ = 0;
+  size_t polling_count_ = 0;  // The readers that sleep until a request or a reply is due.
+  std::optional<Status> result_;
+  std::condition_variable thread_exited_;
+};
+
+}  // namespace leasefs::fuse
