@@ -15,6 +15,9 @@ constexpr Duration kIdleProbeDelay = 1s;
 // After the second, a new connection to the same server is tried too.
 constexpr Duration kSearchDelay = 500ms;
 constexpr Duration kReplaceDelay = 3s;
+// The search goes on for this long after the server has answered. Otherwise each slow reply of an
+// overloaded server would cost a handshake with every standby, and the overload would persist.
+constexpr Duration kSearchRetention = 10s;
 constexpr Duration kLocateTimeout = 4s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
@@ -40,6 +43,12 @@ MetadataLink::MetadataLink(Runtime& runtime, Network& network, Options options)
 
 MetadataLink::~MetadataLink() {
   if (channel_) channel_->close();
+}
+
+Task<Status> MetadataLink::wait_until_established(Duration timeout) {
+  Attempts attempts = start_attempts(timeout);
+  CO_RETURN_IF_ERROR(co_await wait_for_channel(attempts));
+  co_return {};
 }
 
 ChannelPointer MetadataLink::get_channel() const {
@@ -133,10 +142,15 @@ void MetadataLink::watch_channel() {
   const Duration silence = now - channel_->get_last_receive_time();
   const Duration unanswered =
       probed_channel_ == channel_ ? std::min(silence, now - last_probe_time_) : 0ns;
-  if (unanswered >= kSearchDelay) return start_search(unanswered >= kReplaceDelay);
+  if (unanswered >= kSearchDelay) {
+    search_end_time_ = now + kSearchRetention;
+    return start_search(unanswered >= kReplaceDelay);
+  }
 
-  search_scope_.cancel_all();
-  searched_addresses_.clear();
+  if (now >= search_end_time_ || searched_addresses_.contains(channel_->get_peer().address)) {
+    search_scope_.cancel_all();
+    searched_addresses_.clear();
+  }
   if (silence >= (channel_->get_pending_call_count() > 0 ? kBusyProbeDelay : kIdleProbeDelay))
     request_probe(0ns);
 }

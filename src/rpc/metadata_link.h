@@ -38,6 +38,8 @@ class MetadataLink {
     }
   }
 
+  // Fails like call().
+  Task<Status> wait_until_established(Duration timeout);
   // Null until on_connect has succeeded, and while the link is searching.
   [[nodiscard]] ChannelPointer get_channel() const;
   // The latest term heard of; 0 before the first connection.
@@ -85,6 +87,7 @@ class MetadataLink {
   LocalTime last_probe_time_;
   ChannelPointer probed_channel_;  // Set while a probe is running.
   std::set<std::string> searched_addresses_;
+  LocalTime search_end_time_;
   Condition established_;
   Condition link_changed_;
   TaskScope search_scope_;

@@ -15,6 +15,7 @@ namespace {
 using asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 200ms;
+constexpr int kMaxAcceptBurst = 1024;
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 
 class TcpConnection final : public Connection {
@@ -58,8 +59,20 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
                              if (!self->acceptor_.is_open()) return;
                              if (error) return self->retry_later(error);
                              self->authenticate_socket(std::move(socket));
+                             self->accept_backlog();
                              self->accept_socket();
                            });
+  }
+
+  // One accept per turn of a busy I/O thread would let the listen queue overflow, and the kernel
+  // repeats a dropped SYN only after a second. The next async_accept() handles any error.
+  void accept_backlog() {
+    for (int count = 0; count < kMaxAcceptBurst; ++count) {
+      std::error_code error;
+      tcp::socket socket = acceptor_.accept(environment_->runtime.select_io_context(), error);
+      if (error) return;
+      authenticate_socket(std::move(socket));
+    }
   }
 
   void retry_later(std::error_code error) {
@@ -131,6 +144,7 @@ class TcpNetwork final : public Network {
       acceptor.set_option(tcp::acceptor::reuse_address(true));
       acceptor.bind(endpoint);
       acceptor.listen(kListenBacklog);
+      acceptor.non_blocking(true);
       std::string bound_address = format_endpoint(acceptor.local_endpoint());
       return std::make_unique<TcpListener>(
           std::make_shared<AcceptLoop>(environment_, std::move(acceptor), std::move(on_accept)),

@@ -44,5 +44,52 @@ TEST(MetadataLinkTest, DestructorClosesAChannelThatHasOtherReferences) {
   EXPECT_FALSE(server_channel->is_open());
 }
 
+Task<Result<Response<pb::Probe>>> answer_probe_late(Runtime& runtime, int& probe_count,
+                                                    Call<pb::Probe> /*call*/) {
+  ++probe_count;
+  co_await sleep_for(runtime, 900ms);
+  pb::Probe::Reply reply;
+  reply.set_term(1);
+  co_return reply;
+}
+
+Task<Result<Response<pb::Locate>>> refuse_as_standby(std::set<ChannelPointer>& channels,
+                                                     Call<pb::Locate> call) {
+  channels.insert(call.channel);
+  co_return make_error(ErrorCode::kNotActive, "standby");
+}
+
+TEST(MetadataLinkTest, SlowServerCostsOneConnectionToTheStandby) {
+  simulation::Simulator simulator(1);
+  simulation::SimulatedNetwork network(simulator);
+  simulation::Node& active_node = simulator.add_node("active");
+  simulation::Node& standby_node = simulator.add_node("standby");
+  simulation::Node& client_node = simulator.add_node("client");
+  ChannelPointer active_channel;
+  std::set<ChannelPointer> standby_channels;
+  int probe_count = 0;
+  Dispatcher active_dispatcher;
+  Dispatcher standby_dispatcher;
+  active_dispatcher.add_handler<pb::Locate>(
+      Role::kClient, std::bind_front(reply_with_term<pb::Locate>, std::ref(active_channel)));
+  active_dispatcher.add_handler<pb::Probe>(
+      Role::kClient,
+      std::bind_front(answer_probe_late, std::ref(active_node), std::ref(probe_count)));
+  standby_dispatcher.add_handler<pb::Locate>(
+      Role::kClient, std::bind_front(refuse_as_standby, std::ref(standby_channels)));
+  Server active(active_node, active_dispatcher, nullptr);
+  Server standby(standby_node, standby_dispatcher, nullptr);
+  ASSERT_TRUE(active.listen(network.attach_node(active_node, Role::kServer), "active:1"));
+  ASSERT_TRUE(standby.listen(network.attach_node(standby_node, Role::kServer), "standby:1"));
+  const MetadataLink link(client_node, network.attach_node(client_node, Role::kClient),
+                          {.addresses = {"active:1", "standby:1"}});
+  ASSERT_TRUE(simulator.run_until([&] { return link.get_channel() != nullptr; }));
+  standby_channels.clear();
+
+  simulator.run_for(30s);
+  EXPECT_GT(probe_count, 10);
+  EXPECT_EQ(standby_channels.size(), 1);
+}
+
 }  // namespace
 }  // namespace leasefs::rpc
