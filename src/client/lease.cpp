@@ -70,7 +70,16 @@ Task<> Lease::renew_periodically() {
 
 void Lease::apply_state(pb::Lease& state, LocalTime request_time) {
   duration_ = std::max(Duration(state.duration_ns()), kMinLeaseDuration);
+  server_map_version_ = state.server_map_version();
   if (!is_expired_) callbacks_.on_renewed(*this, state, request_time);
+}
+
+Task<Status> Lease::wait_until_connected(Duration timeout) {
+  const LocalTime deadline = runtime_.get_time() + timeout;
+  CO_RETURN_IF_ERROR(co_await link_.wait_until_established(timeout));
+  const uint64_t known_version = pool_.get_server_map_version();  // 0 before the first fetch.
+  if (known_version != 0 && known_version == server_map_version_) co_return Status();
+  co_return co_await fetch_server_map(deadline - runtime_.get_time());
 }
 
 Task<Status> Lease::fetch_server_map(Duration timeout) {

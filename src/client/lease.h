@@ -46,8 +46,9 @@ class Lease {
     co_return reply;
   }
 
-  Task<Status> fetch_server_map(Duration timeout);
-  // Fetches it in the background, unless the pool has just done so.
+  // Also fetches the server map, unless the pool has the current one.
+  Task<Status> wait_until_connected(Duration timeout);
+  // Fetches the server map in the background, unless the pool has just done so.
   void request_server_map();
   // Ends the lease, which then counts as expired.
   Task<Status> disconnect();
@@ -57,6 +58,7 @@ class Lease {
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();
   void apply_state(pb::Lease& state, LocalTime request_time);
+  Task<Status> fetch_server_map(Duration timeout);
   Task<> refresh_server_map();
   void mark_expired();
 
@@ -68,6 +70,7 @@ class Lease {
   uint64_t verifier_;
   uint64_t connection_count_ = 0;
   Duration duration_{};
+  uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
   bool is_expired_ = false;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;

@@ -13,7 +13,7 @@ class ConnectedSession final : public Session {
 
   Task<Status> wait_until_connected(Duration timeout) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, state_.get_lease());
-    co_return co_await lease->fetch_server_map(timeout);
+    co_return co_await lease->wait_until_connected(timeout);
   }
 
   [[nodiscard]] ClientId get_client_id() const override { return state_.get_client_id(); }

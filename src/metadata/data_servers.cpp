@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
+#include "metadata/serialized_field.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -49,7 +52,7 @@ Duration get_registration_timeout(const MetadataServerOptions& options) {
 
 }  // namespace
 
-DataServers::DataServers(Term& term) : term_(term), map_version_(term.number << 32) {
+DataServers::DataServers(Term& term) : term_(term) {
   for (const stored::Server& stored : term.state.servers) {
     track_server(stored.server_id());
     servers_.back().serve_until = term.get_inherited_expiry();
@@ -68,7 +71,7 @@ void DataServers::track_server(ServerId id) {
   ids_by_name_[stored.name()] = id;
   servers_[id - 1].domain_index =
       domain_indexes_.try_emplace(stored.failure_domain(), domain_indexes_.size()).first->second;
-  ++map_version_;
+  map_.reset();
 }
 
 Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel,
@@ -156,7 +159,7 @@ void DataServers::set_health(DataServer& server, Health health, std::string reas
   const std::string& name = term_.state.get_server(server.id).name();
   if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
   if (server.health == Health::kDown) spdlog::info("data server {} is up again", name);
-  if (health == Health::kDown || server.health == Health::kDown) ++map_version_;
+  if (health == Health::kDown || server.health == Health::kDown) map_.reset();
   server.health = health;
   server.health_change_time = term_.runtime.get_time();
   server.down_reason = std::move(reason);
@@ -245,6 +248,27 @@ bool DataServers::is_awaiting_registrations() const {
   });
   if (term_.get_age() < kMinorityRegistrationWait) return connecting_count > 0;
   return connecting_count > count_servers(Health::kUp);
+}
+
+const DataServers::ServerMap& DataServers::get_map() const {
+  if (map_) return *map_;
+  map_ = ServerMap();
+  uint32_t checksum = 0;
+  for (const DataServer& server : servers_) {
+    map_->addresses.push_back(encode_address(server.id).SerializeAsString());
+    checksum = compute_crc32c(map_->addresses.back(), checksum);
+  }
+  map_->version = uint64_t{servers_.size()} << 32 | checksum;
+  return *map_;
+}
+
+pb::GetServers::Reply DataServers::encode_map() const {
+  pb::GetServers::Reply reply;
+  reply.set_server_map_version(get_map_version());
+  for (const std::string& address : get_map().addresses) {
+    add_serialized_field(reply, pb::GetServers::Reply::kServersFieldNumber) = address;
+  }
+  return reply;
 }
 
 pb::ServerAddress DataServers::encode_address(ServerId id) const {

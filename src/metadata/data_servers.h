@@ -6,6 +6,7 @@
 #include "metadata/placement_selection.h"
 #include "metadata/term.h"
 #include "protocol/control.pb.h"
+#include "protocol/layout.pb.h"
 #include "rpc/channel.h"
 
 namespace leasefs::metadata {
@@ -68,9 +69,18 @@ class DataServers {
   [[nodiscard]] bool is_awaiting_registrations() const;
 
   [[nodiscard]] pb::ServerAddress encode_address(ServerId id) const;
-  [[nodiscard]] uint64_t get_map_version() const { return map_version_; }
+  // A checksum of the map, so that a failover does not make every client fetch it again.
+  [[nodiscard]] uint64_t get_map_version() const { return get_map().version; }
+  // Holds the servers in serialized form.
+  [[nodiscard]] pb::GetServers::Reply encode_map() const;
 
  private:
+  struct ServerMap {
+    uint64_t version = 0;
+    std::vector<std::string> addresses;  // Serialized pb::ServerAddress messages.
+  };
+
+  [[nodiscard]] const ServerMap& get_map() const;
   void track_server(ServerId id);
   void set_health(DataServer& server, Health health, std::string reason = {});
   void notify_observers();
@@ -81,7 +91,7 @@ class DataServers {
   std::deque<DataServer> servers_;
   absl::flat_hash_map<std::string, ServerId> ids_by_name_;
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
-  uint64_t map_version_;
+  mutable std::optional<ServerMap> map_;  // Built on demand after each change.
   std::vector<std::function<void()>> observers_;
   TaskScope scope_;
 };

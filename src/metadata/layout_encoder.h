@@ -17,7 +17,8 @@ class LayoutEncoder {
   // in layouts(). Thousands of replies are sent in one callback when a journal entry is durable,
   // and must not delay the next entry by serializing and destroying a message per layout.
   void append_state(const Layout& layout, pb::Lease& lease);
-  // Also sets the view, and the placement unless `known_epoch` is the current one.
+  // Also adds the view, and the placement unless `known_epoch` is the current one. Both are in
+  // serialized form.
   void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
 
   // Returns a reply whose `layout` is the current state of one of the caller's layouts.
@@ -30,15 +31,25 @@ class LayoutEncoder {
   }
 
  private:
+  // The serialized parts that the replies to all holders of a file have in common.
+  struct SharedParts {
+    std::string placement;  // Empty until it is needed.
+    std::string view;
+    std::optional<uint64_t> view_change_count;
+  };
+
+  // Sets `state_`.
+  void build_state(const Layout& layout);
+
   Term& term_;
   const Sessions& sessions_;
   const Recalls& recalls_;
   const Grace& grace_;
-  // Both are reused, so that RENEW allocates less.
+  // Reused, so that RENEW does not allocate for each layout. Both messages hold `segments_`.
   pb::Ticket ticket_;
   pb::Layout state_;
-  // For files with several layouts.
-  absl::flat_hash_map<FileId, pb::Placement> placement_cache_;
+  SegmentSet segments_;
+  absl::flat_hash_map<FileId, SharedParts> shared_parts_;  // Of files with several layouts.
 };
 
 }  // namespace leasefs::metadata

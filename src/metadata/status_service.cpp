@@ -8,12 +8,7 @@ namespace leasefs::metadata {
 
 Result<pb::GetServers::Reply> StatusService::get_servers(
     const Caller& /*caller*/, const pb::GetServers::Request& /*request*/) {
-  pb::GetServers::Reply reply;
-  reply.set_server_map_version(servers_.get_map_version());
-  for (const DataServer& server : servers_.get_servers()) {
-    *reply.add_servers() = servers_.encode_address(server.id);
-  }
-  return reply;
+  return servers_.encode_map();
 }
 
 Result<pb::GetStatus::Reply> StatusService::get_status(const Caller& /*caller*/,

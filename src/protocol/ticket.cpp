@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 namespace leasefs {
 namespace {
 
@@ -19,9 +21,11 @@ Mac compute_mac(std::string_view bytes, const TicketKey& key) {
 }  // namespace
 
 std::string sign_ticket(const pb::Ticket& ticket, const TicketKey& key) {
-  std::string bytes = ticket.SerializeAsString();
-  const Mac mac = compute_mac(bytes, key);
-  bytes.append(mac.begin(), mac.end());
+  const size_t body_size = ticket.ByteSizeLong();
+  std::string bytes(body_size + sizeof(Mac), '\0');
+  uint8_t* body_end =
+      ticket.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
+  std::ranges::copy(compute_mac({bytes.data(), body_size}, key), body_end);
   return bytes;
 }
 

@@ -36,5 +36,14 @@ TEST(PlacementTest, EncodingRoundTripsAndRefusesInconsistentArrays) {
   EXPECT_FALSE(decode_placement(message));
 }
 
+TEST(PlacementTest, EncodingOmitsInitialStatesAndEpochs) {
+  const Placement placement{7, kMiB, {{{{1}, {2}}, 1}, {{{2}, {3}}, 1}}};
+  pb::Placement message = encode_placement(placement);
+  EXPECT_EQ(message.states_size() + message.changed_epochs_size(), 0);
+  EXPECT_EQ(decode_placement(message).value(), placement);
+  message.add_states(pb::REPLICA_SYNCING);
+  EXPECT_FALSE(decode_placement(message));
+}
+
 }  // namespace
 }  // namespace leasefs
