@@ -2,6 +2,7 @@
 #include "cli/server_process.h"
 #include "data/data_server.h"
 #include "data/real_disk.h"
+#include "rpc/address.h"
 
 namespace leasefs::cli {
 namespace {
@@ -30,9 +31,9 @@ class DataServerCommand {
 
   Status run_server() {
     RETURN_IF_ERROR(settings_.load_values());
-    RETURN_IF_ERROR(check_addresses("metadata_servers", options_.metadata_addresses));
+    RETURN_IF_ERROR(rpc::check_addresses("metadata_servers", options_.metadata_addresses));
     if (!options_.advertised_address.empty()) {
-      RETURN_IF_ERROR(check_addresses("advertised_address", {options_.advertised_address}));
+      RETURN_IF_ERROR(rpc::check_addresses("advertised_address", {options_.advertised_address}));
     }
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(server_));
     RealRuntime& runtime = process->get_runtime();

@@ -25,6 +25,13 @@ void configure_logging() {
   spdlog::cfg::load_env_levels();
 }
 
+// CLI11 reports a misspelled subcommand as a missing one.
+std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> unknown_arguments = app->remaining(/*recurse=*/true);
+  if (unknown_arguments.empty()) return CLI::FailureMessage::simple(app, error);
+  return CLI::FailureMessage::simple(app, CLI::ExtrasError(unknown_arguments));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -34,6 +41,7 @@ int main(int argc, char** argv) {
 
   CLI::App app("A parallel file system for shared-file checkpoints", "leasefs");
   app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
+  app.failure_message(describe_usage_error);
   app.require_subcommand(1);
   leasefs::cli::add_cluster_commands(app);
   leasefs::cli::add_file_commands(app);

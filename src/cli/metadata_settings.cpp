@@ -1,5 +1,7 @@
 #include "cli/metadata_settings.h"
 
+#include "rpc/address.h"
+
 namespace leasefs::cli {
 namespace {
 
@@ -25,7 +27,7 @@ void MetadataSettings::add_to(Settings& settings) {
 }
 
 Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const {
-  RETURN_IF_ERROR(check_addresses("etcd_endpoints", etcd_endpoints));
+  RETURN_IF_ERROR(rpc::check_addresses("etcd_endpoints", etcd_endpoints));
   RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, kMaxMirrorCount));
   RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,

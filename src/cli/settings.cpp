@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "rpc/tcp_stream.h"
-
 namespace leasefs::cli {
 
 Settings::Settings(CLI::App& command) : command_(command) {
@@ -83,15 +81,6 @@ Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint6
   if (value >= minimum && value <= maximum) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {}; it must be between {} and {}", key,
                     value, minimum, maximum);
-}
-
-Status check_addresses(std::string_view key, const std::vector<std::string>& addresses) {
-  for (const std::string& address : addresses) {
-    if (auto parsed = rpc::split_address(address); !parsed) {
-      return make_error(ErrorCode::kInvalidArgument, "{}: {}", key, parsed.error().message);
-    }
-  }
-  return {};
 }
 
 }  // namespace leasefs::cli

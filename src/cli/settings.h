@@ -67,7 +67,5 @@ class Settings {
 
 // Fails with a message that names `key` unless `value` is within the inclusive limits.
 Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint64_t maximum);
-// Likewise, unless each of `addresses` is of the form HOST:PORT.
-Status check_addresses(std::string_view key, const std::vector<std::string>& addresses);
 
 }  // namespace leasefs::cli

@@ -6,6 +6,7 @@
 
 #include "common/config_file.h"
 #include "common/host.h"
+#include "rpc/address.h"
 #include "rpc/tcp_network.h"
 
 namespace leasefs::client {
@@ -30,6 +31,10 @@ pb::Credentials get_process_credentials() {
 // Returns the first violated requirement, or nullopt.
 std::optional<std::string> find_violation(const ClientConfig& config, bool has_key_file) {
   if (config.session.metadata_addresses.empty()) return "metadata_servers must list an address";
+  if (Status status = rpc::check_addresses("metadata_servers", config.session.metadata_addresses);
+      !status) {
+    return status.error().message;
+  }
   if (!has_key_file) return "key_file is required";
   if (config.session.write_buffer_bytes < kMinWriteBufferBytes) {
     return fmt::format("write_buffer must be at least {}", format_size(kMinWriteBufferBytes));

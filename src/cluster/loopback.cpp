@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "rpc/tcp_stream.h"
+#include "rpc/address.h"
 #include "system/files.h"
 
 namespace leasefs::cluster {

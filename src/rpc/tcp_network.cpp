@@ -7,6 +7,7 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 
+#include "rpc/address.h"
 #include "rpc/tcp_stream.h"
 
 namespace leasefs::rpc {

@@ -1,6 +1,5 @@
 #include "rpc/tcp_stream.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -9,6 +8,8 @@
 #include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
+
+#include "rpc/address.h"
 
 namespace leasefs::rpc {
 namespace {
@@ -26,19 +27,6 @@ asio::mutable_buffer get_message_bytes(Message& message) {
 }
 
 }  // namespace
-
-Result<std::pair<std::string, std::string>> split_address(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  uint32_t port = 0;
-  if (colon == std::string::npos || colon == 0 ||
-      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected host:port",
-                      address);
-  }
-  const bool has_brackets = address.front() == '[' && address[colon - 1] == ']';
-  return std::pair(has_brackets ? address.substr(1, colon - 2) : address.substr(0, colon),
-                   std::to_string(port));
-}
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
   const std::string host = endpoint.address().to_string();

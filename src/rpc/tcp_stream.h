@@ -19,8 +19,6 @@ struct TcpEnvironment {
   std::shared_ptr<ReceiveBudget> receive_budget;
 };
 
-// Splits "host:port" or "[host]:port".
-Result<std::pair<std::string, std::string>> split_address(const std::string& address);
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
 
 // Public methods are called under the runtime's mutex. Socket operations run outside it, always on

@@ -134,3 +134,17 @@ def test_scrub_obeys_its_rate_until_another_scrub_lifts_it(cluster):
         limited_scrub.wait(3)
     assert cluster.run_json_command("scrub", "--wait")["checked_bytes"] >= 80 * MIB
     assert limited_scrub.wait(60) == 0
+
+
+def test_malformed_address_is_refused_although_another_one_works(cluster):
+    addresses = cluster.read_node_config("ds0")["metadata_servers"]
+    for address in ["127.0.0.1", f" {addresses[0]}", ",".join(addresses)]:
+        config_path = cluster.write_client_config(metadata_servers=[*addresses, address])
+        error = get_error(cluster, "ls", "--config", config_path)
+        assert f"{config_path}: metadata_servers: invalid address '{address}'" in error
+
+
+@pytest.mark.parametrize("arguments", [["stauts"], ["cluster", "upp"]])
+def test_misspelled_command_is_named(arguments):
+    result = subprocess.run([BINARY, *arguments], text=True, capture_output=True)
+    assert result.returncode != 0 and arguments[-1] in result.stderr
