@@ -12,13 +12,16 @@ FUZZ_SECONDS ?= 30
 PYTHON := /usr/bin/python3
 PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs \
 	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS) $(PYTEST_FLAGS)
+# The longest tests come first.
+CLUSTER_TESTS := tests/history tests/cluster tests/formats tests/unit/api
+APPLICATION_TESTS := tests/applications
 INSTALL_PACKAGES := packaging/install-dependencies
 
 find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name '$(name)' -o) -false \))
 CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
 
-.PHONY: build demo test test-unit test-cluster test-applications soak fuzz lint format \
-	package build-all clean
+.PHONY: build demo test test-unit test-system test-cluster test-applications soak fuzz lint \
+	format package build-all clean
 .NOTPARALLEL:
 
 build:
@@ -35,17 +38,21 @@ build-all:
 demo: build
 	@packaging/run-demo $(BUILD_DIRECTORY)/bin/leasefs
 
-test: test-unit test-cluster test-applications
+test: test-unit test-system
 
 # Unit tests, the simulation and the Spin model.
 test-unit: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
 
+# Both of the following in one run, so that the short tests overlap the long ones.
+test-system: build-all
+	$(PYTEST) $(CLUSTER_TESTS) $(APPLICATION_TESTS)
+
 test-cluster: build-all
-	$(PYTEST) tests/cluster tests/formats tests/history tests/unit/api
+	$(PYTEST) $(CLUSTER_TESTS)
 
 test-applications: build-all
-	$(PYTEST) tests/applications
+	$(PYTEST) $(APPLICATION_TESTS)
 
 soak: build-all
 	$(PYTEST) --soak tests/cluster tests/history
