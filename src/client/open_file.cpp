@@ -57,6 +57,9 @@ class OpenFile final : public File {
   [[nodiscard]] uint64_t get_uncommitted_end() const override {
     return handle_->get_writer().get_uncommitted_range().end;
   }
+  [[nodiscard]] bool is_only_writer() const override {
+    return handle_->get_layout().is_only_writer();
+  }
   [[nodiscard]] std::string get_ticket() const override {
     return handle_->get_layout().get_ticket();
   }

@@ -34,6 +34,8 @@ class File {
   [[nodiscard]] virtual pb::Attributes get_attributes() const = 0;
   // One past the highest offset of this handle's uncommitted writes, or 0.
   [[nodiscard]] virtual uint64_t get_uncommitted_end() const = 0;
+  // True while no other handle can write, so that writes need no ordering wait.
+  [[nodiscard]] virtual bool is_only_writer() const = 0;
   // The current signed ticket, for tools that check fencing.
   [[nodiscard]] virtual std::string get_ticket() const = 0;
 

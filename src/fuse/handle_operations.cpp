@@ -55,7 +55,6 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   Handle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
-  handle.was_only_writer = handle.is_writable && attributes.open_transaction_count() <= 1;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
   if ((info.flags & O_APPEND) != 0) handle.inode->require_exact_kernel_size();
@@ -134,17 +133,20 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
   Delegation delegation{message.id, message.process_id, handle.is_writable,
                         handle.shared_from_this()};
   FileSystem& file_system = request.get_file_system();
-  file_system.context.get_runtime().run_locked(
-      [&] { delegation.lease_duration = file_system.session.get_lease_duration(); });
+  bool is_only_writer = false;
+  file_system.context.get_runtime().run_locked([&] {
+    delegation.lease_duration = file_system.session.get_lease_duration();
+    is_only_writer = handle.file->is_only_writer();
+  });
   if (!delegation.is_held_by(request.get_thread_id())) {
     return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
   }
   RETURN_IF_ERROR(check_delegated_writes(handle));
   // Lets the delegation become the file's only writer, which skips ordering waits and SYNCREAD.
-  if (handle.was_only_writer)
-    RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
+  if (is_only_writer) RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
   message.mount = file_system.identity;
+  message.has_other_writers = handle.is_writable && !is_only_writer;
   fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
   return {};
 }

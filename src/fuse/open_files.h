@@ -56,7 +56,6 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
-  bool was_only_writer = false;  // At open.
 
   std::atomic<bool> has_lost_writes = false;  // Those of a delegation; `file` tracks its own.
   std::atomic<bool> has_failed_write = false;

@@ -77,8 +77,9 @@ void CommandServer::serve_connection(int connection) const {
       recv(connection, &command, sizeof(command), 0) != sizeof(command)) {
     return;
   }
-  const fuse::DelegationReply reply = handler_(command, sender->uid);
-  send(connection, &reply, sizeof(reply), MSG_NOSIGNAL);
+  handler_(command, sender->uid, [connection](fuse::DelegationReply reply) {
+    send(connection, &reply, sizeof(reply), MSG_NOSIGNAL);
+  });
 }
 
 // Returns false once the server is stopping.

@@ -15,8 +15,9 @@ namespace leasefs::preload {
 
 class CommandServer {
  public:
-  // May block; other commands then run on other threads.
-  using Handler = std::function<fuse::DelegationReply(fuse::DelegationCommand, uid_t sender)>;
+  using ReplySender = std::function<void(fuse::DelegationReply)>;
+  // Must send one reply. May block; other commands then run on other threads.
+  using Handler = std::function<void(fuse::DelegationCommand, uid_t sender, const ReplySender&)>;
 
   static Result<std::unique_ptr<CommandServer>> start(Handler handler);
   CommandServer(system::FileDescriptor listener, uint64_t socket_token, Handler handler);

@@ -26,43 +26,41 @@ Result<client::ClientConfig> find_config(const fuse::MountIdentity& mount) {
 
 }  // namespace
 
+void Connections::create_context(const fuse::MountIdentity& mount) {
+  const std::scoped_lock lock(mutex_);
+  const auto [position, is_new] = connections_.try_emplace(mount.cluster_name.data());
+  if (!is_new) return;
+  position->second.context = find_config(mount).map([](client::ClientConfig config) {
+    return std::make_unique<client::Context>(std::move(config));
+  });
+}
+
 Result<DelegatedFile::Handle> Connections::open_file(const fuse::MountIdentity& mount,
                                                      FileId file_id, int access_mode) {
-  Result<Connection>& connection = find_or_connect(mount);
-  if (!connection) return tl::unexpected(connection.error());
+  std::unique_lock lock(mutex_);
+  Connection& connection = connections_.at(mount.cluster_name.data());
+  lock.unlock();
+  if (!connection.context) return tl::unexpected(connection.context.error());
+  client::Context& context = **connection.context;
+  std::call_once(connection.connect_flag, [&] { connection.session = context.connect_session(); });
+  if (!connection.session) return tl::unexpected(connection.session.error());
   pb::Open::Request request;
   request.mutable_location()->set_base_id(file_id);
   request.set_read(access_mode != O_WRONLY);
   request.set_write(access_mode != O_RDONLY);
-  ASSIGN_OR_RETURN(auto file,
-                   connection->context->run_task(connection->session->open(std::move(request))));
-  return DelegatedFile::Handle{connection->context.get(), std::move(file), access_mode != O_RDONLY};
+  ASSIGN_OR_RETURN(auto file, context.run_task((*connection.session)->open(std::move(request))));
+  return DelegatedFile::Handle{&context, std::move(file), access_mode != O_RDONLY};
 }
 
 void Connections::disconnect_all() {
   const std::scoped_lock lock(mutex_);
   for (auto& [cluster_name, connection] : connections_) {
-    if (!connection) continue;
-    std::ignore = connection->context->run_task(connection->session->disconnect());
-    connection->context->release(connection->session);
+    if (!connection.session || !*connection.session) continue;
+    client::Context& context = **connection.context;
+    std::ignore = context.run_task((*connection.session)->disconnect());
+    context.release(*connection.session);
   }
   connections_.clear();
-}
-
-Result<Connections::Connection> Connections::connect(const fuse::MountIdentity& mount) {
-  ASSIGN_OR_RETURN(auto config, find_config(mount));
-  Connection connection{std::make_unique<client::Context>(std::move(config))};
-  ASSIGN_OR_RETURN(connection.session, connection.context->connect_session());
-  return connection;
-}
-
-Result<Connections::Connection>& Connections::find_or_connect(const fuse::MountIdentity& mount) {
-  const std::scoped_lock lock(mutex_);
-  auto position = connections_.find(mount.cluster_name.data());
-  if (position == connections_.end()) {
-    position = connections_.emplace(mount.cluster_name.data(), connect(mount)).first;
-  }
-  return position->second;
 }
 
 }  // namespace leasefs::preload

@@ -11,6 +11,9 @@ namespace leasefs::preload {
 // Thread-safe.
 class Connections {
  public:
+  // Loads the configuration and starts the threads on first use. Call it before open_file(), on the
+  // program's thread, which then cannot meet the descriptors that this uses briefly.
+  void create_context(const fuse::MountIdentity& mount);
   // Connects on first use. A failed connection is not attempted again. `access_mode` is O_RDONLY,
   // O_WRONLY or O_RDWR.
   Result<DelegatedFile::Handle> open_file(const fuse::MountIdentity& mount, FileId file_id,
@@ -20,15 +23,13 @@ class Connections {
 
  private:
   struct Connection {
-    std::unique_ptr<client::Context> context;
-    std::unique_ptr<client::Session> session;
+    Result<std::unique_ptr<client::Context>> context;
+    std::once_flag connect_flag;
+    Result<std::unique_ptr<client::Session>> session;
   };
 
-  static Result<Connection> connect(const fuse::MountIdentity& mount);
-  Result<Connection>& find_or_connect(const fuse::MountIdentity& mount);
-
   std::mutex mutex_;
-  std::map<std::string, Result<Connection>> connections_;
+  std::map<std::string, Connection> connections_;
 };
 
 }  // namespace leasefs::preload

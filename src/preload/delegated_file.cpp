@@ -19,19 +19,21 @@ absl::InlinedVector<Piece, 1> make_pieces(std::span<const iovec> buffers, uint64
 }  // namespace
 
 void DelegatedFile::set_handle(Handle handle) {
-  const std::scoped_lock lock(std::adopt_lock, transfer_mutex_, query_mutex_);
   handle_ = std::move(handle);
+  has_handle_been_set_ = true;
+  has_handle_been_set_.notify_all();
 }
 
 bool DelegatedFile::is_mounted_by(uid_t user_id) {
-  const std::scoped_lock lock(query_mutex_);
+  has_handle_been_set_.wait(false);
   return user_id == handle_.mount_user_id;
 }
 
 std::optional<Result<size_t>> DelegatedFile::run_transfer(Transfer& transfer) {
+  if (!has_handle_been_set_ || is_retired_) return std::nullopt;
   const std::shared_lock lock(transfer_mutex_);
   if (!close_status_) return Result<size_t>(tl::unexpected(close_status_.error()));
-  if (!handle_.file) return std::nullopt;
+  if (!handle_.file || is_retired_) return std::nullopt;
   if (transfer.offset) return transfer_at(transfer, *transfer.offset);
   // The offset stays in the kernel, where dup() and fork() share it. The seek reserves the range.
   const auto byte_count = static_cast<off_t>(transfer.byte_count);
@@ -55,6 +57,7 @@ Result<size_t> DelegatedFile::transfer_at(const Transfer& transfer, uint64_t off
 }
 
 uint64_t DelegatedFile::get_uncommitted_end() {
+  has_handle_been_set_.wait(false);
   const std::scoped_lock lock(query_mutex_);
   uint64_t end = 0;
   if (handle_.file) {
@@ -64,13 +67,27 @@ uint64_t DelegatedFile::get_uncommitted_end() {
 }
 
 Status DelegatedFile::sync() {
+  has_handle_been_set_.wait(false);
   const std::shared_lock lock(transfer_mutex_);
   if (!handle_.file) return close_status_;
   return handle_.context->run_task(handle_.is_writable ? handle_.file->flush()
                                                        : handle_.file->sync());
 }
 
+Status DelegatedFile::retire() {
+  has_handle_been_set_.wait(false);
+  {
+    const std::unique_lock lock(transfer_mutex_);
+    if (handle_.file && get_uncommitted_end() == 0) {
+      is_retired_ = true;
+      return {};
+    }
+  }
+  return close();
+}
+
 Status DelegatedFile::close() {
+  has_handle_been_set_.wait(false);
   const std::unique_lock transfer_lock(transfer_mutex_);
   if (!handle_.file) return close_status_;
   close_status_ = handle_.context->run_task(handle_.file->close());

@@ -20,7 +20,8 @@ struct Transfer {
   size_t byte_count = 0;
 };
 
-// Thread-safe. Without a handle, because its open failed or it was closed, calls go to the mount.
+// Thread-safe. Without a handle, because it is still opening, its open failed or it was closed,
+// calls go to the mount.
 class DelegatedFile {
  public:
   struct Handle {
@@ -30,10 +31,8 @@ class DelegatedFile {
     uid_t mount_user_id = 0;
   };
 
-  explicit DelegatedFile(uint64_t sequence) : sequence_(sequence) {
-    std::lock(transfer_mutex_, query_mutex_);
-  }
-  // Call it once, on the constructing thread; the other methods block until then.
+  explicit DelegatedFile(uint64_t sequence) : sequence_(sequence) {}
+  // Call it once. The methods other than run_transfer() block until then.
   void set_handle(Handle handle);
 
   [[nodiscard]] uint64_t get_sequence() const { return sequence_; }
@@ -45,11 +44,16 @@ class DelegatedFile {
   // These methods fail if writes were lost, also after the handle is closed. See DelegationAction.
   Status sync();
   Status close();
+  // Commits and sends further calls to the mount. Leaves the round trip of closing a handle that
+  // has nothing to commit to a later close().
+  Status retire();
 
  private:
   Result<size_t> transfer_at(const Transfer& transfer, uint64_t offset);
 
   uint64_t sequence_;
+  std::atomic<bool> has_handle_been_set_ = false;
+  std::atomic<bool> is_retired_ = false;
   // Either mutex allows reading `handle_`. With the second, a query does not wait for a commit.
   std::shared_mutex transfer_mutex_;
   std::mutex query_mutex_;

@@ -17,7 +17,8 @@ std::shared_ptr<DelegatedFile> DelegationTable::find_file(const FileKey& key) {
   return position == files_.end() ? nullptr : position->second;
 }
 
-std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, const FileKey& key) {
+std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, const FileKey& key,
+                                                             bool may_open_later) {
   fuse::DelegationRequest request{.process_id = getpid()};
   std::shared_ptr<DelegatedFile> file;
   {
@@ -33,13 +34,30 @@ std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, con
     remove_file(file);
     return nullptr;
   }
-  // After a failure the entry stays, without a handle, until the mount recalls it.
-  auto result = connections_.open_file(request.mount, key.inode.inode, key.access_mode);
+  connections_.create_context(request.mount);
+  if (may_open_later && request.has_other_writers) {
+    // A lease and a layout take two journal writes, during which the mount keeps the disks busy.
+    try {
+      start_background_thread("leasefs-open", [this, file, mount = request.mount, key] {
+        open_file(*file, mount, key);
+      }).detach();
+      return file;
+    } catch (const std::system_error& error) {
+      spdlog::info("cannot start a thread to open file {}: {}", key.inode.inode, error.what());
+    }
+  }
+  open_file(*file, request.mount, key);
+  return file;
+}
+
+// After a failure the entry stays, without a handle, until the mount recalls it.
+void DelegationTable::open_file(DelegatedFile& file, const fuse::MountIdentity& mount,
+                                const FileKey& key) {
+  auto result = connections_.open_file(mount, key.inode.inode, key.access_mode);
   if (!result) spdlog::info("file {} stays on FUSE: {}", key.inode.inode, result.error().message);
   DelegatedFile::Handle handle = std::move(result).value_or(DelegatedFile::Handle());
-  handle.mount_user_id = request.mount.user_id;
-  file->set_handle(std::move(handle));
-  return file;
+  handle.mount_user_id = mount.user_id;
+  file.set_handle(std::move(handle));
 }
 
 void DelegationTable::close_inode(InodeKey inode) {
@@ -61,7 +79,10 @@ Status DelegationTable::stop() {
     spdlog::error("writes to file {} are lost: {}", key.inode.inode, status.error().message);
     result = status;
   }
-  connections_.disconnect_all();
+  {
+    const std::unique_lock closing_lock(closing_mutex_);
+    connections_.disconnect_all();
+  }
   if (result) command_server_.reset();
   return result;
 }
@@ -77,18 +98,21 @@ Result<fuse::DelegationId> DelegationTable::allocate_id() {
   return command_server_->make_id(++last_sequence_);
 }
 
-fuse::DelegationReply DelegationTable::execute_command(fuse::DelegationCommand command,
-                                                       uid_t sender) {
+void DelegationTable::execute_command(fuse::DelegationCommand command, uid_t sender,
+                                      const CommandServer::ReplySender& send_reply) {
   const std::shared_ptr<DelegatedFile> file = find_by_sequence(command.sequence);
-  if (!file || !file->is_mounted_by(sender)) return {};
+  if (!file || !file->is_mounted_by(sender)) return send_reply({});
   if (command.action == fuse::DelegationAction::kGetUncommittedEnd) {
-    return {.uncommitted_end = file->get_uncommitted_end()};
+    return send_reply({.uncommitted_end = file->get_uncommitted_end()});
   }
   const bool is_recall = command.action == fuse::DelegationAction::kRecall;
-  const Status status = is_recall ? file->close() : file->sync();
-  if (is_recall) remove_file(file);
+  const Status status = is_recall ? file->retire() : file->sync();
   if (!status) spdlog::error("commit failed: {}", status.error().message);
-  return {.has_lost_writes = !status};
+  if (!is_recall) return send_reply({.has_lost_writes = !status});
+  const std::shared_lock closing_lock(closing_mutex_);
+  remove_file(file);
+  send_reply({.has_lost_writes = !status});
+  std::ignore = file->close();
 }
 
 std::shared_ptr<DelegatedFile> DelegationTable::find_by_sequence(uint64_t sequence) {

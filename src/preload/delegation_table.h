@@ -26,8 +26,10 @@ class DelegationTable {
  public:
   // Returns null if there is no delegation.
   std::shared_ptr<DelegatedFile> find_file(const FileKey& key);
-  // Asks the mount of `descriptor` for a delegation. Returns null if it is refused.
-  std::shared_ptr<DelegatedFile> acquire_file(int descriptor, const FileKey& key);
+  // Asks the mount of `descriptor` for a delegation. Returns null if it is refused. With
+  // `may_open_later`, the file may get its handle in the background.
+  std::shared_ptr<DelegatedFile> acquire_file(int descriptor, const FileKey& key,
+                                              bool may_open_later);
   // Returns the inode's I/O to the mount, which reports a failed commit when it next asks.
   void close_inode(InodeKey inode);
   // Commits and closes every file, and refuses new delegations. Fails if writes were lost; the
@@ -38,14 +40,17 @@ class DelegationTable {
   using Files = std::map<FileKey, std::shared_ptr<DelegatedFile>>;
 
   Result<fuse::DelegationId> allocate_id();
-  fuse::DelegationReply execute_command(fuse::DelegationCommand command, uid_t sender);
+  void open_file(DelegatedFile& file, const fuse::MountIdentity& mount, const FileKey& key);
+  void execute_command(fuse::DelegationCommand command, uid_t sender,
+                       const CommandServer::ReplySender& send_reply);
   std::shared_ptr<DelegatedFile> find_by_sequence(uint64_t sequence);
   void remove_file(const std::shared_ptr<DelegatedFile>& file);
   Files copy_files();
 
   Connections connections_;
   std::mutex stop_mutex_;
-  std::mutex mutex_;  // Guards the following members.
+  std::shared_mutex closing_mutex_;  // Shared while a file that has left `files_` is being closed.
+  std::mutex mutex_;                 // Guards the following members.
   std::unique_ptr<CommandServer> command_server_;
   Files files_;
   uint64_t last_sequence_ = 0;

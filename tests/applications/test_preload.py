@@ -66,6 +66,22 @@ def test_busy_file_bypasses_the_mount(cluster):
     assert (mount.path / "file").read_bytes() == b"small" + bytes(4 << 20) + b"direct"
 
 
+def test_shared_file_is_opened_in_the_background(cluster):
+    mount = cluster.mount()
+    with open(mount.path / "file", "wb"), start_interpreter(mount.path / "file") as interpreter:
+        assert execute_line(interpreter, "os.write(descriptor, b'a' * (3 << 20))") == "ok"
+        with pause_process(cluster.get_pid(cluster.get_active_metadata_server())):
+            for letter in "bc":
+                assert execute_line(interpreter,
+                                    f"os.write(descriptor, b'{letter}' * (1 << 20))") == "ok"
+        # The size query waits for the open.
+        assert (mount.path / "file").stat().st_size == 5 << 20
+        with pause_process(mount.process.pid):
+            assert execute_line(interpreter, "os.pwrite(descriptor, b'direct', 0)") == "ok"
+    expected = b"direct".ljust(3 << 20, b"a") + b"b" * (1 << 20) + b"c" * (1 << 20)
+    assert (mount.path / "file").read_bytes() == expected
+
+
 def test_personal_configuration_must_name_the_same_cluster(start_cluster):
     cluster, other_cluster = start_cluster(), start_cluster()
     path = cluster.mount().path / "file"
