@@ -22,7 +22,7 @@ class BlockingFile {
   ~BlockingFile() { context_.release(file_); }
 
   Status write(std::span<const client::WritePiece> pieces) {
-    return run_task(file_->write(pieces));
+    return add_error_subject(path_, context_.write_pieces(*file_, pieces));
   }
   Result<uint64_t> read(std::span<const client::ReadPiece> pieces) {
     return run_task(file_->read(pieces));

@@ -144,7 +144,7 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
     converted.push_back({piece.offset, {static_cast<const char*>(piece.data), piece.size}});
   }
-  RETURN_IF_NEGATIVE(report_outcome(run_task(file, file->file->write(converted))));
+  RETURN_IF_NEGATIVE(report_outcome(file->client->context.write_pieces(*file->file, converted)));
   return total_size;
 }
 

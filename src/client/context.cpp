@@ -84,6 +84,21 @@ Context::~Context() {
   runtime_.stop();
 }
 
+Status Context::write_pieces(File& file, std::span<const WritePiece> pieces) {
+  // Sleeping overshoots by about this much.
+  constexpr Duration kMaxPollingDelay = 80us;
+  LocalTime return_time;
+  Status status = run_task(file.write(pieces, &return_time));
+  for (Duration delay; (delay = return_time - runtime_.get_time()) > 0s;) {
+    if (delay > kMaxPollingDelay) {
+      std::this_thread::sleep_for(delay - kMaxPollingDelay / 2);
+    } else {
+      std::this_thread::yield();
+    }
+  }
+  return status;
+}
+
 Result<std::unique_ptr<Session>> Context::connect_session(bool share_connections) {
   return run_task(Session::connect(runtime_, *network_, share_connections ? shared_pool_ : nullptr,
                                    config_.session,

@@ -38,6 +38,9 @@ class Context {
   T run_task(Task<T> task) {
     return runtime_.run_task(std::move(task));
   }
+  // Like run_task(file.write(pieces)), but spends the ordering wait on the calling thread, which
+  // saves the two wake-ups of a timer.
+  Status write_pieces(File& file, std::span<const WritePiece> pieces);
   // Resets a smart pointer to an object of the runtime.
   template <typename Pointer>
   void release(Pointer& pointer) {

@@ -52,7 +52,7 @@ Result<size_t> DelegatedFile::transfer_at(const Transfer& transfer, uint64_t off
     return handle_.context->run_task(handle_.file->read(pieces));
   }
   const auto pieces = make_pieces<client::WritePiece>(transfer.buffers, offset);
-  RETURN_IF_ERROR(handle_.context->run_task(handle_.file->write(pieces)));
+  RETURN_IF_ERROR(handle_.context->write_pieces(*handle_.file, pieces));
   return transfer.byte_count;
 }
 

@@ -55,12 +55,25 @@ void Channel::fail_channel(Error error) {
   if (on_close_) std::exchange(on_close_, nullptr)();
 }
 
+std::shared_ptr<const LocalTime> Channel::measure_next_departure() {
+  return next_departure_time_ = std::make_shared<LocalTime>(runtime_.get_time());
+}
+
+LocalTime Channel::measure_last_arrival() {
+  if (is_open()) connection_->enable_arrival_times();
+  return last_arrival_time_;
+}
+
 void Channel::send_request(uint16_t method, const google::protobuf::MessageLite& request,
                            BufferList payload, Duration timeout, ReplyCallback on_reply) {
   if (!is_open()) return on_reply(tl::unexpected(close_reason_));
   const uint64_t call_id = next_call_id_++;
-  Frame frame{FrameKind::kRequest, method, call_id, request.SerializeAsString(),
-              std::move(payload)};
+  Frame frame{FrameKind::kRequest,
+              method,
+              call_id,
+              request.SerializeAsString(),
+              std::move(payload),
+              std::move(next_departure_time_)};
   if (Status status = check_frame_size(frame); !status)
     return on_reply(tl::unexpected(status.error()));
   Timer timer(runtime_, timeout, [this, call_id, timeout] {
@@ -89,6 +102,7 @@ void Channel::send_error(uint64_t call_id, const Error& error) {
 
 void Channel::receive_frame(Frame frame) {
   last_receive_time_ = runtime_.get_time();
+  last_arrival_time_ = frame.arrival_time.value_or(last_receive_time_);
   const uint64_t call_id = frame.call_id;
   switch (frame.kind) {
     case FrameKind::kRequest:

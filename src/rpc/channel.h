@@ -112,6 +112,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // The time of the last received frame, or of the creation of the channel.
   [[nodiscard]] LocalTime get_last_receive_time() const { return last_receive_time_; }
 
+  // The following two exclude the time that frames spend waiting for threads, for clock probes.
+  // Returns a time before the next request leaves. Read it after the reply has arrived.
+  std::shared_ptr<const LocalTime> measure_next_departure();
+  // Returns a time after every received frame arrived. Later calls are more precise than the first.
+  LocalTime measure_last_arrival();
+
   // For the owner's use: the client or server that this channel is bound to; 0 if none.
   [[nodiscard]] uint64_t get_owner_id() const { return owner_id_; }
   void set_owner_id(uint64_t owner_id) { owner_id_ = owner_id; }
@@ -154,6 +160,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   uint64_t next_call_id_ = 1;
   size_t running_request_count_ = 0;
   LocalTime last_receive_time_;
+  LocalTime last_arrival_time_;
+  std::shared_ptr<LocalTime> next_departure_time_;
   uint64_t owner_id_ = 0;
 };
 

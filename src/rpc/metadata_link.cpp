@@ -23,6 +23,11 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kMinReconnectDelay = 50ms;
 constexpr Duration kMaxReconnectDelay = 1s;
+// A probe that wakes the server runs on cold caches, and one straight after it is tighter. A longer
+// delay on the server means that it is overloaded. See journal/write-ordering.md.
+constexpr Duration kMaxWakeupDelay = 500us;
+constexpr Duration kTightTransitTime = 15us;
+constexpr int kMaxProbesInRow = 3;
 
 // Returns a random duration of up to `delay` and at least half of it, and doubles `delay`.
 Duration advance_backoff(Runtime& runtime, Duration& delay, Duration max_delay) {
@@ -214,10 +219,20 @@ Task<> MetadataLink::run_probe() {
 }
 
 Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
-  const LocalTime sent = runtime_.get_time();
-  CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Probe>({}, kNoTimeout));
-  clock_.add_sample(response.reply.term(), response.reply.time(), sent, runtime_.get_time());
-  co_return {};
+  for (int probe_count = 1;; ++probe_count) {
+    const auto departure_time = channel->measure_next_departure();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Probe>({}, kNoTimeout));
+    const Duration residence(response.reply.residence_ns());
+    const LocalTime received = channel->measure_last_arrival();
+    const LocalTime sent =
+        std::min(*departure_time + residence - get_max_drift(residence), received);
+    clock_.add_sample(response.reply.term(), response.reply.time(), sent, received);
+    const Duration transit = received - sent;
+    const bool was_server_asleep = 2 * residence > transit && residence < kMaxWakeupDelay;
+    if (!was_server_asleep || transit < kTightTransitTime || probe_count == kMaxProbesInRow) {
+      co_return {};
+    }
+  }
 }
 
 }  // namespace leasefs::rpc

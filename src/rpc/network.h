@@ -36,6 +36,11 @@ struct Frame {
   uint64_t call_id = 0;
   std::string body;    // A Protocol Buffers message.
   BufferList payload;  // File data. On receipt: empty, or one buffer as from Buffer::allocate().
+
+  // For clock probes; a Connection may ignore both. If `departure_time` is set, it is advanced to
+  // a time before the frame leaves. `arrival_time` is a time after the frame reached this machine.
+  std::shared_ptr<LocalTime> departure_time;
+  std::optional<LocalTime> arrival_time;
 };
 
 // Destroying a Connection closes it, may drop unsent frames, and ends its callbacks. It may be
@@ -53,6 +58,8 @@ class Connection {
   virtual void start(Callbacks callbacks) = 0;
   // Never blocks. The payload must not change until its last reference is released.
   virtual void send(Frame frame) = 0;
+  // Asks for Frame::arrival_time, which makes receiving slightly slower.
+  virtual void enable_arrival_times() {}
   [[nodiscard]] virtual const Peer& get_peer() const = 0;
 };
 

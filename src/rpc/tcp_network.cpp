@@ -26,6 +26,7 @@ class TcpConnection final : public Connection {
 
   void start(Callbacks callbacks) override { stream_->set_callbacks(std::move(callbacks)); }
   void send(Frame frame) override { stream_->send_frame(std::move(frame)); }
+  void enable_arrival_times() override { stream_->enable_arrival_times(); }
   [[nodiscard]] const Peer& get_peer() const override { return stream_->get_peer(); }
 
  private:

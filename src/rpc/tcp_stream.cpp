@@ -26,6 +26,21 @@ asio::mutable_buffer get_message_bytes(Message& message) {
   return {&message, sizeof(message)};
 }
 
+// Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
+// of seconds, and the slowest one decides the stall. See journal/send-window.md.
+void replace_rate_based_congestion_control(int descriptor) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (!std::string_view(name.data(), name.size()).starts_with("bbr")) return;
+  // Only Reno is always available to unprivileged processes.
+  for (const std::string_view algorithm : {"cubic", "reno"}) {
+    if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) ==
+        0)
+      return;
+  }
+}
+
 }  // namespace
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
@@ -134,13 +149,14 @@ void TcpStream::accept_proof() {
   start_transfer();
 }
 
+void TcpStream::set_option(int level, int name, int value) {
+  setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
+}
+
 void TcpStream::configure_socket() {
-  const int descriptor = socket_.native_handle();
-  const auto set_option = [descriptor](int level, int name, int value) {
-    setsockopt(descriptor, level, name, &value, sizeof(value));
-  };
-  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  replace_rate_based_congestion_control(socket_.native_handle());
   // Frees the connections of machines that have disappeared. Failure detection does not rely on it.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
@@ -171,17 +187,64 @@ void TcpStream::watch_for_stall(const char* activity) {
   });
 }
 
+void TcpStream::enable_arrival_times() {
+  if (std::exchange(has_arrival_times_, true)) return;
+  post_to_io_thread([this] { last_read_clocks_ = read_clocks(); });
+}
+
+ClockReading TcpStream::read_clocks() const {
+  // With the wall clock first, a preemption between the two readings makes estimates later.
+  const int64_t wall_time_ns = environment_->runtime.get_wall_time_ns();
+  return {environment_->runtime.get_time(), wall_time_ns,
+          environment_->wall_clock->get_step_count()};
+}
+
+// Asio's reads do not return control messages.
+void TcpStream::receive_timestamped_bytes() {
+  const auto [in_place, staging] = decoder_.get_receive_buffers();
+  std::array vectors{iovec{in_place.data(), in_place.size()},
+                     iovec{staging.data(), staging.size()}};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = vectors.data(),
+                 .msg_iovlen = vectors.size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return receive_bytes();
+  if (size <= 0) {
+    const std::error_code error =
+        size == 0 ? asio::error::eof : std::error_code(errno, std::system_category());
+    return close_with_error(ErrorCode::kDisconnected, error.message());
+  }
+  const ClockReading previous = *std::exchange(last_read_clocks_, read_clocks());
+  timespec timestamp{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+      header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
+  }
+  decode_frames(size, convert_arrival_time(timestamp.tv_sec * 1'000'000'000 + timestamp.tv_nsec,
+                                           previous, *last_read_clocks_));
+}
+
 void TcpStream::receive_bytes() {
+  if (last_read_clocks_) {
+    if (!std::exchange(has_timestamp_option_, true)) set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    return socket_.async_wait(tcp::socket::wait_read,
+                              [self = shared_from_this()](std::error_code /*error*/) {
+                                if (!self->is_closed_) self->receive_timestamped_bytes();
+                              });
+  }
   const auto [in_place, staging] = decoder_.get_receive_buffers();
   const std::array buffers{asio::buffer(in_place.data(), in_place.size()),
                            asio::buffer(staging.data(), staging.size())};
   socket_.async_read_some(buffers, continue_with([this](size_t size) { decode_frames(size); }));
 }
 
-void TcpStream::decode_frames(size_t received_size) {
+void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arrival_time) {
   has_progressed_ = true;
   const Status status = decoder_.decode_frames(received_size, received_frames_);
   if (!received_frames_.empty()) {
+    for (Frame& frame : received_frames_) frame.arrival_time = arrival_time;
     environment_->runtime.submit_callback(
         [self = shared_from_this(), frames = std::move(received_frames_)]() mutable {
           for (Frame& frame : frames) {
@@ -239,6 +302,7 @@ void TcpStream::flush_frames() {
   sent_buffer_count_ = 0;
   for (auto& [frame, header] : sending_frames_) {
     header = encode_frame_header(frame);
+    if (frame.departure_time) *frame.departure_time = environment_->runtime.get_time();
     send_buffers_.emplace_back(get_message_bytes(header));
     if (!frame.body.empty()) send_buffers_.emplace_back(frame.body.data(), frame.body.size());
     for (const Buffer& buffer : frame.payload)

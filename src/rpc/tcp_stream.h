@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "common/real_runtime.h"
+#include "rpc/arrival_clock.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
 #include "rpc/receive_budget.h"
@@ -17,6 +18,7 @@ struct TcpEnvironment {
   Key key;
   std::optional<Authenticator> authenticator;  // Only with the server key.
   std::shared_ptr<ReceiveBudget> receive_budget;
+  std::shared_ptr<WallClockMonitor> wall_clock = std::make_shared<WallClockMonitor>();
 };
 
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
@@ -33,6 +35,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   void set_callbacks(Connection::Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   void send_frame(Frame frame);
+  void enable_arrival_times();
   // Ends the callbacks and closes the socket.
   void detach();
   [[nodiscard]] const Peer& get_peer() const { return peer_; }
@@ -56,11 +59,14 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void send_proof();
   void send_challenge();
   void accept_proof();
+  void set_option(int level, int name, int value);
   void configure_socket();
   void start_transfer();
 
   void receive_bytes();
-  void decode_frames(size_t received_size);
+  void receive_timestamped_bytes();
+  [[nodiscard]] ClockReading read_clocks() const;
+  void decode_frames(size_t received_size, std::optional<LocalTime> arrival_time = {});
   std::optional<Buffer> allocate_payload(const FrameHeader& header);
   void watch_for_stall(const char* activity);
   void flush_frames();
@@ -74,6 +80,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Guarded by the runtime's mutex.
   Connection::Callbacks callbacks_;
   bool is_detached_ = false;
+  bool has_arrival_times_ = false;
 
   std::mutex queue_mutex_;
   std::vector<OutgoingFrame> queued_frames_;
@@ -85,6 +92,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   asio::steady_timer stall_timer_;
   bool is_closed_ = false;
   bool is_authenticated_ = false;
+  bool has_timestamp_option_ = false;
   bool is_watching_ = false;
   bool has_progressed_ = false;
   Hello hello_;
@@ -92,6 +100,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   Proof proof_{};
   std::function<void(std::shared_ptr<TcpStream>)> on_authenticated_;
   FrameDecoder decoder_;
+  std::optional<ClockReading> last_read_clocks_;  // Set if arrival times are enabled.
   std::optional<Buffer> granted_payload_;
   std::vector<Frame> received_frames_;
   std::vector<OutgoingFrame> sending_frames_;
