@@ -129,11 +129,23 @@ Task<> BatchSender::deliver_batch(Shipment& shipment, Delivery& delivery) {
 
 Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
-  const auto credit = co_await link.acquire_credit(shipment.batch.builder.get_size());
+  SendWindow& window = layout_.get_pool().get_send_window();
+  const uint64_t byte_count = shipment.batch.builder.get_size();
+  // A server that does not answer leaves half of the window to the others.
+  const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
+  auto permit = co_await window.acquire_permit(byte_count);
+  const Timer permit_timer(layout_.get_runtime(), window.get_permit_timeout(),
+                           [&permit] { permit = {}; });
+  const LocalTime start_time = layout_.get_runtime().get_time();
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
   shipment.request.set_ticket(delivery.ticket);
-  co_return co_await link.write(shipment.request, shipment.batch.builder.get_payload());
+  auto reply = co_await link.write(shipment.request, shipment.batch.builder.get_payload());
+  if (reply) {
+    window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time);
+    link.limit_credit(window.get_size() / 2);
+  }
+  co_return reply;
 }
 
 }  // namespace leasefs::client

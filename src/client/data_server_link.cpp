@@ -28,7 +28,17 @@ DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId
     : runtime_(runtime),
       network_(network),
       name_(fmt::format("#{}", server_id)),
+      server_credit_(kInitialCredit),
       credit_(runtime, kInitialCredit) {}
+
+Task<Semaphore::Permit> DataServerLink::acquire_credit(uint64_t byte_count, uint64_t max_credit) {
+  limit_credit(max_credit);
+  return credit_.acquire(byte_count);
+}
+
+void DataServerLink::limit_credit(uint64_t max_credit) {
+  credit_.set_capacity(std::min(server_credit_, max_credit));
+}
 
 void DataServerLink::set_address(const pb::ServerAddress& address) {
   name_ = address.name();
@@ -76,7 +86,7 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& r
   start_monitor();
   CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::Write>(write_channel_, request, kCallTimeout,
                                                               std::move(payload)));
-  credit_.set_capacity(response.reply.credit_bytes());
+  server_credit_ = response.reply.credit_bytes();
   co_return std::move(response.reply);
 }
 

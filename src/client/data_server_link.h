@@ -24,10 +24,10 @@ class DataServerLink {
   [[nodiscard]] bool is_unreachable() const;
   [[nodiscard]] size_t get_pending_read_count() const;
 
-  // Hold the permit for the payload of a WRITE until its reply.
-  Task<Semaphore::Permit> acquire_credit(uint64_t byte_count) {
-    return credit_.acquire(byte_count);
-  }
+  // Hold the permit for the payload of a WRITE until its reply. Permits total at most the server's
+  // credit and `max_credit`.
+  Task<Semaphore::Permit> acquire_credit(uint64_t byte_count, uint64_t max_credit);
+  void limit_credit(uint64_t max_credit);
 
   // Each of these serializes `request` before it first suspends.
   Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
@@ -55,6 +55,7 @@ class DataServerLink {
   bool is_up_ = false;
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
+  uint64_t server_credit_;
   Semaphore credit_;
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/data_server_link.h"
+#include "client/send_window.h"
 #include "protocol/layout.pb.h"
 #include "protocol/placement.h"
 
@@ -11,11 +12,13 @@ class DataServerPool {
  public:
   static constexpr Duration kMaxHedgeDelay = 1s;
 
-  DataServerPool(Runtime& runtime, rpc::Network& network) : runtime_(runtime), network_(network) {}
+  DataServerPool(Runtime& runtime, rpc::Network& network)
+      : runtime_(runtime), network_(network), send_window_(runtime) {}
 
   // The reference stays valid as long as the pool.
   DataServerLink& get_link(ServerId server_id);
   Task<> connect_to_servers();
+  SendWindow& get_send_window() { return send_window_; }
 
   [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
   void set_server_map(const pb::GetServers::Reply& server_map);
@@ -36,6 +39,7 @@ class DataServerPool {
  private:
   Runtime& runtime_;
   rpc::Network& network_;
+  SendWindow send_window_;
   std::map<ServerId, DataServerLink> links_;
   uint64_t server_map_version_ = 0;
   std::optional<LocalTime> last_fetch_time_;

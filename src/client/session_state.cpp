@@ -16,7 +16,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
       network_(network),
       pool_(std::move(pool)),
       options_(std::move(options)),
-      budgets_(runtime, options_.write_buffer_bytes),
+      budgets_(runtime, options_.write_buffer_bytes, pool_->get_send_window()),
       open_finished_(runtime),
       dispatcher_(std::in_place) {
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);

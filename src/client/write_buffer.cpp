@@ -8,6 +8,9 @@ constexpr Duration kAgeCheckInterval = 50ms;
 // few large ones. Below it, partial batches may grow for longer. See journal/write-batching.md.
 constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
+// More sealed batches than this, or than twice the send window, would only occupy memory and leave
+// the processor's cache before they are sent.
+constexpr uint64_t kMinSealedBytesLimit = 16 * kMiB;
 
 }  // namespace
 
@@ -39,6 +42,12 @@ void WriteBuffer::Reservation::mark_sealed() {
   buffer_.partial_batches_.erase(*position_);
   buffer_.partial_bytes_ -= byte_count_;
   position_.reset();
+}
+
+bool WriteBuffer::has_room() const {
+  return used_bytes_ == 0 ||
+         (used_bytes_ < capacity_ &&
+          used_bytes_ - partial_bytes_ < std::max(kMinSealedBytesLimit, 2 * window_.get_size()));
 }
 
 void WriteBuffer::seal_excess_batches() {

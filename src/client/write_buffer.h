@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "common/async.h"
+#include "client/send_window.h"
 
 namespace leasefs::client {
 
@@ -33,11 +33,11 @@ class WriteBuffer {
     std::optional<std::list<Reservation*>::iterator> position_;  // Set while partial.
   };
 
-  WriteBuffer(Runtime& runtime, uint64_t capacity)
-      : runtime_(runtime), capacity_(capacity), room_available_(runtime) {}
+  WriteBuffer(Runtime& runtime, uint64_t capacity, const SendWindow& window)
+      : runtime_(runtime), capacity_(capacity), window_(window), room_available_(runtime) {}
 
   // While this is true, one more block of a batch may be allocated.
-  [[nodiscard]] bool has_room() const { return used_bytes_ < capacity_ || used_bytes_ == 0; }
+  [[nodiscard]] bool has_room() const;
   internal::WaitAwaiter wait_for_room(Duration timeout) { return room_available_.wait(timeout); }
   void seal_excess_batches();
 
@@ -47,6 +47,7 @@ class WriteBuffer {
 
   Runtime& runtime_;
   uint64_t capacity_;
+  const SendWindow& window_;
   uint64_t used_bytes_ = 0;
   uint64_t partial_bytes_ = 0;
   std::list<Reservation*> partial_batches_;  // Oldest first.

@@ -1,0 +1,51 @@
+#include "client/send_window.h"
+
+namespace leasefs::client {
+namespace {
+
+// What a client keeps in flight however long the queues are: one full batch.
+constexpr double kMinSize = kMiB;
+constexpr double kMaxSize = kGiB;
+// Not relative to the lowest latency seen: a client that starts under load would then push the
+// others aside.
+constexpr Duration kTargetLatency = 100ms;
+// The load may have changed completely after this long without a write.
+constexpr Duration kIdleResetDelay = 1s;
+
+}  // namespace
+
+SendWindow::SendWindow(Runtime& runtime)
+    : runtime_(runtime), size_(kMinSize), semaphore_(runtime, get_size()) {}
+
+Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count) {
+  if (semaphore_.get_used_count() == 0 &&
+      runtime_.get_time() - last_acknowledgement_time_ > kIdleResetDelay) {
+    set_size(kMinSize);
+  }
+  return semaphore_.acquire(byte_count);
+}
+
+Duration SendWindow::get_permit_timeout() const {
+  return std::max(4 * mean_latency_, 2 * kTargetLatency);
+}
+
+void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
+  last_acknowledgement_time_ = runtime_.get_time();
+  mean_latency_ += (latency - mean_latency_) / 8;
+  const double ratio =
+      convert_to_seconds(kTargetLatency) / convert_to_seconds(std::max<Duration>(latency, 1us));
+  // In one round trip, the size moves halfway to the one that would meet the target.
+  const double change = std::min((ratio * size_ + kMinSize - size_) / 2, size_);
+  if (change > 0 && semaphore_.get_waiter_count() == 0 &&
+      2 * semaphore_.get_used_count() < get_size()) {
+    return;
+  }
+  set_size(size_ + change * std::min(1.0, byte_count / size_));
+}
+
+void SendWindow::set_size(double size) {
+  size_ = std::clamp(size, kMinSize, kMaxSize);
+  semaphore_.set_capacity(get_size());
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,35 @@
+// Limits the WRITE payload that a client has in flight to all data servers together.
+#pragma once
+
+#include "common/async.h"
+
+namespace leasefs::client {
+
+// Thousands of connections that all send at once overflow the network's queues, and the connection
+// that then loses most packets decides the stall. So the window follows the latency: it settles
+// where the queues in the network and on the servers hold a fixed time of work, and at the same
+// size for every client that shares them. See journal/send-window.md.
+class SendWindow {
+ public:
+  explicit SendWindow(Runtime& runtime);
+
+  // Hold the permit for the payload of a WRITE until its reply, or for get_permit_timeout().
+  Task<Semaphore::Permit> acquire_permit(uint64_t byte_count);
+  // A WRITE that takes this long is waiting for one slow server, and must not delay the others.
+  [[nodiscard]] Duration get_permit_timeout() const;
+  // Call it for a successful WRITE, before its permit is released.
+  void record_acknowledgement(uint64_t byte_count, Duration latency);
+
+  [[nodiscard]] uint64_t get_size() const { return static_cast<uint64_t>(size_); }
+
+ private:
+  void set_size(double size);
+
+  Runtime& runtime_;
+  double size_;
+  Semaphore semaphore_;
+  Duration mean_latency_ = 125ms;
+  LocalTime last_acknowledgement_time_;
+};
+
+}  // namespace leasefs::client
