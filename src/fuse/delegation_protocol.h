@@ -7,7 +7,8 @@
 //
 // sendfile, native aio and page faults stop at the size that the kernel has cached, without a
 // request. So after a write that passes it, the process calls fallocate(FALLOC_FL_KEEP_SIZE) on the
-// last byte, and the mount raises that size.
+// last byte, and the mount raises that size. It does the same for its first write after a size
+// query, because the kernel may apply the result of that query later.
 #pragma once
 
 #include <fmt/format.h>

@@ -130,6 +130,9 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   if (mode == FALLOC_FL_KEEP_SIZE) {
     // A delegation announces its writes this way. See delegation_protocol.h.
     if (handle.inode->delegations.get_writer_generation() > 0) {
+      // Makes the kernel discard the attributes in flight, whose size may predate the write.
+      fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, -1,
+                                       0);
       raise_kernel_size(request, handle);
     }
     return request.reply_status();

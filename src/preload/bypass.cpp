@@ -163,9 +163,8 @@ std::optional<ssize_t> try_transfer(Transfer transfer) {
     scope.set_error(result->error());
     return -1;
   }
-  const uint64_t end = *transfer.offset + **result;
-  if (transfer.is_write && end > kernel_size) {  // See fuse/delegation_protocol.h.
-    fallocate(transfer.descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end - 1), 1);
+  if (transfer.is_write) {
+    file->announce_write(transfer.descriptor, *transfer.offset + **result, kernel_size);
   }
   return **result;
 }

@@ -1,6 +1,7 @@
 #include "preload/delegated_file.h"
 
 #include <absl/container/inlined_vector.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 namespace leasefs::preload {
@@ -56,7 +57,16 @@ Result<size_t> DelegatedFile::transfer_at(const Transfer& transfer, uint64_t off
   return transfer.byte_count;
 }
 
+void DelegatedFile::announce_write(int descriptor, uint64_t end, uint64_t kernel_size) {
+  const uint64_t query_count = query_count_;
+  const bool is_size_raised = kernel_size > kMaxFileSize;
+  if (is_size_raised ? query_count == announced_query_count_ : end <= kernel_size) return;
+  fallocate(descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end - 1), 1);
+  announced_query_count_ = query_count;
+}
+
 uint64_t DelegatedFile::get_uncommitted_end() {
+  ++query_count_;
   has_handle_been_set_.wait(false);
   const std::scoped_lock lock(query_mutex_);
   uint64_t end = 0;

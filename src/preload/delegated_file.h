@@ -40,6 +40,8 @@ class DelegatedFile {
 
   // Returns nothing without a handle. Otherwise sets `transfer.offset` if it was absent.
   std::optional<Result<size_t>> run_transfer(Transfer& transfer);
+  // Tells the mount of a write that ended at `end`, if the kernel's cached size could hide it.
+  void announce_write(int descriptor, uint64_t end, uint64_t kernel_size);
   uint64_t get_uncommitted_end();
   // These methods fail if writes were lost, also after the handle is closed. See DelegationAction.
   Status sync();
@@ -54,6 +56,9 @@ class DelegatedFile {
   uint64_t sequence_;
   std::atomic<bool> has_handle_been_set_ = false;
   std::atomic<bool> is_retired_ = false;
+  // Starts at 1, for the queries that the mount began before it granted the delegation.
+  std::atomic<uint64_t> query_count_ = 1;
+  std::atomic<uint64_t> announced_query_count_ = 0;
   // Either mutex allows reading `handle_`. With the second, a query does not wait for a commit.
   std::shared_mutex transfer_mutex_;
   std::mutex query_mutex_;

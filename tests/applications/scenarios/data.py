@@ -1,5 +1,6 @@
 """File contents. `first`, `second` and `third` are one directory on three mounts."""
 
+import concurrent.futures
 import errno
 import mmap
 import os
@@ -193,6 +194,27 @@ def check_size_while_local_writers_extend(first):
             os.write(appender, b"x")
             assert os.lseek(appender, 0, os.SEEK_CUR) == record_count * record_size + 2
     assert (first / "file").read_bytes() == b"x" * (record_count * record_size + 2)
+
+
+def check_seek_to_the_end_while_stat_replies_are_in_flight(first):
+    with open_descriptor(first / "file") as descriptor:
+        writers = [start_script(f"""
+            descriptor = os.open(sys.argv[1], os.O_WRONLY)
+            for offset in range({rank}, 3000, 2):
+                os.pwrite(descriptor, b"x", offset)
+                if offset % 4 < 2:
+                    size = os.lseek(descriptor, 0, os.SEEK_END)
+                    assert offset < size <= 3000, (offset, size)
+            """, first / "file") for rank in range(2)]
+
+        def query_size_repeatedly():
+            while any(writer.poll() is None for writer in writers):
+                assert os.fstat(descriptor).st_size <= 3000
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            for observer in [pool.submit(query_size_repeatedly) for _ in range(4)]:
+                observer.result()
+        wait_for_scripts(*writers)
 
 
 def check_append_flag_of_a_call_beside_other_writers(first):
