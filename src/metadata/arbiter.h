@@ -25,6 +25,9 @@ struct Demand {
 
   // Two demands conflict only if one of them is restrictive.
   [[nodiscard]] bool is_restrictive() const { return tolerated_iomode < pb::IOMODE_WRITE; }
+  [[nodiscard]] bool is_exclusive_grant() const {
+    return iomode == pb::IOMODE_EXCLUSIVE && needs_fence;
+  }
   [[nodiscard]] bool is_incompatible_with(const Demand& other) const {
     return iomode > other.tolerated_iomode || other.iomode > tolerated_iomode;
   }
@@ -62,6 +65,7 @@ class Arbiter {
     Arbiter& arbiter_;
     const uint64_t sequence_;
     std::optional<Demand> demand_;
+    bool is_past_predecessors_ = false;  // For `demand_`.
     uint64_t recalled_count_ = 0;
     uint64_t revoked_count_ = 0;
   };
@@ -77,6 +81,7 @@ class Arbiter {
   struct Queue {
     Demands all;
     Demands restrictive;
+    uint64_t mass_recall_sequence = 0;  // Of the claim that recalls whole shared segments.
 
     [[nodiscard]] const Demands& get_rivals(const Demand& demand) const {
       return demand.is_restrictive() ? all : restrictive;

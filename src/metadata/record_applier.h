@@ -49,7 +49,8 @@ class RecordApplier {
   Status return_segment(const stored::SegmentChange& change);
   Status remove_layout(LayoutId layout_id, bool is_abort, bool have_tickets_expired);
   void release_segments(File& file, const Layout& layout, ByteRange range) const;
-  void index_layout(File& file, Layout& layout);
+  // Replaces the segments of `layout`, and updates the indexes of its `file`.
+  void set_segments(File& file, Layout& layout, SegmentSet segments);
   Status add_fence(const stored::Fence& fence);
   void remove_fences(uint64_t last_fence_id);
 

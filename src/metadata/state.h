@@ -67,6 +67,15 @@ struct ReleasedRanges {
   }
 };
 
+// The exclusive segments of a file are disjoint, so their ends order them.
+struct ExclusiveSegment {
+  uint64_t end = 0;
+  uint64_t offset = 0;
+  LayoutId layout_id = 0;
+
+  auto operator<=>(const ExclusiveSegment&) const = default;
+};
+
 // The data and layout state of a regular file.
 struct File {
   FileId id = 0;
@@ -77,8 +86,9 @@ struct File {
   std::vector<Stripe> stripes;
 
   absl::btree_set<LayoutId> layout_ids;
-  absl::btree_set<LayoutId> writer_ids;          // Layouts with a writable segment.
-  absl::btree_set<LayoutId> exclusive_ids;       // Layouts with an exclusive segment.
+  absl::btree_set<LayoutId> writer_ids;         // Layouts with a writable segment.
+  absl::btree_set<LayoutId> shared_writer_ids;  // Layouts with an IOMODE_WRITE segment.
+  absl::btree_set<ExclusiveSegment> exclusive_segments;
   absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;

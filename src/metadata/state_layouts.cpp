@@ -26,7 +26,6 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
       message.layout_id(), Layout{.id = message.layout_id(),
                                   .file_id = message.file_id(),
                                   .client_id = message.client_id(),
-                                  .segments = SegmentSet::decode_segments(message.segments()),
                                   .last_transaction = message.last_transaction(),
                                   .may_read = message.may_read(),
                                   .may_write = message.may_write(),
@@ -38,7 +37,7 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
   file->layout_ids.insert(layout.id);
   if (layout.may_write) ++file->open_transaction_count;
   if (message.is_only_writer()) file->only_writer_id = layout.id;
-  index_layout(*file, layout);
+  set_segments(*file, layout, SegmentSet::decode_segments(message.segments()));
   return {};
 }
 
@@ -46,9 +45,10 @@ Status RecordApplier::grant_segment(const stored::SegmentChange& change) {
   RETURN_IF_ERROR(check_iomode(change));
   ASSIGN_OR_RETURN(Layout * layout, get_layout(change.layout_id()));
   File& file = state_.files.at(layout->file_id);
-  layout->segments.raise_iomode(decode_range(change.segment().range()), change.segment().iomode());
+  SegmentSet segments = layout->segments;
+  segments.raise_iomode(decode_range(change.segment().range()), change.segment().iomode());
   if (change.includes_only_writer()) file.only_writer_id = layout->id;
-  index_layout(file, *layout);
+  set_segments(file, *layout, std::move(segments));
   effects_.changed_layout_ids.push_back(layout->id);
   return {};
 }
@@ -59,9 +59,10 @@ Status RecordApplier::return_segment(const stored::SegmentChange& change) {
   File& file = state_.files.at(layout->file_id);
   const ByteRange range = decode_range(change.segment().range());
   if (change.segment().iomode() < pb::IOMODE_WRITE) release_segments(file, *layout, range);
-  layout->segments.lower_iomode(range, change.segment().iomode());
+  SegmentSet segments = layout->segments;
+  segments.lower_iomode(range, change.segment().iomode());
   if (change.includes_only_writer() && file.only_writer_id == layout->id) file.only_writer_id = 0;
-  index_layout(file, *layout);
+  set_segments(file, *layout, std::move(segments));
   effects_.changed_layout_ids.push_back(layout->id);
   return {};
 }
@@ -71,8 +72,7 @@ Status RecordApplier::remove_layout(LayoutId layout_id, bool is_abort, bool have
   File& file = state_.files.at(layout->file_id);
   if (is_abort && layout->has_been_writable) abort_transaction(file, layout_id);
   if (!have_tickets_expired) release_segments(file, *layout, kWholeFile);
-  layout->segments = {};
-  index_layout(file, *layout);
+  set_segments(file, *layout, {});
   if (layout->may_write) --file.open_transaction_count;
   file.layout_ids.erase(layout_id);
   state_.clients.at(layout->client_id).layout_ids.erase(layout_id);
@@ -91,13 +91,23 @@ void RecordApplier::release_segments(File& file, const Layout& layout, ByteRange
   }
 }
 
-void RecordApplier::index_layout(File& file, Layout& layout) {
+void RecordApplier::set_segments(File& file, Layout& layout, SegmentSet segments) {
+  for (const auto& [range, iomode] : layout.segments.get_segments()) {
+    if (iomode != pb::IOMODE_EXCLUSIVE) continue;
+    file.exclusive_segments.erase({range.end, range.offset, layout.id});
+  }
+  layout.segments = std::move(segments);
+  bool is_shared_writer = false;
+  for (const auto& [range, iomode] : layout.segments.get_segments()) {
+    is_shared_writer |= iomode == pb::IOMODE_WRITE;
+    if (iomode != pb::IOMODE_EXCLUSIVE) continue;
+    file.exclusive_segments.insert({range.end, range.offset, layout.id});
+  }
   const bool is_writer = layout.segments.overlaps(kWholeFile, pb::IOMODE_WRITE);
   layout.has_been_writable |= is_writer;
   if (!is_writer && file.only_writer_id == layout.id) file.only_writer_id = 0;
   set_membership(file.writer_ids, layout.id, is_writer);
-  set_membership(file.exclusive_ids, layout.id,
-                 layout.segments.overlaps(kWholeFile, pb::IOMODE_EXCLUSIVE));
+  set_membership(file.shared_writer_ids, layout.id, is_shared_writer);
   set_membership(state_.written_file_ids, file.id, !file.writer_ids.empty());
 }
 

@@ -104,7 +104,8 @@ TEST(SnapshotTest, RestoresEveryPartOfState) {
   EXPECT_THAT(file.stripes[0].records,
               testing::ElementsAre(StripeRecord{pb::RECORD_COMMIT, 2, 6, 1}));
   EXPECT_EQ(file.only_writer_id, 6);
-  EXPECT_TRUE(file.exclusive_ids.contains(6));
+  EXPECT_THAT(file.exclusive_segments,
+              testing::ElementsAre(testing::Field(&ExclusiveSegment::layout_id, 6)));
   EXPECT_EQ(file.fenced.exclusive, (ByteRange{0, 10}));
   EXPECT_EQ(file.fence_id, 7);
   EXPECT_EQ(file.released.exclusive, (ByteRange{90, 100}));
