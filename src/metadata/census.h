@@ -5,12 +5,6 @@
 
 namespace leasefs::metadata {
 
-// Returns the pause after a scan of `stripe_count` stripes that keeps scans below a few percent of
-// the server's time.
-constexpr Duration get_scan_interval(size_t stripe_count) {
-  return Duration(200 * stripe_count);
-}
-
 // Estimates the size of one replica from the size of its file; 0 for a stripe without data.
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
@@ -37,14 +31,16 @@ struct CensusResult {
 
 class Census {
  public:
-  Census(const Term& term, const DataServers& servers) : term_(term), servers_(servers) {}
+  Census(const Term& term, const DataServers& servers)
+      : term_(term), servers_(servers), scan_mutex_(term.runtime, 1) {}
 
-  [[nodiscard]] bool may_scan() const { return term_.runtime.get_time() >= next_scan_time_; }
-  // Scans, unless the last scan was too recent.
-  const CensusResult& refresh_result();
+  // Scans, unless the last scan was too recent. Waits for a scan that is running.
+  Task<> refresh_result();
+  // Returns when the result is from a scan that started after the call, whoever started it.
+  Task<> wait_for_new_result();
   [[nodiscard]] const CensusResult& get_last_result() const { return result_; }
-  // Lets the next refresh_result() scan in any case.
-  void discard_result() { next_scan_time_ = LocalTime::min(); }
+  // Lets the next refresh_result() scan in any case, and repeats a scan that is running.
+  void discard_result();
 
  private:
   struct FileCondition {
@@ -52,12 +48,16 @@ class Census {
     bool needs_drain = false;
   };
 
-  FileCondition count_file(const File& file);
+  Task<> scan_placements();
+  FileCondition count_file(const File& file, CensusResult& result) const;
 
   const Term& term_;
   const DataServers& servers_;
   CensusResult result_;
   LocalTime next_scan_time_ = LocalTime::min();
+  uint64_t discard_count_ = 0;
+  uint64_t started_scan_count_ = 0;
+  Semaphore scan_mutex_;
 };
 
 }  // namespace leasefs::metadata

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/file_scan.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -21,6 +23,8 @@ class Rebalancer::Balance {
   Balance(const DataServers& servers, const CensusResult& census) : servers_(servers) {
     for (const DataServer& server : servers.get_servers()) {
       loads_.push_back(census.get_load(server.id).estimated_bytes);
+      capacities_.push_back(
+          static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
     }
     for (const Candidate& candidate : servers.get_candidates()) {
       targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
@@ -30,6 +34,9 @@ class Rebalancer::Balance {
   FileMoves plan_file(const File& file) {
     FileMoves result{.file_id = file.id};
     if (targets_.empty()) return result;
+    // Servers that have registered during the scan are no targets, but may hold replicas.
+    loads_.resize(servers_.get_servers().size());
+    capacities_.resize(loads_.size(), std::numeric_limits<double>::infinity());
     absl::flat_hash_map<ServerId, size_t> replica_counts;
     size_t total_count = 0;
     for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
@@ -63,8 +70,7 @@ class Rebalancer::Balance {
 
  private:
   [[nodiscard]] double get_utilization(ServerId id, double added_bytes) const {
-    const uint64_t capacity = servers_.get_server(id).report.capacity_bytes();
-    return (loads_[id - 1] + added_bytes) / static_cast<double>(std::max<uint64_t>(capacity, 1));
+    return (loads_[id - 1] + added_bytes) / capacities_[id - 1];
   }
 
   void add_load(ServerId id, double bytes) {
@@ -99,6 +105,7 @@ class Rebalancer::Balance {
 
   const DataServers& servers_;
   std::vector<double> loads_;
+  std::vector<double> capacities_;
   absl::btree_set<std::pair<double, ServerId>> targets_;  // By utilization.
 };
 
@@ -124,9 +131,9 @@ Task<> Rebalancer::run_rebalance() {
       return file == nullptr || count_syncing_replicas(*file) == 0;
     });
     if (queued_moves_.empty()) {
-      if (!is_ready_to_plan()) continue;
+      if (!co_await is_ready_to_plan()) continue;
       // A plan of which no move could start would only be planned again.
-      if (std::exchange(has_made_progress, false)) plan_moves();
+      if (std::exchange(has_made_progress, false)) co_await plan_moves();
     }
     if (queued_moves_.empty()) {
       stored::Settings settings = term_.state.settings;
@@ -141,20 +148,24 @@ Task<> Rebalancer::run_rebalance() {
 }
 
 // A moving stripe would count twice. After a failover, Repair first ends the interrupted moves.
-bool Rebalancer::is_ready_to_plan() {
-  return running_moves_.empty() && servers_.count_servers(Health::kConnecting) == 0 &&
-         census_.may_scan() && census_.refresh_result().moving_stripe_count == 0;
+Task<bool> Rebalancer::is_ready_to_plan() {
+  if (!running_moves_.empty() || servers_.count_servers(Health::kConnecting) > 0) {
+    co_return false;
+  }
+  co_await census_.wait_for_new_result();
+  co_return census_.get_last_result().moving_stripe_count == 0;
 }
 
-void Rebalancer::plan_moves() {
+Task<> Rebalancer::plan_moves() {
   Balance balance(servers_, census_.get_last_result());
   for (const bool is_written : {false, true}) {
-    for (const auto& [file_id, file] : term_.state.files) {
-      if (queued_moves_.size() == kMaxQueuedFileCount) return;
-      if (file.writer_ids.empty() == is_written) continue;
+    co_await scan_files(term_, [&](const File& file) {
+      if (queued_moves_.size() == kMaxQueuedFileCount) return false;
+      if (file.writer_ids.empty() == is_written) return true;
       FileMoves entry = balance.plan_file(file);
       if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));
-    }
+      return true;
+    });
   }
 }
 

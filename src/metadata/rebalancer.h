@@ -22,8 +22,8 @@ class Rebalancer {
   class Balance;
 
   Task<> run_rebalance();
-  bool is_ready_to_plan();
-  void plan_moves();
+  Task<bool> is_ready_to_plan();
+  Task<> plan_moves();
   void start_queued_moves();
 
   Term& term_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/file_scan.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -163,9 +165,12 @@ Task<> Repair::plan_scheduled_files() {
       const auto& file_ids = term_.state.written_file_ids;
       scheduled_file_ids_.insert(file_ids.begin(), file_ids.end());
     }
+    ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(scheduled_file_ids_, {})) {
       const File* file = term_.state.find_file(file_id);
-      if (file != nullptr) plan_file(*file, {.is_written = !file->writer_ids.empty()});
+      if (file == nullptr) continue;
+      plan_file(*file, {.is_written = !file->writer_ids.empty()});
+      if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
   }
 }
@@ -175,7 +180,7 @@ Task<> Repair::plan_backlog() {
     co_await sleep_for(term_.runtime, kBacklogInterval);
     update_copying_files();
     remove_expired_rejections();
-    if (backlog_.empty()) refill_backlog();
+    if (backlog_.empty()) co_await refill_backlog();
     size_t stripe_count = 0;
     for (size_t file_count = 0;
          !backlog_.empty() && can_start_copy() && file_count < kMaxFilesPerInterval &&
@@ -190,12 +195,14 @@ Task<> Repair::plan_backlog() {
   }
 }
 
-void Repair::refill_backlog() {
+Task<> Repair::refill_backlog() {
   const LocalTime now = term_.runtime.get_time();
-  if (!needs_census_ || now < next_census_time_ || !census_.may_scan()) return;
-  const std::vector<FileId>& file_ids = census_.refresh_result().irregular_file_ids;
+  if (!needs_census_ || now < next_census_time_) co_return;
+  needs_census_ = false;
+  co_await census_.wait_for_new_result();
+  const std::vector<FileId>& file_ids = census_.get_last_result().irregular_file_ids;
   backlog_.assign(file_ids.begin(), file_ids.end());
-  needs_census_ = !backlog_.empty();
+  needs_census_ |= !backlog_.empty();
   next_census_time_ = now + kCensusInterval;
   pass_number_ += backlog_.empty() ? 2 : 1;
 }

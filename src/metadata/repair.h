@@ -40,7 +40,7 @@ class Repair {
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
-  void refill_backlog();
+  Task<> refill_backlog();
   void update_copying_files();
   void remove_expired_rejections();
 

@@ -59,9 +59,7 @@ void encode_file(const File& file, stored::File& message) {
     stored::PendingRecords& pending = *message.add_pending_records();
     pending.set_stripe(index);
     pending.mutable_records()->set_first_version(stripe.get_trimmed_version() + 1);
-    for (const StripeRecord& record : stripe.records) {
-      append_stripe_record(record, *pending.mutable_records());
-    }
+    append_stripe_records(stripe.records, *pending.mutable_records());
   }
   message.set_lost_transaction_count(file.lost_transaction_count);
   encode_released_ranges(file.released, *message.mutable_released());

@@ -11,9 +11,10 @@ Result<pb::GetServers::Reply> StatusService::get_servers(
   return servers_.encode_map();
 }
 
-Result<pb::GetStatus::Reply> StatusService::get_status(const Caller& /*caller*/,
-                                                       const pb::GetStatus::Request& request) {
-  const CensusResult& census = census_.refresh_result();
+Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
+    const Caller& /*caller*/, const pb::GetStatus::Request& request) {
+  co_await census_.refresh_result();
+  const CensusResult& census = census_.get_last_result();
   pb::GetStatus::Reply reply;
   reply.set_active_metadata_server(term_.options.name);
   reply.set_term(term_.number);
@@ -39,7 +40,7 @@ Result<pb::GetStatus::Reply> StatusService::get_status(const Caller& /*caller*/,
                      std::pair(right->name().size(), right->name());
             });
   if (request.list_clients()) list_clients(reply);
-  return reply;
+  co_return reply;
 }
 
 pb::DataServerStatus StatusService::describe_server(const DataServer& server,

@@ -23,8 +23,8 @@ class StatusService {
 
   Result<pb::GetServers::Reply> get_servers(const Caller& caller,
                                             const pb::GetServers::Request& request);
-  Result<pb::GetStatus::Reply> get_status(const Caller& caller,
-                                          const pb::GetStatus::Request& request);
+  Task<Result<pb::GetStatus::Reply>> get_status(const Caller& caller,
+                                                const pb::GetStatus::Request& request);
   Result<pb::DescribeLayout::Reply> describe_layout(const Caller& caller,
                                                     const pb::DescribeLayout::Request& request);
   void update_gauges();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/census.h"
+#include "metadata/file_scan.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -10,6 +10,10 @@ namespace {
 // Updates are coalesced for longer in larger clusters, where each round costs more messages.
 constexpr Duration kMinRoundInterval = 1ms;
 constexpr Duration kRoundIntervalPerServer = 50us;
+// A burst of commits lengthens the interval, by one more multiple for this many in a round.
+constexpr size_t kChangesPerIntervalMultiple = 64;
+constexpr size_t kMaxIntervalMultiple = 4;
+constexpr size_t kMaxStripeIndexCount = 1024;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kMaxFilesPerUpdate = 2048;
@@ -32,10 +36,11 @@ UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracke
       servers_(servers),
       tracker_(tracker),
       streams_(servers.get_servers().size()),
-      next_listing_time_(term.runtime.get_time()),
+      listing_requested_(term.runtime),
       distribution_requested_(term.runtime) {
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(distribute_changes());
+  scope_.spawn(queue_listings());
   scope_.spawn(poll_replicas());
 }
 
@@ -45,6 +50,7 @@ void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
   stream.id = ++last_stream_id_;
   stream.listing = needs_listing ? Listing::kRequested : Listing::kNone;
   has_new_stream_ = true;
+  listing_requested_.notify_all();
   request_distribution();
 }
 
@@ -56,9 +62,11 @@ void UpdateStream::queue_file(ServerId server_id, FileId file_id) {
 void UpdateStream::handle_effects(const Effects& effects) {
   for (FileId file_id : effects.files_with_new_records) {
     changed_file_ids_.insert(file_id);
+    ++change_count_;
     request_distribution();
   }
   for (const auto& [file_id, stripe, previous] : effects.changed_stripes) {
+    stripe_indexes_.erase(file_id);
     const File& file = term_.state.files.at(file_id);
     if (!may_have_data(file, stripe) && count_syncing_replicas(previous) == 0) continue;
     queue_stripe(file_id, previous);
@@ -93,27 +101,35 @@ void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
 }
 
 // One scan serves every server that has asked for a listing since the last one.
-void UpdateStream::queue_listings() {
-  if (std::ranges::count(streams_, Listing::kRequested, &Stream::listing) == 0) return;
-  if (term_.runtime.get_time() < next_listing_time_) {
-    needs_distribution_ = true;
-    return;
+Task<> UpdateStream::queue_listings() {
+  const auto advance_listings = [this](Listing current, Listing next) {
+    for (Stream& stream : streams_) {
+      if (stream.listing == current) stream.listing = next;
+    }
+  };
+  while (true) {
+    while (std::ranges::count(streams_, Listing::kRequested, &Stream::listing) == 0) {
+      co_await listing_requested_.wait();
+    }
+    advance_listings(Listing::kRequested, Listing::kScanning);
+    const size_t stripe_count = co_await scan_files(term_, [this](const File& file) {
+      queue_listed_file(file);
+      return true;
+    });
+    advance_listings(Listing::kScanning, Listing::kQueued);
+    request_distribution();
+    co_await sleep_for(term_.runtime, kMinRoundInterval + get_scan_interval(stripe_count));
   }
-  size_t stripe_count = 0;
-  for (const auto& [file_id, file] : term_.state.files) {
-    stripe_count += file.stripes.size();
-    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-      if (!may_have_data(file, stripe)) continue;
-      for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-        Stream& stream = streams_[replica.server_id - 1];
-        if (stream.listing == Listing::kRequested) stream.dirty_file_ids.insert(file_id);
-      }
+}
+
+void UpdateStream::queue_listed_file(const File& file) {
+  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+    if (!may_have_data(file, stripe)) continue;
+    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+      Stream& stream = streams_[replica.server_id - 1];
+      if (stream.listing == Listing::kScanning) stream.dirty_file_ids.insert(file.id);
     }
   }
-  for (Stream& stream : streams_) {
-    if (stream.listing == Listing::kRequested) stream.listing = Listing::kQueued;
-  }
-  next_listing_time_ = term_.runtime.get_time() + get_scan_interval(stripe_count);
 }
 
 void UpdateStream::request_distribution() {
@@ -128,10 +144,15 @@ Task<> UpdateStream::distribute_changes() {
         changed_file_ids_.insert(entry.first);
       }
     }
+    const size_t interval_multiple = std::min(
+        1 + std::exchange(change_count_, 0) / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
+    ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(changed_file_ids_, {})) {
-      if (const File* file = term_.state.find_file(file_id)) queue_lagging_replicas(*file, false);
+      const File* file = term_.state.find_file(file_id);
+      if (file == nullptr) continue;
+      queue_lagging_replicas(*file, false);
+      if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
-    queue_listings();
     for (ServerId id = 1; id <= streams_.size(); ++id) {
       const DataServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
@@ -141,8 +162,9 @@ Task<> UpdateStream::distribute_changes() {
       }
       scope_.spawn(send_updates(id, server.channel));
     }
-    co_await sleep_for(term_.runtime, kMinRoundInterval + kRoundIntervalPerServer *
-                                                              static_cast<int>(streams_.size()));
+    const Duration interval =
+        kMinRoundInterval + kRoundIntervalPerServer * static_cast<int>(streams_.size());
+    co_await sleep_for(term_.runtime, interval * static_cast<int>(interval_multiple));
   }
 }
 
@@ -197,6 +219,13 @@ pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
   return request;
 }
 
+std::span<const uint32_t> UpdateStream::find_stripes(const File& file, ServerId server_id) {
+  if (stripe_indexes_.size() > kMaxStripeIndexCount) stripe_indexes_.clear();
+  const auto entry =
+      stripe_indexes_.try_emplace(file.id, file.placement, term_.state.servers.size());
+  return entry.first->second.get_stripes(server_id);
+}
+
 size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update) {
   update.set_file_id(file_id);
   const File* file = term_.state.find_file(file_id);
@@ -205,14 +234,16 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     return 0;
   }
   update.set_epoch(file->placement.epoch);
+  for (uint32_t index = 0; file->is_restored && index < file->stripes.size(); ++index) {
+    if (find_replica(file->placement.stripes[index], server_id) == nullptr &&
+        servers_.accepts_unplaced_replicas(*file, index)) {
+      update.add_unprotected_stripes(index);
+    }
+  }
   size_t record_count = 0;
-  for (uint32_t index = 0; index < file->stripes.size(); ++index) {
+  for (const uint32_t index : find_stripes(*file, server_id)) {
     const StripePlacement& stripe = file->placement.stripes[index];
     const ReplicaPlacement* replica = find_replica(stripe, server_id);
-    if (replica == nullptr) {
-      if (servers_.accepts_unplaced_replicas(*file, index)) update.add_unprotected_stripes(index);
-      continue;
-    }
     pb::ReplicaUpdate& message = *update.add_replicas();
     message.set_stripe(index);
     message.set_state(replica->state);
@@ -242,9 +273,7 @@ size_t UpdateStream::encode_records(const File& file, ServerId server_id,
   }
   update.mutable_records()->set_first_version(sent_version + 1);
   const auto records = std::span(stripe.records).last(stripe.version - sent_version);
-  for (const StripeRecord& record : records) {
-    append_stripe_record(record, *update.mutable_records());
-  }
+  append_stripe_records(records, *update.mutable_records());
   return records.size();
 }
 

@@ -3,6 +3,7 @@
 
 #include "metadata/data_servers.h"
 #include "metadata/replica_tracker.h"
+#include "metadata/stripe_index.h"
 
 namespace leasefs::metadata {
 
@@ -16,7 +17,7 @@ class UpdateStream {
   void queue_file(ServerId server_id, FileId file_id);
 
  private:
-  enum class Listing : uint8_t { kNone, kRequested, kQueued };
+  enum class Listing : uint8_t { kNone, kRequested, kScanning, kQueued };
   struct Stream {
     uint64_t id = 0;  // Changes whenever sent updates may have been lost.
     uint64_t update_number = 0;
@@ -32,13 +33,15 @@ class UpdateStream {
   void handle_effects(const Effects& effects);
   void queue_stripe(FileId file_id, const StripePlacement& stripe);
   void queue_lagging_replicas(const File& file, bool is_poll);
-  void queue_listings();
+  Task<> queue_listings();
+  void queue_listed_file(const File& file);
   void request_distribution();
   Task<> distribute_changes();
   Task<> poll_replicas();
 
   Task<> send_updates(ServerId server_id, rpc::ChannelPointer channel);
   pb::UpdateReplicas::Request take_update(ServerId server_id);
+  std::span<const uint32_t> find_stripes(const File& file, ServerId server_id);
   // Each returns the number of stripe records that it has encoded.
   size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
   size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
@@ -51,7 +54,9 @@ class UpdateStream {
   absl::btree_set<FileId> changed_file_ids_;  // With records that are not queued yet.
   bool has_new_stream_ = false;
   bool needs_distribution_ = false;
-  LocalTime next_listing_time_;
+  size_t change_count_ = 0;  // Of stripe records, since the last round.
+  absl::flat_hash_map<FileId, StripeIndex> stripe_indexes_;  // A cache.
+  Condition listing_requested_;
   Condition distribution_requested_;
   TaskScope scope_;
 };

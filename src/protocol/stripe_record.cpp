@@ -5,10 +5,20 @@
 namespace leasefs {
 
 void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message) {
-  message.add_kinds(record.kind);
-  message.add_subjects(record.subject);
-  message.add_arguments(record.argument);
-  message.add_batch_counts(record.batch_count);
+  append_stripe_records({&record, 1}, message);
+}
+
+void append_stripe_records(std::span<const StripeRecord> records, pb::StripeRecords& message) {
+  if (records.empty()) return;
+  const auto append_field = [&](auto& values, auto member) {
+    const int count = static_cast<int>(records.size());
+    values.Reserve(values.size() + count);
+    std::ranges::transform(records, values.AddNAlreadyReserved(count), member);
+  };
+  append_field(*message.mutable_kinds(), &StripeRecord::kind);
+  append_field(*message.mutable_subjects(), &StripeRecord::subject);
+  append_field(*message.mutable_arguments(), &StripeRecord::argument);
+  append_field(*message.mutable_batch_counts(), &StripeRecord::batch_count);
 }
 
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {

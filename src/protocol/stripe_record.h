@@ -1,6 +1,7 @@
 // The records that advance a stripe's version. Replicas apply them in version order.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/control.pb.h"
@@ -24,6 +25,7 @@ struct StripeRecord {
 };
 
 void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message);
+void append_stripe_records(std::span<const StripeRecord> records, pb::StripeRecords& message);
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message);
 
 }  // namespace leasefs

@@ -1,0 +1,34 @@
+// Loops over many files that leave time for requests and journal appends.
+#pragma once
+
+#include <functional>
+
+#include "metadata/term.h"
+
+namespace leasefs::metadata {
+
+// Returns the pause after a scan of `stripe_count` stripes that keeps scans below a few percent of
+// the server's time.
+constexpr Duration get_scan_interval(size_t stripe_count) {
+  return Duration(200 * stripe_count);
+}
+
+// Divides a loop into steps of about a millisecond.
+class ScanPacer {
+ public:
+  explicit ScanPacer(Runtime& runtime) : runtime_(runtime) {}
+
+  // Accounts for work on `file`. Returns true if the loop must await pause_scan() now.
+  [[nodiscard]] bool count_file(const File& file);
+  Task<> pause_scan();
+
+ private:
+  Runtime& runtime_;
+  size_t stripe_count_ = 0;
+};
+
+// Calls `visit` for each file in the order of ids, until it returns false. Suspends between some
+// files, so the state may change meanwhile. Returns the number of stripes visited.
+Task<size_t> scan_files(const Term& term, std::function<bool(const File&)> visit);
+
+}  // namespace leasefs::metadata
