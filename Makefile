@@ -55,6 +55,7 @@ test-applications: build-all
 	$(PYTEST) $(APPLICATION_TESTS)
 
 soak: build-all
+	$(BUILD_DIRECTORY)/bin/metadata_test --gtest_also_run_disabled_tests --gtest_filter='*Headroom*'
 	$(PYTEST) --soak tests/cluster tests/history
 	$(PYTHON) spec/check_model.py --large
 

@@ -104,7 +104,11 @@ bool Simulator::run_next_event(SimulatedTime deadline) {
   add_to_trace(now_.count());
   add_to_trace(node != nullptr ? node->get_index() + 1 : 0);
   current_node_ = node;
-  entry.mapped().callback();
+  if (event_runner_) {
+    event_runner_(entry.mapped().callback);
+  } else {
+    entry.mapped().callback();
+  }
   current_node_ = nullptr;
   return true;
 }

@@ -37,6 +37,11 @@ class Simulator {
   // Runs `callback` after `delay`, regardless of pauses and crashes.
   void schedule_event(Duration delay, Callback callback);
 
+  // Makes `runner` invoke the callback of each event, for example to time it. May be empty.
+  void set_event_runner(std::function<void(Callback&)> runner) {
+    event_runner_ = std::move(runner);
+  }
+
   void run_for(Duration duration);
   // Checks `predicate` after each event. Returns false if it is still false after `timeout`.
   bool run_until(const std::function<bool()>& predicate, Duration timeout = 600s);
@@ -88,6 +93,7 @@ class Simulator {
   uint64_t event_count_at_last_advance_ = 0;
   uint64_t trace_hash_ = 0;
   Node* current_node_ = nullptr;
+  std::function<void(Callback&)> event_runner_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::shared_ptr<spdlog::logger> previous_logger_;
 };

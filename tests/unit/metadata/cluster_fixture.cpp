@@ -11,9 +11,8 @@ std::vector<std::string> get_addresses() {
 
 }  // namespace
 
-ClusterFixture::ClusterFixture(int data_server_count) {
-  // Frequent snapshots make a restarted server restore one.
-  options_.journal.snapshot_entry_count = 10;
+ClusterFixture::ClusterFixture(int data_server_count, journal::JournalOptions journal) {
+  options_.journal = journal;
   for (const std::string& name : get_addresses()) {
     start_metadata_server(metadata_nodes_.emplace_back(simulator_.add_node(name)));
   }
@@ -39,10 +38,14 @@ FakeDataServer& ClusterFixture::get_data_server(ServerId id) {
   return *std::ranges::find(data_servers_, id, &FakeDataServer::id);
 }
 
-ScriptedClient& ClusterFixture::add_client(rpc::Role role, std::optional<uint32_t> key_user_id) {
+ScriptedClient& ClusterFixture::start_client(rpc::Role role, std::optional<uint32_t> key_user_id) {
   simulation::Node& node = simulator_.add_node(fmt::format("client{}", clients_.size()));
-  ScriptedClient& client =
-      clients_.emplace_back(node, network_.attach_node(node, role, key_user_id), get_addresses());
+  return clients_.emplace_back(node, network_.attach_node(node, role, key_user_id),
+                               get_addresses());
+}
+
+ScriptedClient& ClusterFixture::add_client(rpc::Role role, std::optional<uint32_t> key_user_id) {
+  ScriptedClient& client = start_client(role, key_user_id);
   client.wait_for_channel();
   return client;
 }

@@ -24,10 +24,15 @@ class ClusterFixture : public testing::Test {
     std::unique_ptr<MetadataServer> server;
   };
 
-  explicit ClusterFixture(int data_server_count = 4);
+  // By default snapshots are frequent, so that a restarted server restores one.
+  explicit ClusterFixture(int data_server_count = 4,
+                          journal::JournalOptions journal = {.snapshot_entry_count = 10});
 
   FakeDataServer& add_data_server();
   FakeDataServer& get_data_server(ServerId id);
+  // Does not wait for the connection.
+  ScriptedClient& start_client(rpc::Role role = rpc::Role::kClient,
+                               std::optional<uint32_t> key_user_id = std::nullopt);
   ScriptedClient& add_client(rpc::Role role = rpc::Role::kClient,
                              std::optional<uint32_t> key_user_id = std::nullopt);
   ScriptedClient& add_user(uint32_t user_id, std::vector<uint32_t> group_ids);

@@ -1,0 +1,200 @@
+// The metadata server with many clients, layouts, files and data servers. Each step prints the CPU
+// time that the active server took. `make soak` also runs the large sizes.
+#include <fmt/format.h>
+
+#include <ctime>
+
+#include "unit/metadata/cluster_fixture.h"
+
+namespace leasefs::metadata {
+namespace {
+
+struct Scale {
+  int client_count;
+  int data_server_count;
+  int shared_file_count;  // Every client opens each of them.
+  int idle_file_count;
+};
+
+Duration get_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+class ScaleTest : public ClusterFixture, public testing::WithParamInterface<Scale> {
+ protected:
+  ScaleTest() : ClusterFixture(GetParam().data_server_count, journal::JournalOptions()) {}
+
+  void add_writers() {
+    for (int index = 0; index < GetParam().client_count; ++index)
+      writers_.push_back(&start_client());
+    simulator_.run_for(1s);
+  }
+
+  // Sends `make_request(index)` from every writer at once, and returns the replies.
+  template <typename M, typename Function>
+  std::vector<typename M::Reply> call_from_writers(Function make_request) {
+    std::vector<Pending<M>> calls;
+    calls.reserve(writers_.size());
+    for (ScriptedClient* writer : writers_) {
+      calls.push_back(writer->start_call<M>(make_request(calls.size())));
+    }
+    std::vector<typename M::Reply> replies;
+    replies.reserve(calls.size());
+    for (Pending<M>& call : calls)
+      replies.push_back(get_value(operator_->finish_call(std::move(call))));
+    return replies;
+  }
+
+  std::vector<pb::Open::Reply> open_on_writers(const std::string& path,
+                                               pb::Iomode iomode = pb::IOMODE_WRITE) {
+    return call_from_writers<pb::Open>([&](size_t) { return make_open_request(path, iomode); });
+  }
+
+  void measure_step(std::string_view name, const std::function<void()>& step) {
+    Duration total_time{};
+    Duration longest_time{};
+    simulator_.set_event_runner([&](Callback& callback) {
+      const bool is_measured = std::ranges::any_of(metadata_nodes_, [&](const MetadataNode& node) {
+        return &node.node == simulator_.get_current_node() && node.server->is_active();
+      });
+      if (!is_measured) return callback();
+      const Duration start_time = get_cpu_time();
+      callback();
+      const Duration time = get_cpu_time() - start_time;
+      total_time += time;
+      longest_time = std::max(longest_time, time);
+    });
+    const Duration simulated_time = measure_time(step);
+    simulator_.set_event_runner(nullptr);
+    fmt::print("{}: {:.3f} s of CPU time in {:.1f} simulated s, longest callback {:.1f} ms\n", name,
+               convert_to_seconds(total_time), convert_to_seconds(simulated_time),
+               1000 * convert_to_seconds(longest_time));
+  }
+
+  void expect_disjoint_exclusive_grants(pb::Iomode open_iomode) {
+    add_writers();
+    const auto opens = open_on_writers("/file", open_iomode);
+    const auto get_range = [](size_t index) { return ByteRange{index * kMiB, (index + 1) * kMiB}; };
+    measure_step("exclusive grants", [&] {
+      call_from_writers<pb::LayoutGet>([&](size_t index) {
+        return make_get_request(opens[index].layout(), pb::IOMODE_EXCLUSIVE, get_range(index));
+      });
+    });
+    const auto grants = call_from_writers<pb::LayoutGet>(
+        [&](size_t index) { return make_get_request(opens[index].layout(), pb::IOMODE_NONE, {}); });
+    for (size_t index = 0; index < grants.size(); ++index) {
+      const SegmentSet segments = SegmentSet::decode_segments(grants[index].layout().segments());
+      ASSERT_TRUE(segments.covers(get_range(index), pb::IOMODE_EXCLUSIVE));
+      ASSERT_FALSE(segments.overlaps(get_range((index + 1) % grants.size()), pb::IOMODE_WRITE));
+    }
+  }
+
+  std::vector<ScriptedClient*> writers_;
+};
+
+TEST_P(ScaleTest, EveryLayoutSurvivesRenewalsAndAFailover) {
+  add_writers();
+  const int file_count = GetParam().shared_file_count;
+  measure_step("opens", [&] {
+    for (int index = 0; index < file_count; ++index) open_on_writers(fmt::format("/{}", index));
+  });
+  measure_step("renewals", [&] { simulator_.run_for(10s); });
+  const uint64_t old_term = get_status().term();
+  measure_step("failover", [&] {
+    fail_over();
+    simulator_.run_for(1s);
+  });
+  const pb::GetStatus::Reply status = get_status();
+  EXPECT_EQ(status.term(), old_term + 1);
+  EXPECT_FALSE(status.in_grace());
+  EXPECT_EQ(status.layout_count(), writers_.size() * file_count);
+  for (const ScriptedClient* writer : writers_) {
+    ASSERT_EQ(writer->lease.term(), status.term());
+    ASSERT_EQ(writer->lease.layouts_size(), file_count);
+  }
+}
+
+TEST_P(ScaleTest, CommitsOfEveryStripeReachEveryReplica) {
+  add_writers();
+  const auto opens = open_on_writers("/file");
+  measure_step("commits", [&] {
+    // 10,000 commits per second.
+    std::vector<Pending<pb::LayoutCommit>> calls;
+    for (size_t index = 0; index < writers_.size(); ++index) {
+      pb::LayoutCommit::Request request = make_commit_request(opens[index].layout(), 1, kGiB);
+      request.set_close(true);
+      calls.push_back(writers_[index]->start_call<pb::LayoutCommit>(request));
+      simulator_.run_for(100us);
+    }
+    for (auto& call : calls)
+      ASSERT_TRUE(get_value(operator_->finish_call(std::move(call))).is_applied());
+    simulator_.run_for(500ms);
+  });
+  for (FakeDataServer& server : data_servers_) {
+    const auto& replicas = server.files[opens[0].layout().file_id()];
+    ASSERT_EQ(replicas.size(), 2);
+    for (const auto& [stripe, replica] : replicas) {
+      ASSERT_EQ(replica.record_kinds.size(), writers_.size());
+    }
+  }
+}
+
+TEST_P(ScaleTest, ReadersGetDisjointExclusiveRanges) {
+  expect_disjoint_exclusive_grants(pb::IOMODE_READ);
+}
+
+TEST_P(ScaleTest, SharedWritersGetDisjointExclusiveRangesWithFewRecalls) {
+  expect_disjoint_exclusive_grants(pb::IOMODE_WRITE);
+  size_t recall_count = 0;
+  for (const ScriptedClient* writer : writers_) recall_count += writer->recalls.size();
+  EXPECT_LT(recall_count, 3 * writers_.size());
+}
+
+TEST_P(ScaleTest, ScansCoverEveryFile) {
+  const int file_count = GetParam().idle_file_count;
+  measure_step("creates", [&] {
+    std::vector<Pending<pb::MakeNode>> calls;
+    for (int index = 0; index < file_count; ++index) {
+      pb::MakeNode::Request request;
+      *request.mutable_location() = make_location(fmt::format("/{}", index));
+      request.set_mode(S_IFREG | 0644);
+      calls.push_back(operator_->start_call<pb::MakeNode>(request));
+      simulator_.run_for(100us);
+    }
+    for (auto& call : calls) ASSERT_TRUE(operator_->finish_call(std::move(call)));
+  });
+  const FileId last_file_id = write_file("/last");
+  FakeDataServer& server = data_servers_.front();
+  measure_step("listing", [&] {
+    server.kill_process();
+    server.files.clear();
+    server.start_process();
+    simulator_.run_for(3s);
+  });
+  EXPECT_TRUE(server.files.contains(last_file_id));
+  measure_step("drain", [&] {
+    pb::SetDraining::Request request;
+    request.set_server_name(server.node.get_name());
+    request.set_is_draining(true);
+    ASSERT_TRUE(operator_->call<pb::SetDraining>(request));
+    // At the large sizes, the status requests take every scan that the census allows.
+    const simulation::SimulatedTime deadline = simulator_.get_time() + 60s;
+    while (get_server_status(server).state() != "drained") {
+      ASSERT_LT(simulator_.get_time(), deadline);
+      simulator_.run_for(1s);
+    }
+  });
+  for (int index = 0; index < file_count; index += file_count / 100) {
+    ASSERT_EQ(count_replicas(fmt::format("/{}", index), server, pb::REPLICA_IN_SYNC), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, ScaleTest, testing::Values(Scale{200, 50, 4, 2000}));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Headroom, ScaleTest,
+                         testing::Values(Scale{4000, 200, 50, 50'000},
+                                         Scale{16'000, 1000, 32, 10'000}));
+
+}  // namespace
+}  // namespace leasefs::metadata
