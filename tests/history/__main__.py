@@ -11,7 +11,7 @@ import socket
 import sys
 from pathlib import Path
 
-from history import checker, clock, recorder
+from history import checker, clock, recorder, rotation
 from history.events import HistoryLog, load_operations
 from support.client import Client
 from support.protocol import Protocol
@@ -61,8 +61,9 @@ def record_clients(arguments):
 
 def record_final_reads(arguments):
     client = Client()
-    paths = client.list_directory(arguments.directory)
-    recorder.record_final_reads(create_log(arguments), paths, client)
+    paths = [path for path in client.list_directory(arguments.directory)
+             if not rotation.is_rotation_file(path)]
+    recorder.record_final_reads(create_log(arguments), arguments.directory, paths, client)
 
 
 def serve_clock(arguments):

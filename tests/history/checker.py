@@ -7,7 +7,7 @@ import itertools
 import multiprocessing
 import re
 
-from history import data_rules, metadata_rules
+from history import data_rules, metadata_rules, name_rules
 from history.file_history import FileHistory
 
 FILE_RULES = (
@@ -19,6 +19,7 @@ FILE_RULES = (
     metadata_rules.check_existence,
     metadata_rules.check_locks,
     metadata_rules.check_evictions,
+    metadata_rules.check_failed_handles,
 )
 MAX_VIOLATIONS_PER_RULE = 3  # For each file.
 
@@ -54,7 +55,8 @@ def check_history(operations, process_count=1):
         context = multiprocessing.get_context("fork")
         with concurrent.futures.ProcessPoolExecutor(process_count, context) as pool:
             results = list(pool.map(_check_file, *arguments))
-    violations = [*itertools.chain(*results), *metadata_rules.check_fences(operations)]
+    violations = [*itertools.chain(*results), *metadata_rules.check_fences(operations),
+                  *name_rules.check_names(operations)]
     return Report(violations, _count_coverage(operations), _count_errors(operations))
 
 
@@ -78,6 +80,8 @@ def _count_coverage(operations):
     for replay, cause in metadata_rules.classify_replays(operations):
         if cause or 0 in replay.error_codes:
             coverage[f"replay:after {cause}" if cause else "replay:accepted while valid"] += 1
+    coverage.update("call after lost writes"
+                    for _ in metadata_rules.list_calls_after_loss(operations))
     return coverage
 
 

@@ -2,16 +2,17 @@
 
 Adds these attributes to the operations:
   write.committed_by  A time by which the write was certainly committed; infinite if unknown.
-  write.is_saved      True if a sync, unlock or close of its handle succeeded after it.
-  read.view_time      The start of the handle's last open, sync or lock.
+  write.is_saved      True if a sync, unlock, truncate or close of its handle succeeded after it.
+  read.view_time      The start of the handle's last open, sync, lock or fstat.
   read.is_writable    True if the handle is open for writing.
+  truncate.is_shrink  True if it certainly lowered the committed size.
 """
 
 import collections
 import math
 
-COMMIT_KINDS = ("sync", "unlock", "close")
-REFRESH_KINDS = ("sync", "lock")
+COMMIT_KINDS = ("sync", "unlock", "truncate", "close")
+REFRESH_KINDS = ("sync", "lock", "fstat")
 
 
 class FileHistory:
@@ -34,6 +35,8 @@ class FileHistory:
             _assign_views(handle_operations)
         self.committed_writes = [write for write in self.writes.values()
                                  if write.committed_by < math.inf and write.offset is not None]
+        for truncate in self.truncates:
+            truncate.is_shrink = self._is_shrink(truncate)
 
     def select(self, *kinds):
         return [operation for operation in self.operations if operation.kind in kinds]
@@ -50,10 +53,24 @@ class FileHistory:
     def is_discarded(self, write, offset, view_time):
         """Returns true if a truncate before `view_time` has certainly removed byte `offset`.
 
-        A truncate need not affect writes that are uncommitted when it starts.
+        Only a shrinking truncate must affect the uncommitted writes of other handles.
         """
-        return any(write.committed_by < truncate.start and truncate.end < view_time
-                   and truncate.size <= offset for truncate in self.truncates)
+        def precedes(truncate):
+            if write.handle == truncate.handle:
+                return write.is_successful and write.id < truncate.id
+            return (write.committed_by < truncate.start
+                    or (truncate.is_shrink and write.end < truncate.start))
+
+        return any(truncate.end < view_time and truncate.size <= offset and precedes(truncate)
+                   for truncate in self.truncates)
+
+    def _is_shrink(self, truncate):
+        last_rival_end = max(
+            (other.end for other in self.truncates if other is not truncate
+             and other.size <= truncate.size and other.start <= truncate.end), default=-math.inf)
+        return any(last_rival_end < write.start and write.committed_by < truncate.start
+                   and write.offset + write.length > truncate.size
+                   for write in self.committed_writes)
 
     def _apply_observations(self):
         """Reads return only committed bytes, and reported sizes only committed ends."""

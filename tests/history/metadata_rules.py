@@ -89,6 +89,24 @@ def check_evictions(history):
             yield "ended-lease", f"{write} was committed although its lease had ended"
 
 
+def list_calls_after_loss(operations):
+    """Yields (call, failure) for each write or commit whose handle has reported lost writes."""
+    failures = {}
+    for operation in operations:
+        if operation.kind in ("write", "append", "sync", "close"):
+            if failure := failures.get(operation.handle):
+                yield operation, failure
+            elif "[Errno 5]" in (operation.error or ""):
+                failures[operation.handle] = operation
+
+
+def check_failed_handles(history):
+    """After a write or a sync has failed with EIO, no write or commit of the handle succeeds."""
+    for call, failure in list_calls_after_loss(history.operations):
+        if call.is_successful:
+            yield "failed-handle", f"{call} succeeded after {failure}"
+
+
 def classify_replays(operations):
     """Yields (replay, cause), where `cause` is why its ticket must be refused, or None."""
     sources = {operation.id: operation for operation in operations if operation.kind == "ticket"}

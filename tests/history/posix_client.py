@@ -19,6 +19,12 @@ class PosixClient:
     def get_size(self, path):
         return os.stat(self._resolve_path(path)).st_size
 
+    def rename_file(self, source, target):
+        os.rename(self._resolve_path(source), self._resolve_path(target))
+
+    def remove_file(self, path):
+        os.unlink(self._resolve_path(path))
+
     def disconnect(self):
         """The mount outlives this process."""
 
@@ -47,6 +53,9 @@ class PosixFile:
 
     def sync(self):
         os.fsync(self._descriptor)
+
+    def fstat(self):
+        os.fstat(self._descriptor)
 
     def truncate(self, size):
         os.ftruncate(self._descriptor, size)

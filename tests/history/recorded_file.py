@@ -45,7 +45,7 @@ class RecordedFile:
             self._file.truncate(size)
 
     def call(self, method):
-        """`method` is "sync", "close", "abort", "lock" or "unlock"."""
+        """`method` is "sync", "close", "abort", "lock", "unlock" or, on a mount, "fstat"."""
         with self._record_call(method):
             getattr(self._file, method)()
 

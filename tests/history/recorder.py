@@ -4,7 +4,7 @@ import contextlib
 import signal
 import time
 
-from history import content
+from history import content, rotation
 from history.posix_client import PosixClient
 from history.recorded_file import RecordedFile
 from history.workload import LibraryWorkload, Workload
@@ -56,11 +56,14 @@ def _run_workload(workload, deadline):
         workload.run_episode()
 
 
-def record_final_reads(log, paths, client):
-    """Reads each file through a new `client`. The checker requires success."""
+def record_final_reads(log, directory, paths, client):
+    """Reads `paths` and the shared names through a new `client`. The checker requires success."""
     for path in sorted(paths):
         with contextlib.suppress(OSError):
             file = RecordedFile(log, client, path, "r", is_final=True)
             file.read(0, content.MAX_FILE_SIZE)
             file.call("close")
+    for name in rotation.NAMES:
+        with contextlib.suppress(OSError):
+            rotation.Rotation(log, client, directory).fetch_file(name, is_final=True)
     client.disconnect()

@@ -44,6 +44,14 @@ class HistoryBuilder:
         runs = [[8 * index, 8 * index + 8, cell_id] for index, cell_id in enumerate(cell_ids)]
         self.add("read", handle or self.open("r"), offset=0, length=length, runs=runs)
 
+    def rename(self, **fields):
+        return self.add("rename", path=None, name="name", length=16, **fields)
+
+    def fetch(self, rename_id, length=16):
+        """`rename_id` is None if the name is missing."""
+        results = {"runs": [[0, length, rename_id]]} if rename_id else {"is_missing": True}
+        self.add("fetch", path=None, name="name", **results)
+
     def find_broken_rules(self):
         return {rule for rule, _ in check_history(self.operations).violations}
 
@@ -88,6 +96,30 @@ def lock_does_not_refresh(history, is_wrong):
     if is_wrong:
         history.add("lock", handle)
     history.read(handle=handle)
+
+
+@violates("saved-write")
+def fstat_does_not_refresh(history, is_wrong):
+    handle = history.open("r")
+    history.save()
+    if is_wrong:
+        history.add("fstat", handle)
+    history.read(handle=handle)
+
+
+@violates("saved-write")
+def truncate_does_not_commit(history, is_wrong):
+    handle = history.open("w")
+    write_id = history.write(handle)
+    history.add("truncate", handle, size=8)
+    history.read(content.HOLE if is_wrong else write_id)
+
+
+@violates("failed-handle")
+def write_succeeds_after_lost_writes(history, is_wrong):
+    handle = history.open("w")
+    history.add("sync", handle, error="[Errno 5] lost" if is_wrong else "[Errno 110] timeout")
+    history.write(handle)
 
 
 @violates("atomic-commit")
@@ -169,6 +201,27 @@ def truncated_bytes_return(history, is_wrong):
     history.read(write_id if is_wrong else content.HOLE, later_id)
 
 
+@violates("truncated-data")
+def uncommitted_write_survives_a_truncate_of_its_handle(history, is_wrong):
+    handle = history.open("w")
+    write_id = history.write(handle)
+    history.add("truncate", handle if is_wrong else history.open("w"), size=0)
+    history.add("close", handle)
+    history.read(write_id)
+
+
+@violates("truncated-data")
+def uncommitted_write_survives_a_shrinking_truncate(history, is_wrong):
+    history.save()
+    if not is_wrong:
+        history.add("truncate", history.open("w"), size=0)
+    handle = history.open("w")
+    write_id = history.write(handle)
+    history.add("truncate", history.open("w"), size=0)
+    history.add("close", handle)
+    history.read(write_id)
+
+
 @violates("size-regression")
 def size_is_below_a_commit(history, is_wrong):
     history.save(offset=8)
@@ -237,6 +290,55 @@ def file_disappears(history, is_wrong):
 def final_read_fails(history, is_wrong):
     history.save()
     history.add("read", history.open("r", is_final=is_wrong), error="data lost")
+
+
+@violates("availability")
+def final_fetch_fails(history, is_wrong):
+    history.add("fetch", path=None, name="name", is_final=is_wrong, error="data lost")
+
+
+@violates("rename")
+def rename_is_undone(history, is_wrong):
+    old_id, new_id = history.rename(), history.rename()
+    history.fetch(old_id if is_wrong else new_id)
+
+
+@violates("rename")
+def observed_rename_is_undone(history, is_wrong):
+    old_id, new_id = history.rename(), history.rename(error="timeout")
+    for rename_id in (new_id, old_id) if is_wrong else (old_id, new_id):
+        history.fetch(rename_id)
+
+
+@violates("rename")
+def renamed_file_is_incomplete(history, is_wrong):
+    history.fetch(history.rename(), length=8 if is_wrong else 16)
+
+
+@violates("rename")
+def name_is_missing_without_a_removal(history, is_wrong):
+    history.fetch(None)
+    history.add("remove", path=None, name="name", **({} if is_wrong else {"error": "timeout"}))
+    history.rename()
+    history.fetch(None)
+
+
+@violates("rename")
+def removed_name_returns(history, is_wrong):
+    rename_id = history.rename()
+    history.add("remove", path=None, name="name")
+    history.fetch(rename_id if is_wrong else None)
+
+
+@violates("rename")
+def resent_removal_reports_a_missing_name(history, is_wrong):
+    history.rename()
+    history.add("remove", path=None, name="name", is_missing=is_wrong)
+
+
+@violates("rename")
+def resent_rename_reports_a_missing_source(history, is_wrong):
+    history.rename(error="[Errno 2] not found" if is_wrong else "[Errno 110] timeout")
 
 
 @violates("fence")

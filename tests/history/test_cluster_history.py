@@ -1,6 +1,7 @@
 """Records histories through the library, mounts and preload under faults, and checks them."""
 
 import concurrent.futures
+import itertools
 import os
 import sys
 import threading
@@ -12,13 +13,16 @@ from history.clock import LocalClock
 from history.events import HistoryLog, load_operations
 from support.build import PRELOAD_LIBRARY, REPOSITORY
 from support.cluster import parse_json_output
-from support.processes import CORE_COUNT
+from support.processes import CORE_COUNT, wait_until
+from support.protocol import Protocol
 
 DIRECTORY = "/history"
 SERVER_COUNT = 5
 SOAK_DURATION = 300
 FILE_OPERATIONS = ("open", "stat", "write", "append", "read", "sync", "truncate", "lock", "unlock",
-                   "close")
+                   "close", "fstat", "stage", "rename", "remove", "fetch")
+# The files of a history rarely reach the default. With the second value, bypassing starts mid-file.
+PRELOAD_THRESHOLDS = ("0", "256KiB")
 
 
 class Recording:
@@ -37,6 +41,7 @@ class Recording:
         client.disconnect()
         interfaces = os.environ.get("LEASEFS_HISTORY_INTERFACES", "library,mount,preload")
         self._interfaces = interfaces.split(",")
+        self._preload_thresholds = itertools.cycle(PRELOAD_THRESHOLDS)
         for interface in ["library", *self._interfaces] * (2 if CORE_COUNT >= 8 else 1):
             self._start_recorder(interface)
         self._is_finished = threading.Event()
@@ -57,8 +62,8 @@ class Recording:
         report = checker.check_history(operations, min(CORE_COUNT, 8))
         print(report.format_text())
         assert not report.violations, report.format_text()
-        for kind in ["write", "append", "read", "sync", "lock", "replay:after recall",
-                     "replay:accepted while valid",
+        for kind in ["write", "append", "read", "sync", "lock", "rename", "fetch",
+                     "replay:after recall", "replay:accepted while valid",
                      *(f"open:{interface}" for interface in self._interfaces)]:
             assert report.coverage[kind] > 0, f"the history has no {kind}"
         return report, checkpoint_failures
@@ -73,7 +78,12 @@ class Recording:
             command += ["--mount", mount.path]
         if interface == "preload":
             environment["LD_PRELOAD"] = str(PRELOAD_LIBRARY)
-        self.clients[name] = self.cluster.start_process(command, name, env=environment), mount
+            environment["LEASEFS_PRELOAD_THRESHOLD"] = next(self._preload_thresholds)
+        process = self.cluster.start_process(command, name, env=environment)
+        self.clients[name] = process, mount
+        if interface == "preload":
+            protocol = Protocol(self.cluster.start_client())
+            wait_until(lambda: protocol.find_client_ids(process.pid), f"{name} bypasses FUSE")
 
     def _run_checkpoints(self):
         failures = []
@@ -84,17 +94,17 @@ class Recording:
                     "bench", "checkpoint", "--clients=8", "--size=64M", "--pattern=strided",
                     "--json", check=False, group=group_id)
             if result.returncode != 0 or not parse_json_output(result.stdout)["verified"]:
-                failures.append(result.stdout[-1000:] + result.stderr[-1000:])
+                failures.append(result.stdout + result.stderr[-1000:])
         return failures
 
     def _read_back_files(self):
         """Reads everything with all servers, and again after the loss of one."""
         paths = checker.list_existing_paths(load_operations([self._output]))
         self.cluster.wait_until_healthy()
-        recorder.record_final_reads(self.log, paths, self.cluster.start_client())
+        recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
         self.cluster.run_command("fsck")
         self.cluster.wipe_disk("ds0")
-        recorder.record_final_reads(self.log, paths, self.cluster.start_client())
+        recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
 
 
 def list_application_errors(report):

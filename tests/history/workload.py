@@ -6,10 +6,11 @@ So files are created, grow and become idle throughout a run, and each file's his
 
 import collections
 import contextlib
+import errno
 import random
 import time
 
-from history import content
+from history import content, rotation
 from history.recorded_file import RecordedFile, is_log_file
 from support.client import make_location
 from support.protocol import Protocol
@@ -26,12 +27,15 @@ REPLAY_TIMEOUT = 0.25
 class Workload:
     """Keeps at most one handle open, so that the sizes it is told include no uncommitted write."""
 
+    REFRESH_METHODS = ("sync", "fstat")  # For read-only handles.
+
     def __init__(self, log, client, directory, interface):
         self._log = log
         self._client = client
         self._directory = directory
         self._interface = interface
         self._random = random.Random()
+        self._rotation = rotation.Rotation(log, client, directory)
         self._first_generation = self._get_generation()
 
     def run_episode(self):
@@ -44,6 +48,18 @@ class Workload:
                 self._use_file(self._choose_path(is_old=True), "r")
             else:
                 self._use_file(self._choose_path(), self._random.choice(["r", "w", "w", "rw"]))
+        with contextlib.suppress(OSError):
+            self._use_shared_name()
+
+    def _use_shared_name(self):
+        name = self._random.choice(rotation.NAMES)
+        choice = self._random.random()
+        if choice < 0.15:
+            self._rotation.fetch_file(name)
+        elif choice < 0.23:
+            self._rotation.publish_file(name, self._choose_length(MAX_WRITE_SIZE))
+        elif choice < 0.24:
+            self._rotation.remove_file(rotation.NAMES[-1])
 
     def _get_generation(self):
         return self._log.clock.get_earliest_time() // GENERATION_NS
@@ -69,9 +85,23 @@ class Workload:
             else:
                 for _ in range(self._random.randint(1, 12)):
                     self._run_step(file)
-        except OSError:
+        except OSError as error:
             time.sleep(0.05)
+            if error.errno == errno.EIO and access != "r":
+                self._continue_after_loss(file)
         self._finish_episode(file)
+
+    def _continue_after_loss(self, file):
+        with contextlib.suppress(OSError):
+            if is_log_file(file.path):
+                file.append(content.CELL_SIZE)
+            else:
+                file.write(*self._choose_range(MAX_WRITE_SIZE))
+        with contextlib.suppress(OSError):
+            file.call("sync")
+
+    def _sync_or_refresh(self, file):
+        file.call(self._random.choice(self.REFRESH_METHODS) if file.access == "r" else "sync")
 
     def _finish_episode(self, file):
         file.call("close")
@@ -87,7 +117,7 @@ class Workload:
     def _run_step(self, file):
         choice = self._random.random()
         if choice < 0.12:
-            file.call("sync")
+            self._sync_or_refresh(file)
         elif choice < 0.16:
             time.sleep(self._random.expovariate(1 / 0.02))
         elif file.access == "r" or (file.access == "rw" and choice < 0.5):
@@ -115,7 +145,7 @@ class Workload:
         for index in range(8):
             file.read(offset + index * stride, length)
             if self._random.random() < 0.2:
-                file.call("sync")
+                self._sync_or_refresh(file)
 
     def _choose_length(self, maximum):
         """Log-uniform."""
@@ -130,6 +160,8 @@ class Workload:
 
 class LibraryWorkload(Workload):
     """Also aborts handles, and replays tickets after a recall, an eviction or their expiry."""
+
+    REFRESH_METHODS = ("sync",)
 
     def __init__(self, log, client, directory, lease_ns, may_evict):
         super().__init__(log, client, directory, "library")
