@@ -42,8 +42,6 @@ class SendWindowTest : public testing::Test {
 
 TEST_F(SendWindowTest, OneClientFillsPathWithLongLatency) {
   start_client(80ms);
-  simulator.run_for(5s);
-  clients[0].batch_count = 0;
   simulator.run_for(20s);
   EXPECT_GT(clients[0].batch_count, 19s / kTimePerBatch);
 }
