@@ -54,3 +54,13 @@ their receive buffers. With 1 MiB strided reads, client CPU per 2 GiB went from 
 
 Its distance was half of the run so far. A rank that reads a 16 MiB segment would then fetch 8 MiB of its
 neighbour's in vain, so it is now an eighth. This was calculated, not measured.
+
+An eighth starved strided readers: with 47,008 B records, a prefetch held one to five, on different
+stripes, so nearly every record was its own READ. A handle's first strided run now prefetches twice its
+length, up to 4 MiB. One misprediction ends that, so a reader of short runs wastes it only once.
+
+| 32 readers on 8 mounts, 512 MiB, load above 200, alternating | Before | After |
+| --- | --- | --- |
+| MiB/s | 963, 1,371, 652, 741 | 1,508, 1,503, 1,203, 836 |
+| CPU of the mounts, s | 1.76, 1.55, 1.88, 1.74 | 1.00, 1.23, 1.13, 1.13 |
+| CPU of the data servers, s | 1.68, 1.41, 1.86, 1.58 | 0.94, 1.13, 1.12, 1.20 |

@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kRunToDistanceRatio = 8;
 constexpr uint64_t kMinDistance = 128 * kKiB;
 constexpr uint64_t kMaxDistance = 24 * kMiB;
+// A strided prefetch needs many records before one READ carries several. So the distance grows to
+// this size at twice the run, until a handle has once prefetched in vain.
+constexpr uint64_t kEagerStridedDistance = 4 * kMiB;
 constexpr uint64_t kMaxPrefetchSize = 2 * kMiB;
 constexpr uint64_t kMaxRecordsPerPrefetch = 4096;
 constexpr size_t kMaxPrefetchCount = 24;
@@ -107,6 +110,7 @@ void ReadAhead::observe_read(ByteRange range) {
     return;
   }
   pattern_ = pattern;
+  has_mispredicted_ = has_mispredicted_ || !prefetches_.empty();
   end_run();
 }
 
@@ -114,8 +118,10 @@ void ReadAhead::start_prefetches(ByteRange range) {
   if (run_bytes_ == 0 || pattern_.stride == 0) return;
   const bool is_sequential = pattern_.stride == pattern_.length;
   next_offset_ = std::max(next_offset_, is_sequential ? range.end : range.offset + pattern_.stride);
-  const uint64_t distance =
-      std::clamp(run_bytes_ / kRunToDistanceRatio, kMinDistance, kMaxDistance);
+  uint64_t distance = std::clamp(run_bytes_ / kRunToDistanceRatio, kMinDistance, kMaxDistance);
+  if (!is_sequential && !has_mispredicted_) {
+    distance = std::max(distance, std::min(2 * run_bytes_, kEagerStridedDistance));
+  }
   if (distance < range.end - range.offset) return;
   const uint64_t size =
       std::min(std::max(distance / 2, range.end - range.offset), kMaxPrefetchSize);

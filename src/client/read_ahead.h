@@ -42,6 +42,7 @@ class ReadAhead {
   uint64_t run_bytes_ = 0;                           // Read so far in accordance with pattern_.
   uint64_t next_offset_ = 0;                         // Of the first record that is not prefetched.
   std::list<std::shared_ptr<Prefetch>> prefetches_;  // By ascending offset.
+  bool has_mispredicted_ = false;
   Timer idle_timer_;
   TaskScope scope_;
 };
