@@ -58,8 +58,14 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
   });
   monitor.observe_requests<pb::LayoutReturn>([this](const auto& request, auto&) {
     if (request.retained_iomode() != pb::IOMODE_WRITE) return;
-    layouts_[request.layout_id()].downgraded.raise_iomode(decode_range(request.range()),
-                                                          pb::IOMODE_WRITE);
+    record_downgrade(request.layout_id(), decode_range(request.range()));
+  });
+  monitor.observe_replies<pb::LayoutReturn>([this](auto&, const auto& request, const auto&, auto&) {
+    layouts_[request.layout_id()].pending_downgrades.lower_iomode(decode_range(request.range()),
+                                                                  pb::IOMODE_NONE);
+  });
+  monitor.observe_requests<pb::LayoutCommit>([this](const auto& request, auto&) {
+    if (request.close()) layouts_[request.layout_id()].is_closing = true;
   });
   monitor.observe_requests<pb::Write>([this](const auto& request, auto&) {
     if (request.batch().transaction() < kFirstReplayTransaction) check_new_batch(request);
@@ -90,10 +96,19 @@ void FenceChecker::record_layout(const pb::Layout& layout) {
   IssuedTicket& ticket = tickets_[layout.ticket()];
   ticket = {layout.ticket(), fields, SegmentSet::decode_segments(fields.segments()),
             simulator_.get_time()};
+  ticket.downgraded = state.pending_downgrades;
   revoke_conflicting_tickets(ticket);
   unexpired_tickets_.push_back(&ticket);
   simulator_.schedule_event(options_.lease + get_max_drift(options_.lease),
                             [this, &ticket] { expire_ticket(ticket); });
+}
+
+void FenceChecker::record_downgrade(LayoutId layout_id, ByteRange range) {
+  layouts_[layout_id].pending_downgrades.raise_iomode(range, pb::IOMODE_WRITE);
+  for (IssuedTicket* ticket : unexpired_tickets_) {
+    if (ticket->fields.layout_id() != layout_id) continue;
+    ticket->downgraded.raise_iomode(range, pb::IOMODE_WRITE);
+  }
 }
 
 void FenceChecker::revoke_conflicting_tickets(const IssuedTicket& granted) {
@@ -104,13 +119,12 @@ void FenceChecker::revoke_conflicting_tickets(const IssuedTicket& granted) {
         ticket->fields.term() > granted.fields.term()) {
       continue;
     }
-    const SegmentSet& downgraded = layouts_[ticket->fields.layout_id()].downgraded;
     for (const auto& segment : granted.segments.get_segments()) {
       for (const auto& held : ticket->segments.get_segments()) {
         const ByteRange overlap = segment.range.intersect(held.range);
         // After a downgrade the old ticket permits no more than its holder has retained.
-        const bool is_held_exclusively =
-            held.iomode == pb::IOMODE_EXCLUSIVE && !downgraded.overlaps(overlap, pb::IOMODE_WRITE);
+        const bool is_held_exclusively = held.iomode == pb::IOMODE_EXCLUSIVE &&
+                                         !ticket->downgraded.overlaps(overlap, pb::IOMODE_WRITE);
         if (std::min(segment.iomode, held.iomode) >= pb::IOMODE_WRITE &&
             (segment.iomode == pb::IOMODE_EXCLUSIVE || is_held_exclusively)) {
           revoke_ticket(*ticket, overlap, pb::IOMODE_WRITE, "a conflicting grant");
@@ -125,11 +139,12 @@ void FenceChecker::record_recall(const ObservedCall& call, const pb::Recall::Req
   const ByteRange range = request.has_range() ? decode_range(request.range()) : kWholeFile;
   for (IssuedTicket* ticket : unexpired_tickets_) {
     // The recall of a client covers the layouts that are open when the request arrives.
-    const bool is_covered =
-        request.client_id() == 0
-            ? ticket->fields.file_id() == file_id
-            : ticket->fields.client_id() == request.client_id() && call.receive_count == 1 &&
-                  layouts_[ticket->fields.layout_id()].last_recall_time >= *call.receive_time;
+    const LayoutState& layout = layouts_[ticket->fields.layout_id()];
+    const bool was_open = !layout.is_closing || (call.receive_count == 1 &&
+                                                 layout.last_recall_time >= *call.receive_time);
+    const bool is_covered = request.client_id() == 0
+                                ? ticket->fields.file_id() == file_id
+                                : ticket->fields.client_id() == request.client_id() && was_open;
     if (is_covered && ticket->issue_time < call.send_time) {
       revoke_ticket(*ticket, range, pb::IOMODE_READ, "a completed recall");
     }

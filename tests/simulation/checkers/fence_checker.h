@@ -50,16 +50,20 @@ class FenceChecker {
     SegmentSet segments;
     SimulatedTime issue_time;
     std::vector<Revocation> revocations;
+    // The ranges that its holder has lowered from IOMODE_EXCLUSIVE to IOMODE_WRITE.
+    SegmentSet downgraded;
   };
   struct LayoutState {
     std::pair<uint64_t, uint64_t> version;  // (term, seqid).
     SegmentSet segments;
-    // The ranges that it has ever lowered from IOMODE_EXCLUSIVE to IOMODE_WRITE.
-    SegmentSet downgraded;
+    // The ranges of the unanswered LAYOUTRETURNs that retain IOMODE_WRITE.
+    SegmentSet pending_downgrades;
+    bool is_closing = false;  // Its client has sent the LAYOUTCOMMIT that closes it.
     SimulatedTime last_recall_time{};
   };
 
   void record_layout(const pb::Layout& layout);
+  void record_downgrade(LayoutId layout_id, ByteRange range);
   void revoke_conflicting_tickets(const IssuedTicket& granted);
   void record_recall(const ObservedCall& call, const pb::Recall::Request& request);
   void revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomode iomode, const char* cause);
