@@ -62,6 +62,14 @@ def test_git(machines, source_tree):
     machines.run_command("diff", "--recursive", "--exclude=.git", source_tree, "clone")
 
 
+def test_fio_with_concurrent_mappings(machines):
+    job = ["fio", "--name=job", "--ioengine=mmap", "--rw=randwrite", "--bsrange=4k-64k",
+           "--size=8M", "--numjobs=3", "--verify=crc32c", "--verify_state_save=0", "--end_fsync=1",
+           "--output-format=terse"]  # Each job has a file of its own.
+    machines.run_command(*job)
+    machines.run_command(*job, "--verify_only", mount_index=1)
+
+
 def test_fio_with_verification(machines):
     # The mmap engine of fio 3.33 ignores a job's offset, also on ext4, so it runs as one job.
     for engine, block_sizes, job_count in [("mmap", "4k-64k", 1), ("vsync", "4k-64k", 3),

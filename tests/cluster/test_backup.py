@@ -1,6 +1,9 @@
 """`leasefs metadata backup` and `restore`, as docs/operations.md describes them."""
 
 import os
+import time
+
+import pytest
 
 from cluster.workloads import MIB, ExpectedFiles
 from support.processes import wait_until
@@ -65,15 +68,19 @@ def test_restore_finds_replicas_that_moved_after_the_backup(start_cluster):
     files.verify_without_each_server()
 
 
-def test_writes_after_a_restore_replace_those_after_the_backup(cluster):
+@pytest.mark.parametrize("shutdown", ["clean", "crash"])
+def test_writes_after_a_restore_replace_those_after_the_backup(cluster, shutdown):
     files = ExpectedFiles(cluster)
     files.write_range("/file", 0, 1000)
     backup_path = take_backup(cluster)
     for _ in range(2):
         files.write_range("/file", 0, 6 * MIB)  # Reaches stripes that are empty in the backup.
     cluster.run_command("fsck")
-    for node in cluster.list_nodes("ds"):
-        cluster.stop_node(node)
+    if shutdown == "clean":
+        for node in cluster.list_nodes("ds"):
+            cluster.stop_node(node)
+    else:
+        time.sleep(1)  # A restore may lack only the commits of the last second.
 
     restore_backup(cluster, backup_path)
     cluster.start_nodes(cluster.list_nodes("ds"))

@@ -149,13 +149,16 @@ def test_server_with_a_damaged_identity_refuses_to_start(cluster):
     files.verify_without_each_server()
 
 
-def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directory):
+@pytest.mark.parametrize("shutdown", ["clean", "crash"])
+def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directory, shutdown):
+    """After a crash, recovery may take the damage for a torn log tail on both mirrors."""
     files = ExpectedFiles(cluster).write_files(count=1)
     content = files.contents["/file0"]
-    cluster.run_command("fsck")  # Waits until every replica has applied the commit.
     nodes = list_mirrors(cluster, "/file0")
-    for node in nodes:
-        cluster.stop_node(node)
+    if shutdown == "clean":
+        cluster.run_command("fsck")  # Waits until every replica has applied the commit.
+        for node in nodes:
+            cluster.stop_node(node)
     corrupt_bytes(cluster, nodes, bytes(content[5000:5032]))
     client = cluster.start_client()
     file = client.open_file("/file0")
@@ -163,22 +166,11 @@ def test_read_without_a_good_copy_names_the_file_and_range(cluster, work_directo
         file.read(4999, 1000)
     assert caught.value.errno == errno.EIO
     file_id = client.get_attributes("/file0")["file_id"]
-    assert re.search(rf"file0|file {file_id}\b", str(caught.value)), caught.value
-    assert re.search(r"4999|4096|\[0, ", str(caught.value)), caught.value
+    assert re.search(rf"bytes 4999 to 5999 of file {file_id}\b", str(caught.value)), caught.value
     assert_same_bytes(file.read(2 * MIB, MIB), content[2 * MIB:3 * MIB], "an undamaged range")
     result = cluster.run_command("get", "/file0", work_directory / "output", check=False)
     assert result.returncode != 0 and "file0" in result.stderr
     assert cluster.run_command("scrub", "--wait", check=False).returncode != 0
-
-
-def test_read_fails_if_both_copies_are_damaged_during_a_crash(cluster):
-    """Recovery may take the damage for a torn log tail, and drop the commit on both mirrors."""
-    files = ExpectedFiles(cluster).write_files(count=1)
-    stored_bytes = bytes(files.contents["/file0"][5000:5032])
-    corrupt_bytes(cluster, list_mirrors(cluster, "/file0"), stored_bytes)
-    with pytest.raises(ClientError, match=r"bytes 4999 to 5999 of file \d+") as caught:
-        cluster.start_client().open_file("/file0").read(4999, 1000)
-    assert caught.value.errno == errno.EIO
 
 
 def test_commit_waits_or_fails_with_too_few_servers(start_cluster):

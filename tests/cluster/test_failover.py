@@ -3,7 +3,6 @@
 import concurrent.futures
 import random
 import signal
-import subprocess
 import threading
 import time
 
@@ -62,6 +61,18 @@ def test_clients_keep_their_layouts_through_a_failover(start_cluster, is_soak, f
     handles[0].close()
     files.record_write("/idle0", 0, b"uncommitted during the failover")
     files.verify_files()
+
+
+def test_one_client_keeps_many_layouts_through_a_failover(cluster, is_soak):
+    holder = cluster.start_client()
+    handles = [holder.open_file(f"/idle{index % 50}", "w")
+               for index in range(50000 if is_soak else 500)]
+    handles[-1].write(0, b"uncommitted")
+    fail_over(cluster)
+    status = cluster.wait_for_status(lambda status: not status["in_grace"], "grace ends")
+    assert status["layout_count"] == len(handles)
+    handles[-1].close()
+    assert cluster.start_client().read_file("/idle49") == b"uncommitted"
 
 
 def test_clients_keep_their_writes_through_an_outage_longer_than_the_lease(start_cluster):
@@ -175,9 +186,7 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
 
 
 def test_etcd_member_that_is_rolled_back_in_place_rejoins(cluster):
-    """The directory keeps its inodes, as after the rollback of a block device."""
     files = ExpectedFiles(cluster)
-    disk_path = cluster.get_disk_path("etcd0")
     cluster.copy_disk("etcd0")
     cluster.start_node("etcd0")
     cluster.wait_until_etcd_is_healthy()
@@ -185,8 +194,7 @@ def test_etcd_member_that_is_rolled_back_in_place_rejoins(cluster):
     files.write_files(count=2)
     cluster.start_node("etcd2")
     cluster.wait_until_etcd_is_healthy()
-    cluster.kill_nodes("etcd0")
-    subprocess.run(["cp", "-aT", disk_path.with_suffix(".old"), disk_path], check=True)
+    cluster.roll_back_disk("etcd0")
     cluster.start_node("etcd0")
     cluster.wait_until_etcd_is_healthy()
     cluster.kill_nodes("etcd1")

@@ -177,8 +177,9 @@ def test_mirrors_converge_after_a_restore_and_accept_writes(start_cluster, work_
     content = cluster.start_client().read_file("/file0")
     for unit in (slice(offset, offset + MIB) for offset in range(0, 3 * MIB, MIB)):
         assert any(content[unit] == version[unit] for version in versions), unit
+    wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0, "fsck passes")
+    files.verify_files()  # From now on, only the newest version is right.
 
-    files.contents["/file0"] = bytearray(content)
     files.write_range("/file0", 200, MIB)
     files.write_range("/new", MIB, MIB)
     files.verify_without_each_server()

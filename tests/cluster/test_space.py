@@ -10,10 +10,17 @@ import pytest
 from cluster.workloads import MIB, ExpectedFiles, generate_bytes
 from support.client import ClientError
 from support.processes import get_resident_bytes, wait_until
+from support.protocol import Protocol
 
 
-def test_full_server_sends_writes_elsewhere(cluster):
+def test_full_server_sends_writes_elsewhere(start_cluster):
+    # New files avoid a server that has far less free space than the others.
+    cluster = start_cluster(capacity="512MiB")
     cluster.reconfigure_node("ds0", capacity="32MiB")
+    client = cluster.start_client()
+    client.write_file("/file", b"")
+    placement = Protocol(client).describe_placement("/file")
+    assert "ds0" in [server["name"] for stripe in placement for server in stripe]
     files = ExpectedFiles(cluster)
     files.write_range("/file", 0, 200 * MIB)
     assert cluster.get_disk_usage("ds0") <= 48 * MIB

@@ -38,6 +38,7 @@ class Cluster:
         self.firewall = Firewall() if is_partitionable else None
         self._options = {"data_servers": data_servers, **options}
         self._stopped_nodes = set()
+        self._rolled_back_nodes = set()
         self._mounts = []
         self._processes = []
 
@@ -263,6 +264,13 @@ class Cluster:
         shutil.rmtree(self.get_disk_path(node))
         self.get_disk_path(node).with_suffix(".old").rename(self.get_disk_path(node))
 
+    def roll_back_disk(self, node):
+        """Like restore_disk(), but the files keep their inodes, as on a block device."""
+        self.kill_nodes(node)
+        self._rolled_back_nodes.add(node)
+        disk_path = self.get_disk_path(node)
+        subprocess.run(["cp", "-aT", disk_path.with_suffix(".old"), disk_path], check=True)
+
     def has_bytes_on_disk(self, node, data):
         for path in self.list_disk_files(node):
             with contextlib.suppress(FileNotFoundError):
@@ -271,12 +279,15 @@ class Cluster:
         return False
 
     def flip_bits(self, node, find_offsets):
-        """Flips a bit at each of find_offsets(content) in each file of a replica; counts them."""
+        """Flips a bit at each of find_offsets(content) in each file, and returns their number.
+
+        The identity file gets only the first, because the server needs one of its two copies.
+        """
         flipped_count = 0
         for path in self.list_disk_files(node):
             with contextlib.suppress(FileNotFoundError):
-                if path.name != "identity":
-                    flipped_count += _flip_file_bits(path, find_offsets)
+                max_count = 1 if path.name == "identity" else None
+                flipped_count += _flip_file_bits(path, find_offsets, max_count)
         return flipped_count
 
     def list_disk_files(self, node):
@@ -299,7 +310,8 @@ class Cluster:
         return [f"{path}: {line}"
                 for path in [*self.directory.glob("*/log"), *self.directory.glob("*.log")]
                 for line in path.read_text(errors="replace").splitlines()
-                if CRASH_PATTERN.search(line) and ETCD_ROLLBACK_REPORT not in line]
+                if CRASH_PATTERN.search(line) and not (
+                    ETCD_ROLLBACK_REPORT in line and path.parent.name in self._rolled_back_nodes)]
 
     def shut_down(self):
         """A killed process can stay blocked on a mount, so it is reaped after the unmount."""
@@ -332,10 +344,10 @@ def _write_toml(path, table):
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()))
 
 
-def _flip_file_bits(path, find_offsets):
+def _flip_file_bits(path, find_offsets, max_count):
     with open(path, "r+b", buffering=0) as file:
         data = file.read()
-        offsets = find_offsets(data)
+        offsets = find_offsets(data)[:max_count]
         for offset in offsets:
             os.pwrite(file.fileno(), bytes([data[offset] ^ 0x10]), offset)
         if offsets:
