@@ -17,6 +17,10 @@ static_assert((kRaisedKernelSize - 1) % 2 == 1);
 // Copying this much takes longer than handing the next request to another thread.
 constexpr size_t kMinParallelTransferSize = 256 * kKiB;
 
+constexpr size_t kCopyStepSize = 4 * kMiB;
+// The kernel locks the target for a whole request, and a signal does not end it.
+constexpr size_t kMaxCopySize = 64 * kMiB;
+
 // Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
 // delegations. The protocol already guarantees both for a writable handle.
 Status refresh_stale_view(const Request& request, Handle& handle) {
@@ -81,7 +85,7 @@ void raise_kernel_size(const Request& request, const Handle& handle) {
 // No flag of a request shows RWF_APPEND, but the kernel places such a write at its cached size.
 bool is_append(uint64_t offset, int flags) {
   return (flags & O_APPEND) != 0 ||
-         (offset >= kRaisedKernelSize && offset - kRaisedKernelSize < kMaxFileSize / 8);
+         (offset >= kRaisedKernelSize && offset - kRaisedKernelSize < 1024 * kGiB);
 }
 
 // `flags` are the descriptor's current status flags. The write must not return before `reply_time`.
@@ -123,6 +127,38 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   return status;
 }
 
+// Without this handler the kernel copies through the page cache, 64 KiB per request.
+Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t source_offset,
+                  fuse_file_info* source_info, fuse_ino_t /*target_inode*/, off_t target_offset,
+                  fuse_file_info* target_info, size_t length, int /*flags*/) {
+  announce_blocking();
+  Handle& source = get_handle(source_info);
+  Handle& target = get_handle(target_info);
+  RETURN_IF_ERROR(refresh_stale_view(request, source));
+  length = std::min(length, kMaxCopySize);
+  const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
+  LocalTime reply_time;
+  const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
+    const client::ReadPiece piece{source_offset + start,
+                                  {buffer.data(), std::min(buffer.size(), length - start)}};
+    ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(source.file->read({&piece, 1})));
+    RETURN_IF_ERROR(write_directly(request, target,
+                                   {target_offset + start, {buffer.data(), byte_count}},
+                                   target.is_synchronous ? O_DSYNC : 0, reply_time));
+    return byte_count;
+  };
+  uint64_t copied_count = 0;
+  while (copied_count < length) {
+    const Result<uint64_t> byte_count = copy_step(copied_count);
+    if (!byte_count && copied_count == 0) return tl::unexpected(byte_count.error());
+    if (byte_count.value_or(0) == 0) break;
+    copied_count += *byte_count;
+  }
+  request.get_file_system().request_loop->reply_write_at(request.get_raw(), copied_count,
+                                                         reply_time);
+  return {};
+}
+
 // Data servers append to logs, so no space can be reserved for an offset; only the size changes.
 Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
                       off_t length, fuse_file_info* info) {
@@ -147,6 +183,7 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
 void add_transfer_operations(fuse_lowlevel_ops& operations) {
   operations.read = dispatch_request<read_file>;
   operations.write = dispatch_request<write_file>;
+  operations.copy_file_range = dispatch_request<copy_range>;
   operations.fallocate = dispatch_request<allocate_range>;
 }
 

@@ -226,6 +226,19 @@ def check_append_flag_of_a_call_beside_other_writers(first):
     assert (first / "file").read_bytes() == b"head one two"
 
 
+def check_copy_file_range(first, second):
+    data = os.urandom(9_000_001)
+    (first / "source").write_bytes(data)
+    with open_descriptor(first / "source") as source:
+        with open_descriptor(first / "copy", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as target:
+            assert os.copy_file_range(source, target, 1 << 40, 1, 3) == len(data) - 1
+            assert os.copy_file_range(source, target, 10, len(data), 0) == 0
+            with open_descriptor(second / "source") as other_writer:
+                os.pwrite(other_writer, b"new", 100)
+                assert os.copy_file_range(source, target, 3, 100, 0) == 3
+            assert (second / "copy").read_bytes() == b"new" + data[1:]
+
+
 def check_sendfile_and_execution(first, second):
     shutil.copy("/bin/echo", first / "program")
     shutil.copy(first / "program", first / "copy")
