@@ -246,7 +246,13 @@ Task<Status> Store::erase_all() {
 Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index, Duration wait) {
   LocalTime deadline = runtime_.get_time() + wait;
   while (true) {
+    const Duration delay = std::min(next_poll_time_, deadline) - runtime_.get_time();
+    if (delay > 0s) co_await sleep_for(runtime_, delay);
     auto entries = co_await read_page(client_, first_index, page_entry_count_);
+    // A standby that read after each append would cost etcd more than the appends do.
+    if (entries && entries->size() < page_entry_count_) {
+      next_poll_time_ = runtime_.get_time() + kPollInterval;
+    }
     if (!entries) {
       page_entry_count_ = 1;
     } else if (!entries->empty()) {
@@ -254,9 +260,7 @@ Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index,
       page_entry_count_ =
           std::min({kPageSize / (largest_size + 1), page_entry_count_ * 4, kMaxPageEntryCount});
     }
-    Duration remaining_time = deadline - runtime_.get_time();
-    if (!entries || !entries->empty() || remaining_time <= 0s) co_return entries;
-    co_await sleep_for(runtime_, std::min(remaining_time, kPollInterval));
+    if (!entries || !entries->empty() || runtime_.get_time() >= deadline) co_return entries;
   }
 }
 

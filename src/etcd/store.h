@@ -39,6 +39,7 @@ class Store final : public journal::Store {
   Client& client_;
   RealRuntime& runtime_;
   uint64_t page_entry_count_ = 1;
+  LocalTime next_poll_time_;
   TaskScope scope_;
 };
 
