@@ -23,6 +23,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[1]
 MIRROR_COUNT = 2
 DISK_LIMIT = "disk limit"
+KEPT_DIRECTORY = "/matrix-kept"
 # Each mode writes new files and ends with them durable. Direct I/O from huge pages needs fewer
 # memory segments per request, which doubles the rate of some disks.
 FIO_MODES = {
@@ -30,6 +31,7 @@ FIO_MODES = {
     "buffered, periodic fdatasync": ["--bs=1M", "--fallocate=native", "--fdatasync=16"],
     "direct": ["--bs=4M", "--fallocate=native", "--direct=1"],
 }
+FIO_READ_MODE = ["--bs=4M", "--direct=1", "--rw=read"]
 FIO_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
@@ -41,21 +43,25 @@ class CommandError(Exception):
 class Workload:
     arguments: str  # Of `leasefs bench`.
     fields: tuple[str, ...]  # The figures of its result that the table shows.
+    is_reread: bool = False  # The figures are those of a second read, from the servers' caches.
 
 
 @dataclasses.dataclass(frozen=True)
 class Interface:
     name: str
     arguments: list[str]
+    removal_command: list[object]  # Removes KEPT_DIRECTORY.
     environment: dict[str, str] = dataclasses.field(default_factory=dict)
 
 
 def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
     rates = ("write_mib_s", "read_mib_s")
     checkpoint = f"checkpoint --size {size_mib}M"
+    strided = f"{checkpoint} --pattern strided --read-pattern strided"
     return {
         "segmented": Workload(checkpoint, rates),
-        "strided": Workload(f"{checkpoint} --pattern strided --read-pattern strided", rates),
+        "strided": Workload(strided, rates),
+        "strided-warm": Workload(strided, ("read_mib_s",), is_reread=True),
         "grid": Workload(f"{checkpoint} --pattern grid", rates),
         "small-records": Workload(
             f"checkpoint --size {size_mib * 16}K --pattern strided --record-size 48 "
@@ -81,18 +87,28 @@ def run_command(command: Sequence[object], environment: dict[str, str] | None = 
     return process.stdout
 
 
-def measure_disk_limit(parent: Path, size_mib: int, job_count: int) -> dict[str, float]:
-    """Returns the MiB/s of user data that each fio mode would allow with mirroring."""
-    job_size_mib = max(4, MIRROR_COUNT * size_mib // job_count)
-    limits = {}
+def measure_disk_limit(parent: Path, size_mib: int, job_count: int) -> dict[str, dict[str, float]]:
+    """Returns the MiB/s of user data that each fio mode would allow with mirroring, by field."""
+    def run_fio(directory: str, direction: str, arguments: list[str]) -> float:
+        output = run_command(
+            ["fio", "--name=limit", f"--directory={directory}", f"--numjobs={job_count}",
+             f"--size={max(4, MIRROR_COUNT * size_mib // job_count)}M", "--group_reporting",
+             "--output-format=json", *arguments], FIO_ENVIRONMENT)
+        return float(json.loads(output)["jobs"][0][direction]["bw"]) / 1024
+
+    write_limits, read_limits = {}, {}
     for mode, arguments in FIO_MODES.items():
         with tempfile.TemporaryDirectory(dir=parent) as directory:
-            output = run_command(
-                ["fio", "--name=limit", f"--directory={directory}", "--rw=write", "--end_fsync=1",
-                 f"--numjobs={job_count}", f"--size={job_size_mib}M",
-                 "--group_reporting", "--output-format=json", *arguments], FIO_ENVIRONMENT)
-        limits[mode] = json.loads(output)["jobs"][0]["write"]["bw"] / 1024 / MIRROR_COUNT
-    return limits
+            write_limits[mode] = run_fio(
+                directory, "write", ["--rw=write", "--end_fsync=1", *arguments]) / MIRROR_COUNT
+            if mode == "direct":
+                read_limits[mode] = run_fio(directory, "read", FIO_READ_MODE)
+    return {"write_mib_s": write_limits, "read_mib_s": read_limits}
+
+
+def make_mount_interface(name: str, directories: str, **environment: str) -> Interface:
+    removal_command: list[object] = ["rm", "-r", directories.split(",")[0] + KEPT_DIRECTORY]
+    return Interface(name, ["--mount", directories], removal_command, environment)
 
 
 @contextlib.contextmanager
@@ -110,15 +126,30 @@ def start_interfaces(options: argparse.Namespace, directory: Path) -> Iterator[l
             mount_point.mkdir()
             run_command([options.binary, "mount", *config, mount_point])
             cleanups.callback(run_command, ["fusermount3", "-u", "-z", mount_point])
-        mounts = ["--mount", ",".join(map(str, mount_points))]
+        mounts = ",".join(map(str, mount_points))
         preload = {"LD_PRELOAD": str(options.binary.parents[1] / "lib/libleasefs_preload.so"),
                    "LEASEFS_CONFIG": config[1]}
         if "preload" in options.interfaces and not Path(preload["LD_PRELOAD"]).exists():
             raise CommandError(f"{preload['LD_PRELOAD']} does not exist")
-        interfaces = [Interface("library", config), Interface("preload", mounts, preload),
-                      Interface("fuse", mounts)]
+        interfaces = [
+            Interface("library", config, [options.binary, "rm", *config, "-r", KEPT_DIRECTORY]),
+            make_mount_interface("preload", mounts, **preload),
+            make_mount_interface("fuse", mounts)]
         yield [interface for interface in interfaces if interface.name in options.interfaces] + [
-            Interface(name, ["--mount", directories]) for name, directories in options.peer]
+            make_mount_interface(name, directories) for name, directories in options.peer]
+
+
+def run_cell(options: argparse.Namespace, workload: Workload, interface: Interface) -> Any:
+    """Returns the result of `leasefs bench`."""
+    command = [options.binary, "bench", *workload.arguments.split(), "--json",
+               "--clients", options.clients, *interface.arguments]
+    if not workload.is_reread:
+        return json.loads(run_command(command, interface.environment))
+    command += ["--directory", KEPT_DIRECTORY]
+    seed = json.loads(run_command([*command, "--keep"], interface.environment))["seed"]
+    output = run_command([*command, "--verify-only", "--seed", seed], interface.environment)
+    run_command(interface.removal_command)
+    return json.loads(output)
 
 
 def run_matrix(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
@@ -128,35 +159,38 @@ def run_matrix(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
     with start_interfaces(options, directory) as interfaces:
         for round_index in range(options.runs):
             limits.append(measure_disk_limit(directory, options.size_mib, options.data_servers))
-            figures[f"{DISK_LIMIT}: write_mib_s"]["fio"].append(max(limits[-1].values()))
+            for field, modes in limits[-1].items():
+                figures[f"{DISK_LIMIT}: {field}"]["fio"].append(max(modes.values()))
             for name in options.workloads:
                 for interface in interfaces:
                     print(f"round {round_index + 1}: {name}, {interface.name}", file=sys.stderr)
-                    result = json.loads(run_command(
-                        [options.binary, "bench", *workloads[name].arguments.split(), "--json",
-                         "--clients", options.clients, *interface.arguments],
-                        interface.environment))
+                    result = run_cell(options, workloads[name], interface)
                     for field in workloads[name].fields:
                         figures[f"{name}: {field}"][interface.name].append(result[field])
     return {"clients": options.clients, "data_servers": options.data_servers,
             "size_mib": options.size_mib, "fio_modes_mib_s": limits, "figures": figures}
 
 
-def format_cell(row_name: str, values: list[float], limits: list[float]) -> str:
-    """Returns the median and range, and for write rates the median share of the round's limit."""
+def format_cell(values: list[float], limits: list[float]) -> str:
+    """Returns the median and range, and with `limits` the median share of the round's limit."""
     precision = ".3g" if max(values) < 100 else ".0f"
     text = (f"{statistics.median(values):{precision}} "
             f"({min(values):{precision}}-{max(values):{precision}})")
-    if row_name.endswith("write_mib_s") and not row_name.startswith(DISK_LIMIT):
+    if limits:
         text += f" {statistics.median(value / limit for value, limit in zip(values, limits)):.0%}"
     return text
 
 
 def format_table(figures: dict[str, dict[str, list[float]]]) -> str:
-    limits = figures[f"{DISK_LIMIT}: write_mib_s"]["fio"]
+    def get_limits(row_name: str) -> list[float]:
+        workload, field = row_name.split(": ")
+        if workload == DISK_LIMIT or workload.endswith("-warm"):
+            return []
+        return figures.get(f"{DISK_LIMIT}: {field}", {}).get("fio", [])
+
     columns = list(dict.fromkeys(column for cells in figures.values() for column in cells))
     rows = [["median (range), share of the limit", *columns], ["---"] * (len(columns) + 1)]
-    rows += [[name, *(format_cell(name, cells[column], limits) if column in cells else ""
+    rows += [[name, *(format_cell(cells[column], get_limits(name)) if column in cells else ""
                       for column in columns)] for name, cells in figures.items()]
     widths = [max(map(len, column)) for column in zip(*rows)]
     return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)
