@@ -75,7 +75,8 @@ void replay_groups(const std::vector<Group>& groups, RecoveredReplica& replica) 
   for (const pb::StripeRecords* records : record_entries) replay_records(*records, replica);
 }
 
-Task<Status> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica& replica) {
+// Returns ScannedLog::has_torn_groups.
+Task<Result<bool>> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica& replica) {
   LogHeader header = replica.log.header;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ScannedLog log, co_await scanner.scan_groups(header));
@@ -85,10 +86,21 @@ Task<Status> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica&
     if (has_snapshot || header.replay_position == kFirstGroupPosition) {
       replay_groups(log.groups, replica);
       replica.log.size = log.end_position == kFirstGroupPosition ? 0 : log.end_position;
-      co_return Status();
+      co_return log.has_torn_groups;
     }
     header.replay_position = kFirstGroupPosition;
   }
+}
+
+// A torn group may hold the only proof that earlier ones were durable. Without this copy of the
+// proof, the next recovery would take a corrupt payload in them for the start of the torn tail.
+Task<Status> seal_before_truncation(Storage& storage, LogFile& log, uint64_t version) {
+  CO_RETURN_IF_ERROR(co_await storage.await_operation(log.file->sync()));
+  log.header.sealed_size = log.size;
+  log.header.sealed_version = version;
+  CO_RETURN_IF_ERROR(
+      co_await storage.await_operation(log.file->write(0, {encode_log_header(log.header)})));
+  co_return co_await storage.await_operation(log.file->sync());
 }
 
 // The truncation is durable before any append, so no stale group can follow a new one.
@@ -113,7 +125,11 @@ Task<Result<RecoveredReplica>> recover_replica(Storage& storage, ReplicaKey key)
   CO_ASSIGN_OR_RETURN(const auto header, co_await scanner.read_header(key));
   if (header) {
     log.header = *header;
-    CO_RETURN_IF_ERROR(co_await replay_log(storage, scanner, replica));
+    CO_ASSIGN_OR_RETURN(const bool has_torn_groups, co_await replay_log(storage, scanner, replica));
+    if (has_torn_groups && log.size > 0) {
+      CO_RETURN_IF_ERROR(
+          co_await seal_before_truncation(storage, log, replica.state.get_version()));
+    }
   }
   if (log.size == 0) log.header = {.identity = log.header.identity};
   if (!scanner.is_header_intact() || log.header.sealed_size != opened.size) {

@@ -111,6 +111,7 @@ Task<Status> LogScanner::remove_torn_tail(ScannedLog& log, uint64_t durable_size
         file_.file->write(group->header.position, {aligned_blocks})));
     log.end_position = group_end;
   }
+  log.has_torn_groups = group != log.groups.end();
   log.groups.erase(group, log.groups.end());
   co_return Status();
 }

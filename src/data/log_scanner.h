@@ -8,7 +8,8 @@ namespace leasefs::data {
 
 struct ScannedLog {
   std::vector<Group> groups;
-  uint64_t end_position = 0;  // Where the torn tail, if any, starts.
+  uint64_t end_position = 0;     // Where the torn tail, if any, starts.
+  bool has_torn_groups = false;  // The torn tail holds a group with an intact descriptor.
   size_t corrupt_region_count = 0;
 };
 

@@ -160,6 +160,21 @@ TEST_F(ReplicaStoreTest, CorruptGroupStopsVersionAndKeepsLaterBatches) {
   EXPECT_TRUE(store->has_batch({1, 3, 0}));
 }
 
+TEST_F(ReplicaStoreTest, CorruptPayloadBeforeTornTailSurvivesRepeatedRecovery) {
+  constexpr size_t kBatchSize = 10000;
+  const std::string bytes = generate_bytes(kBatchSize, 1);
+  get_value(simulator.run_task(start_write(1, 0, bytes)));
+  const uint64_t second_group_position = get_log_size();
+  get_value(simulator.run_task(start_write(2, kBatchSize, bytes)));
+  flip_bit(kFirstGroupPosition + kBatchSize - 1);
+  flip_bit(second_group_position + kBatchSize - 1);
+  for (int recovery = 0; recovery < 2; ++recovery) {
+    restart_after_power_loss();
+    EXPECT_TRUE(store->has_batch({1, 1, 0})) << "recovery " << recovery;
+    EXPECT_FALSE(store->has_batch({1, 2, 0}));
+  }
+}
+
 TEST_F(ReplicaStoreTest, CorruptPayloadFailsOnlyReadsOfItsChunk) {
   commit_append(kMiB);
   flip_bit(2 * kBlockSize + 5 * kChecksumChunkSize + 1);
