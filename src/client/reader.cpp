@@ -70,15 +70,15 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
     co_return Status();
   }
   read.request.set_min_version(min_version);
-  std::set<ServerId> corrupt_servers;
+  CorruptionHistory corruption;
   while (true) {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corrupt_servers));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corruption));
     const uint64_t version = reply.response.reply.version();
     if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
       layout.get_view().observe_version(stripe, version);
       co_return Status();
     }
-    corrupt_servers.insert(reply.server_id);
+    corruption.server_ids.insert(reply.server_id);
   }
 }
 

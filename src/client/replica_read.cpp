@@ -4,6 +4,10 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kPlacementPollInterval = 100ms;
+// A replica that reports corruption repairs itself from its peers, so it is asked again.
+constexpr Duration kRepairDelay = 500ms;
+// A read fails once it has found every replica corrupt this many times.
+constexpr int kMaxCorruptPassCount = 3;
 
 // The best candidate compares lowest.
 struct Candidate {
@@ -76,12 +80,19 @@ Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
 
 Task<> run_attempt(Race& race, ServerId server_id) {
   auto reply = co_await ask_replica(race, server_id);
-  if (has_error(reply, ErrorCode::kCorrupt)) {
+  while (has_error(reply, ErrorCode::kCorrupt)) {
     race.corrupt_servers.insert(server_id);
-  } else if (!race.outcome) {
-    race.outcome = std::move(reply);
+    co_await sleep_for(race.layout.get_runtime(), kRepairDelay);
+    reply = co_await ask_replica(race, server_id);
   }
+  if (!race.outcome) race.outcome = std::move(reply);
   race.changed.notify_all();
+}
+
+bool are_all_corrupt(const Race& race, const Candidates& candidates) {
+  return std::ranges::all_of(candidates, [&](const Candidate& candidate) {
+    return race.corrupt_servers.contains(candidate.server_id);
+  });
 }
 
 // Returns at once when an attempt succeeds or fails.
@@ -96,13 +107,20 @@ Task<> wait_before_hedge(Race& race) {
 }  // namespace
 
 Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
-                                              std::set<ServerId>& corrupt_servers) {
+                                              CorruptionHistory& corruption) {
   while (layout.get_status()) {
     const uint64_t epoch = layout.get_epoch();
-    Race race{layout, read, corrupt_servers, Condition(layout.get_runtime())};
+    Race race{layout, read, corruption.server_ids, Condition(layout.get_runtime())};
     const Candidates candidates = rank_replicas(race);
-    if (candidates.empty())
-      co_return make_error(ErrorCode::kCorrupt, "every replica is corrupt or lacks committed data");
+    if (candidates.empty()) {
+      if (++corruption.pass_count == kMaxCorruptPassCount) {
+        co_return make_error(ErrorCode::kCorrupt,
+                             "every replica is corrupt or lacks committed data");
+      }
+      corruption.server_ids.clear();
+      co_await sleep_for(layout.get_runtime(), kRepairDelay);
+      continue;
+    }
     for (const Candidate& candidate : candidates) {
       const size_t failure_count = race.failure_count;
       race.attempts.spawn(run_attempt(race, candidate.server_id));
@@ -112,7 +130,7 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
       }
       if (race.outcome) break;
     }
-    while (!race.outcome && race.attempts.get_task_count() > 0 && layout.get_status() &&
+    while (!race.outcome && !are_all_corrupt(race, candidates) && layout.get_status() &&
            layout.get_epoch() == epoch) {
       co_await race.changed.wait(kPlacementPollInterval);
     }

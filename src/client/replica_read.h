@@ -6,13 +6,20 @@
 
 namespace leasefs::client {
 
-// Asks the least loaded in-sync replica, and the next one as soon as that fails or is slow. Skips
-// `corrupt_servers`, and adds those that answer kCorrupt. Does not verify the checksums.
+// The corruption that one READ has met.
+struct CorruptionHistory {
+  std::set<ServerId> server_ids;  // In the current pass over the replicas.
+  int pass_count = 0;             // Passes in which every replica was corrupt.
+};
+
 struct ReplicaReply {
   ServerId server_id = 0;
   rpc::Response<pb::Read> response;
 };
+
+// Asks the least loaded in-sync replica, and the next one as soon as that fails or is slow. Skips
+// the servers in `corruption`, and adds those that answer kCorrupt. Does not verify the checksums.
 Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
-                                              std::set<ServerId>& corrupt_servers);
+                                              CorruptionHistory& corruption);
 
 }  // namespace leasefs::client

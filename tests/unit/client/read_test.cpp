@@ -79,7 +79,25 @@ TEST_F(ReadTest, NoGoodCopyFailsPromptlyAndNamesFileAndRange) {
   const auto result = run_task(read_bytes(reader, 10, 90));
   ASSERT_THAT(result, has_error_code(ErrorCode::kCorrupt));
   EXPECT_THAT(result.error().message, testing::HasSubstr("bytes 10 to 100 of file 7"));
-  EXPECT_LT(simulator.get_time() - start_time, 100ms);
+  EXPECT_LT(simulator.get_time() - start_time, 1100ms);  // Two waits for a repair, and 100 ms.
+  EXPECT_EQ(count_data_requests<pb::Read>(), 6);
+}
+
+TEST_F(ReadTest, ReadSucceedsIfCorruptReplicasRepairEachOther) {
+  for (const ServerId id : {1, 2}) get_server(id).failures[pb::Read::ID] = ErrorCode::kCorrupt;
+  auto read = start_task(read_bytes(reader, 0, 100));
+  simulator.run_for(700ms);
+  get_server(2).failures.clear();
+  EXPECT_EQ(run_task(std::move(read)).value(), bytes.substr(0, 100));
+}
+
+TEST_F(ReadTest, RepairedReplicaIsAskedAgainWhileItsMirrorIsBehind) {
+  get_server(1).failures[pb::Read::ID] = ErrorCode::kCorrupt;
+  get_server(2).failures[pb::Read::ID] = ErrorCode::kNotReady;
+  auto read = start_task(read_bytes(reader, 0, 100));
+  simulator.run_for(5s);
+  get_server(1).failures.clear();
+  EXPECT_EQ(run_task(std::move(read)).value(), bytes.substr(0, 100));
 }
 
 TEST_F(ReadTest, ReadWaitsForReplicasThatAreBothBehind) {
