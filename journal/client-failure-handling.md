@@ -13,7 +13,7 @@ replies, callbacks and renewals may arrive in any order.
 | Where is the sticky error? | Nowhere. A layout ends once, and its uncommitted transaction stays, so every later commit fails. A File whose layout ended with nothing uncommitted opens a new one. | A flag, which is set too early while a commit is in flight. |
 | Which layout states are adopted? | Those at or above the barrier. One that adds rights or changes the epoch must come with a view. | Adopting renewals: an append would use an exclusive grant with an old size. |
 | When does a recall raise the barrier? | After waiting up to 100 ms for a grant that it has overtaken. | At once: two appenders discard each other's grants for ever. Without a limit: the request may be queued behind the recall. |
-| Who detects a dead data server? | The metadata server. The client reports one only after 2 s of silence and two missed pings, or 2 s of refused connections. | Short timeouts on WRITE, which fire at peak load. |
+| Who detects a dead data server? | The metadata server. The client only reports evidence; see [degraded-servers.md](degraded-servers.md). | Short timeouts on WRITE, which fire at peak load. |
 
 ## What the simulator found
 

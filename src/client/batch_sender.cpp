@@ -32,11 +32,11 @@ void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch)
 Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
                                  std::string ticket, Backoff& backoff) {
   if (error.code == ErrorCode::kNoSpace) {
-    Status status = co_await layout.report_server(server_id, true);
+    Status status = co_await layout.report_server(server_id, ServerFault::kFull);
     if (has_error(status, ErrorCode::kNoSpace)) co_return status;
   } else if (error.code == ErrorCode::kIo ||
              layout.get_pool().get_link(server_id).is_unreachable()) {
-    layout.report_failed_server(server_id);
+    layout.report_failed_server(server_id, ServerFault::kFailed);
   }
   co_return co_await layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
 }
@@ -47,6 +47,7 @@ void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transac
   if (!writes.partial_batch) return;
   writes.partial_batch->builder.mark_sealed();
   ++transaction->unacknowledged_count;
+  if (!std::exchange(is_reporting_, true)) scope_.spawn(report_suspected_servers());
   scope_.spawn(
       ship_batch(transaction, stripe, writes.sealed_count++, std::move(writes.partial_batch)));
 }
@@ -59,6 +60,19 @@ Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
 void BatchSender::handle_layout_change() {
   for (PendingBatch* batch : batches_) batch->changed.notify_all();
   drained_.notify_all();
+}
+
+Task<> BatchSender::report_suspected_servers() {
+  Suspicions& suspicions = layout_.get_pool().get_suspicions();
+  while (layout_.get_status()) {
+    co_await suspicions.raised.wait();
+    if (batches_.empty() || !suspicions.reported_file_ids.insert(layout_.get_file_id()).second) {
+      continue;
+    }
+    for (const ServerId server_id : suspicions.server_ids) {
+      layout_.report_failed_server(server_id, ServerFault::kSuspected);
+    }
+  }
 }
 
 Task<> BatchSender::ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,

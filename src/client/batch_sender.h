@@ -24,6 +24,7 @@ class BatchSender {
   struct Shipment;
   struct Delivery;
 
+  Task<> report_suspected_servers();
   Task<> ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe, uint32_t sequence,
                     std::shared_ptr<PendingBatch> batch);
   bool update_deliveries(Shipment& shipment);
@@ -32,6 +33,7 @@ class BatchSender {
 
   Layout& layout_;
   std::list<PendingBatch*> batches_;
+  bool is_reporting_ = false;
   Condition drained_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 #include "client/data_server_link.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 namespace leasefs::client {
@@ -12,7 +13,12 @@ constexpr Duration kCallTimeout = 30s;
 // server that is cut off from this client, so they are long enough for a server at peak load.
 constexpr Duration kSilenceBeforePing = 2s;
 constexpr Duration kPingTimeout = 1500ms;
-constexpr int kMaxMissedPings = 2;
+constexpr Duration kSilenceBeforeFailure = 4900ms;
+// Under load many links are silent at once. Only a few are pinged early or reported as suspected.
+constexpr Duration kSilenceBeforeEarlyPing = 500ms;
+constexpr size_t kMaxOutlierCount = 2;
+// A later timeout shows that this process was not running, so a reply may be unread.
+constexpr Duration kMaxTimerLateness = 250ms;
 constexpr Duration kUnreachableAfter = 2s;
 // Failures that are further apart than this are unrelated.
 constexpr Duration kFailureMemory = 5s;
@@ -24,9 +30,12 @@ bool is_transport_error(const Error& error) {
          error.code == ErrorCode::kUnauthenticated;
 }
 
-DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id)
+DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
+                               Suspicions& suspicions)
     : runtime_(runtime),
       network_(network),
+      server_id_(server_id),
+      suspicions_(suspicions),
       name_(fmt::format("#{}", server_id)),
       server_credit_(kInitialCredit),
       credit_(runtime, kInitialCredit) {}
@@ -126,35 +135,70 @@ void DataServerLink::start_monitor() {
   if (monitor_scope_.get_task_count() == 0) monitor_scope_.spawn(monitor_write_channel());
 }
 
+LocalTime DataServerLink::get_silence_start() const {
+  return std::max(busy_since_, write_channel_->get_last_receive_time());
+}
+
 Task<> DataServerLink::monitor_write_channel() {
-  int missed_ping_count = 0;
-  Duration delay = kSilenceBeforePing;
+  Duration delay = kSilenceBeforeEarlyPing;
   while (true) {
     co_await sleep_for(runtime_, delay);
     if (!has_pending_writes()) co_return;
-    const LocalTime silent_since = std::max(busy_since_, write_channel_->get_last_receive_time());
-    delay = silent_since + kSilenceBeforePing - runtime_.get_time();
-    if (delay > 0s) {
-      missed_ping_count = 0;
-      continue;
+    const LocalTime silent_since = get_silence_start();
+    delay = silent_since + kSilenceBeforeEarlyPing - runtime_.get_time();
+    if (delay > 0s) continue;
+    co_await investigate_silence(silent_since);
+    delay = 0s;
+  }
+}
+
+Task<> DataServerLink::investigate_silence(LocalTime silent_since) {
+  const bool is_outlier = ++suspicions_.silent_link_count <= kMaxOutlierCount;
+  const absl::Cleanup on_exit = [this] {
+    --suspicions_.silent_link_count;
+    suspicions_.server_ids.erase(server_id_);
+  };
+  const auto is_silent = [&] {
+    return has_pending_writes() && get_silence_start() == silent_since;
+  };
+  LocalTime ping_time = silent_since + (is_outlier ? kSilenceBeforeEarlyPing : kSilenceBeforePing);
+  LocalTime alive_time = silent_since;
+  while (true) {
+    // In steps, so that a link whose silence has ended soon stops counting as silent.
+    while (is_silent() && runtime_.get_time() < ping_time) {
+      co_await sleep_for(runtime_,
+                         std::min(ping_time - runtime_.get_time(), kSilenceBeforeEarlyPing));
     }
-    if (missed_ping_count == kMaxMissedPings) {
+    if (!is_silent()) co_return;
+    ping_time = runtime_.get_time() + kPingTimeout;
+    const bool is_alive = co_await ping_server();
+    const LocalTime now = runtime_.get_time();
+    if (!is_silent()) co_return;
+    if (is_alive) {
+      alive_time = now;
+      ping_time = now + kSilenceBeforePing;
+      suspicions_.server_ids.erase(server_id_);
+    } else if (now - alive_time >= kSilenceBeforeFailure &&
+               suspicions_.server_ids.contains(server_id_)) {
       spdlog::warn("data server {} at {} answers neither WRITE nor PING", name_, address_);
       first_failure_time_ = silent_since;
-      last_failure_time_ = runtime_.get_time();
-      close_channels();
-      co_return;
+      last_failure_time_ = now;
+      co_return close_channels();
+    } else if (now < ping_time + kMaxTimerLateness) {
+      suspicions_.server_ids.insert(server_id_);
+      if (suspicions_.silent_link_count > kMaxOutlierCount) continue;
+      suspicions_.reported_file_ids.clear();
+      suspicions_.raised.notify_all();
     }
-    // A server that has rebooted answers on a new channel, and resets this one only if it is used.
-    std::ignore = write_channel_->call<pb::Ping>({}, kPingTimeout);
-    const LocalTime ping_time = runtime_.get_time();
-    const bool is_alive =
-        (co_await call<pb::Ping>(read_channel_, {}, kPingTimeout)).has_value() ||
-        (read_channel_ && read_channel_->get_last_receive_time() > ping_time + kPingTimeout / 2);
-    missed_ping_count = is_alive ? 0 : missed_ping_count + 1;
-    delay = is_alive ? kSilenceBeforePing
-                     : std::max<Duration>(0s, ping_time + kPingTimeout - runtime_.get_time());
   }
+}
+
+Task<bool> DataServerLink::ping_server() {
+  // A server that has rebooted answers on a new channel, and resets this one only if it is used.
+  std::ignore = write_channel_->call<pb::Ping>({}, kPingTimeout);
+  const LocalTime ping_time = runtime_.get_time();
+  if (co_await call<pb::Ping>(read_channel_, {}, kPingTimeout)) co_return true;
+  co_return read_channel_ && read_channel_->get_last_receive_time() > ping_time + kPingTimeout / 2;
 }
 
 }  // namespace leasefs::client

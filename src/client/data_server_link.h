@@ -1,6 +1,8 @@
 // The connections to one data server, with flow control and failure detection.
 #pragma once
 
+#include <set>
+
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 #include "protocol/types.pb.h"
@@ -8,11 +10,20 @@
 
 namespace leasefs::client {
 
+// The state of failure detection that the links of one pool share.
+struct Suspicions {
+  Condition raised;               // Notified after a missed PING, unless many links are silent.
+  std::set<ServerId> server_ids;  // Silent servers that have missed their last PING.
+  std::set<FileId> reported_file_ids;  // Since then. One report per file and pool is enough.
+  size_t silent_link_count = 0;
+};
+
 // Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
 // writes. Each is opened on first use.
 class DataServerLink {
  public:
-  DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id);
+  DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
+                 Suspicions& suspicions);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -46,10 +57,16 @@ class DataServerLink {
   void close_channels();
   void start_monitor();
   Task<> monitor_write_channel();
+  // Pings the server until the write channel receives a frame, is idle or is given up.
+  Task<> investigate_silence(LocalTime silent_since);
+  Task<bool> ping_server();
+  [[nodiscard]] LocalTime get_silence_start() const;
   [[nodiscard]] bool has_pending_writes() const;
 
   Runtime& runtime_;
   rpc::Network& network_;
+  ServerId server_id_;
+  Suspicions& suspicions_;
   std::string name_;
   std::string address_;
   bool is_up_ = false;

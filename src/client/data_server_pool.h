@@ -13,12 +13,16 @@ class DataServerPool {
   static constexpr Duration kMaxHedgeDelay = 1s;
 
   DataServerPool(Runtime& runtime, rpc::Network& network)
-      : runtime_(runtime), network_(network), send_window_(runtime) {}
+      : runtime_(runtime),
+        network_(network),
+        send_window_(runtime),
+        suspicions_{Condition(runtime)} {}
 
   // The reference stays valid as long as the pool.
   DataServerLink& get_link(ServerId server_id);
   Task<> connect_to_servers();
   SendWindow& get_send_window() { return send_window_; }
+  Suspicions& get_suspicions() { return suspicions_; }
 
   [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
   void set_server_map(const pb::GetServers::Reply& server_map);
@@ -40,6 +44,7 @@ class DataServerPool {
   Runtime& runtime_;
   rpc::Network& network_;
   SendWindow send_window_;
+  Suspicions suspicions_;
   std::map<ServerId, DataServerLink> links_;
   uint64_t server_map_version_ = 0;
   std::optional<LocalTime> last_fetch_time_;

@@ -218,25 +218,27 @@ Task<Status> Layout::prepare_retry(ServerId server_id, Error error, std::string 
   co_return status_;
 }
 
-void Layout::report_failed_server(ServerId server_id) {
+void Layout::report_failed_server(ServerId server_id, ServerFault fault) {
   if (reported_servers_.insert(server_id).second) {
-    report_scope_.spawn(report_in_background(server_id));
+    report_scope_.spawn(report_in_background(server_id, fault));
   }
 }
 
-Task<> Layout::report_in_background(ServerId server_id) {
+Task<> Layout::report_in_background(ServerId server_id, ServerFault fault) {
   // If the server keeps failing, it is reported again.
-  std::ignore = co_await report_server(server_id, false);
+  std::ignore = co_await report_server(server_id, fault);
   co_await sleep_for(runtime_, kMinReportInterval);
   reported_servers_.erase(server_id);
 }
 
-Task<Status> Layout::report_server(ServerId server_id, bool is_full) {
+Task<Status> Layout::report_server(ServerId server_id, ServerFault fault) {
   pb::LayoutError::Request request;
   request.set_server_id(server_id);
-  request.set_is_full(is_full);
+  request.set_is_full(fault == ServerFault::kFull);
+  request.set_is_suspicion(fault == ServerFault::kSuspected);
   CO_RETURN_IF_ERROR(co_await call<pb::LayoutError>(std::move(request)));
-  request_refresh();
+  // Most suspicions under load are ignored, and a new placement is announced anyway.
+  if (fault != ServerFault::kSuspected) request_refresh();
   co_return Status();
 }
 

@@ -24,6 +24,8 @@ struct LayoutRelease {
   bool operator==(const LayoutRelease&) const = default;
 };
 
+enum class ServerFault { kFailed, kFull, kSuspected };
+
 // The ticket always belongs to the epoch of the placement, and the view is at least as new as both.
 // A Layout that has ended stays ended.
 class Layout {
@@ -86,9 +88,9 @@ class Layout {
   // call may be repeated. Fails if the layout has ended or `backoff` has timed out.
   Task<Status> prepare_retry(ServerId server_id, Error error, std::string ticket, Backoff& backoff);
   // Sends LAYOUTERROR in the background, unless it has just been sent for `server_id`.
-  void report_failed_server(ServerId server_id);
-  // Sends LAYOUTERROR. With `is_full`, fails with kNoSpace if no other server has room.
-  Task<Status> report_server(ServerId server_id, bool is_full);
+  void report_failed_server(ServerId server_id, ServerFault fault);
+  // Sends LAYOUTERROR. With kFull, fails with kNoSpace if no other server has room.
+  Task<Status> report_server(ServerId server_id, ServerFault fault);
 
   // Sends a request for this layout. Applies the state in the reply, and ends the layout if the
   // server no longer has it.
@@ -116,7 +118,7 @@ class Layout {
   [[nodiscard]] bool needs_view(const pb::Layout& state, const SegmentSet& segments) const;
   Status adopt_placement(const pb::Layout& state);
   Task<> refresh_in_background();
-  Task<> report_in_background(ServerId server_id);
+  Task<> report_in_background(ServerId server_id, ServerFault fault);
 
   Runtime& runtime_;
   DataServerPool& pool_;

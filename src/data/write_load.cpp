@@ -35,7 +35,10 @@ void WriteLoad::finish_write(uint64_t byte_count, Duration latency) {
 
 void WriteLoad::advance_time() {
   const LocalTime now = runtime_.get_time();
-  if (backlog_bytes_ > 0) window_.busy_time += now - last_event_time_;
+  if (backlog_bytes_ > 0) {
+    window_.busy_time += now - last_event_time_;
+    busy_time_ += now - last_event_time_;
+  }
   last_event_time_ = now;
   if (window_.number > 0 && now - window_start_time_ < kWindowDuration) return;
   update_throughput();
@@ -56,6 +59,10 @@ uint64_t WriteLoad::get_credit_bytes() const {
   const uint64_t channel_count =
       std::max({window_.channel_count, previous_window_.channel_count, uint64_t{1}});
   return std::clamp<uint64_t>(bytes_per_second_ / channel_count, kMinCreditBytes, kMaxCreditBytes);
+}
+
+Duration WriteLoad::get_busy_time() const {
+  return busy_time_ + (backlog_bytes_ > 0 ? runtime_.get_time() - last_event_time_ : 0ns);
 }
 
 Duration WriteLoad::get_latency() const {

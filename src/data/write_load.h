@@ -18,6 +18,8 @@ class WriteLoad {
   // One connection's share of a second of disk throughput.
   [[nodiscard]] uint64_t get_credit_bytes() const;
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
+  // The total time during which there was a backlog.
+  [[nodiscard]] Duration get_busy_time() const;
   // The mean latency of recent writes; 0 if there were none.
   [[nodiscard]] Duration get_latency() const;
 
@@ -59,6 +61,7 @@ class WriteLoad {
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
   double bytes_per_second_ = 256 * kMiB;
+  Duration busy_time_{};  // Up to last_event_time_.
   Window window_;
   Window previous_window_;
   LocalTime window_start_time_;

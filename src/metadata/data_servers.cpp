@@ -19,6 +19,8 @@ constexpr Duration kMinRegistrationTimeout = 4s;
 constexpr Duration kMinorityRegistrationWait = 1s;
 // Multiplies failure_timeout while more than a quarter of the servers are slow together.
 constexpr int kOverloadTimeoutFactor = 10;
+// A slow server is tried again after this time.
+constexpr Duration kSlowDuration = 60s;
 constexpr size_t kMaxLabelLength = 255;
 
 Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
@@ -122,6 +124,7 @@ Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const
 ClusterTime DataServers::record_heartbeat(ServerId id, const pb::Heartbeat::Request& request) {
   DataServer& server = servers_[id - 1];
   const bool was_full = server.report.is_full();
+  server.activity.add_heartbeat(server.report, request, term_.runtime.get_time());
   server.report = request;
   server.report.mutable_reports()->DeleteSubrange(0, request.reports_size());
   server.report.clear_stored_file_ids();
@@ -134,6 +137,7 @@ ClusterTime DataServers::record_heartbeat(ServerId id, const pb::Heartbeat::Requ
     if (server.health == Health::kConnecting || !is_stalled) set_health(server, Health::kUp);
   }
   if (request.is_full() != was_full) notify_observers();
+  if (server.activity.is_saturated()) detect_slow_disk(server);
   // A server with a hung disk cannot acknowledge fences, so its serve_until must be able to pass.
   if (server.health != Health::kDown || !is_stalled) {
     server.serve_until = std::max(server.serve_until, term_.issue_expiry());
@@ -206,6 +210,25 @@ void DataServers::detect_failures() {
   }
 }
 
+void DataServers::detect_slow_disk(DataServer& server) {
+  const LocalTime now = term_.runtime.get_time();
+  if (now < server.slow_until) return;
+  std::vector<const WriteActivity*> others;
+  size_t slow_count = 0;
+  for (const DataServer& other : servers_) {
+    if (now < other.slow_until) ++slow_count;
+    if (other.is_up() && &other != &server) others.push_back(&other.activity);
+  }
+  if (slow_count >= std::max<size_t>(1, servers_.size() / 4) ||
+      !server.activity.is_far_slower_than(others)) {
+    return;
+  }
+  spdlog::warn("data server {} is far slower than the others; written files move away from it",
+               term_.state.get_server(server.id).name());
+  server.slow_until = now + kSlowDuration;
+  notify_observers();
+}
+
 std::optional<ServerId> DataServers::find_server_id(std::string_view name) const {
   const ServerId* id = find_value(ids_by_name_, std::string(name));
   return id == nullptr ? std::nullopt : std::optional(*id);
@@ -233,10 +256,11 @@ std::vector<Candidate> DataServers::get_candidates() const {
   for (const DataServer& server : servers_) {
     if (!server.is_up() || server.report.is_full()) continue;
     if (term_.state.get_server(server.id).is_draining()) continue;
-    candidates.push_back({.server_id = server.id,
-                          .domain_index = server.domain_index,
-                          .free_bytes = server.report.free_bytes(),
-                          .is_suspected = now < server.suspected_until});
+    candidates.push_back(
+        {.server_id = server.id,
+         .domain_index = server.domain_index,
+         .free_bytes = server.report.free_bytes(),
+         .is_suspected = now < std::max(server.suspected_until, server.slow_until)});
   }
   return candidates;
 }

@@ -5,6 +5,7 @@
 
 #include "metadata/placement_selection.h"
 #include "metadata/term.h"
+#include "metadata/write_activity.h"
 #include "protocol/control.pb.h"
 #include "protocol/layout.pb.h"
 #include "rpc/channel.h"
@@ -27,6 +28,8 @@ struct DataServer {
   LocalTime connect_deadline;    // While kConnecting.
   LocalTime last_progress_time;  // The last heartbeat, less its disk stall.
   LocalTime suspected_until;     // A client could not reach it.
+  LocalTime slow_until;          // Its disk was far slower than the others.
+  WriteActivity activity;
   std::string down_reason;
   ClusterTime serve_until = 0;    // The latest that any term has granted.
   pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
@@ -86,6 +89,7 @@ class DataServers {
   void notify_observers();
   Task<> run_failure_detector();
   void detect_failures();
+  void detect_slow_disk(DataServer& server);
 
   Term& term_;
   std::deque<DataServer> servers_;

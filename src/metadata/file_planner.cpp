@@ -26,8 +26,9 @@ Fitness FilePlanner::get_fitness(uint32_t stripe, ServerId server_id) const {
     return is_due ? Fitness::kDown : Fitness::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
-  if ((options_.is_written && rejected_until != nullptr && now_ < *rejected_until) ||
-      tracker_.has_failed(file_.id, stripe, server_id)) {
+  const bool is_avoided =
+      now_ < server.slow_until || (rejected_until != nullptr && now_ < *rejected_until);
+  if ((options_.is_written && is_avoided) || tracker_.has_failed(file_.id, stripe, server_id)) {
     return Fitness::kUnwritable;
   }
   if (server.report.is_full()) {

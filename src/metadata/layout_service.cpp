@@ -223,7 +223,7 @@ Result<pb::LayoutError::Reply> LayoutService::report_error(
   }
   // A reader has the other replicas.
   if (!layout->may_write) return {};
-  RETURN_IF_ERROR(repair_.reject_server(*layout, request.server_id(), request.is_full()));
+  RETURN_IF_ERROR(repair_.reject_server(*layout, request));
   return {};
 }
 

@@ -52,12 +52,19 @@ void Repair::prepare_for_writing(const File& file) {
   if (file.writer_ids.empty()) plan_file(file, {.is_written = true});
 }
 
-Status Repair::reject_server(const Layout& layout, ServerId server_id, bool is_full) {
+Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Request& request) {
+  const ServerId server_id = request.server_id();
+  const bool is_full = request.is_full();
   const File& file = term_.state.files.at(layout.file_id);
   const LocalTime now = term_.runtime.get_time();
   const DataServer& server = servers_.get_server(server_id);
+  if (!is_full &&
+      !(request.is_suspicion() ? reports_.confirm_suspicion(server, now)
+                               : reports_.confirm_failure(server, file, layout.id, now))) {
+    return {};
+  }
   const bool is_known = !server.is_up() || (is_full && server.report.is_full());
-  if (!is_known && (is_full || admit_rejection(layout.client_id, server_id))) {
+  if (!is_known && (is_full || admit_rejection(layout.client_id, request))) {
     LocalTime& rejected_until = hints_[file.id].rejected_until[server_id];
     rejected_until =
         std::max(rejected_until, now + (is_full ? kFullDuration : kUnreachableDuration));
@@ -69,7 +76,8 @@ Status Repair::reject_server(const Layout& layout, ServerId server_id, bool is_f
   return {};
 }
 
-bool Repair::admit_rejection(ClientId client_id, ServerId server_id) {
+bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request& request) {
+  const ServerId server_id = request.server_id();
   auto& rejections = rejections_[client_id];
   if (rejections.contains(server_id)) return true;
   if (rejections.size() >= kMaxRejectionsPerClient) return false;
@@ -78,8 +86,9 @@ bool Repair::admit_rejection(ClientId client_id, ServerId server_id) {
 
   const auto& servers = servers_.get_servers();
   if (now < servers_.get_server(server_id).suspected_until) return true;
-  spdlog::warn("client {} cannot reach data server {}", client_id,
-               term_.state.get_server(server_id).name());
+  spdlog::warn("client {} cannot reach data server {}{}", client_id,
+               term_.state.get_server(server_id).name(),
+               request.is_suspicion() ? ", which receives no writes" : "");
   const size_t suspected_count = std::ranges::count_if(
       servers, [&](const DataServer& server) { return now < server.suspected_until; });
   if (suspected_count < std::max<size_t>(1, servers.size() / 4)) {
@@ -180,6 +189,7 @@ Task<> Repair::plan_backlog() {
     co_await sleep_for(term_.runtime, kBacklogInterval);
     update_copying_files();
     remove_expired_rejections();
+    reports_.remove_expired_reports(term_.runtime.get_time());
     if (backlog_.empty()) co_await refill_backlog();
     size_t stripe_count = 0;
     for (size_t file_count = 0;

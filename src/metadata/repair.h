@@ -3,7 +3,9 @@
 #pragma once
 
 #include "metadata/census.h"
+#include "metadata/failure_reports.h"
 #include "metadata/file_planner.h"
+#include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
@@ -16,7 +18,7 @@ class Repair {
   // Moves a file that is about to get its first writer away from servers that take no writes.
   void prepare_for_writing(const File& file);
   // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
-  Status reject_server(const Layout& layout, ServerId server_id, bool is_full);
+  Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
   // Starts or stops moving replicas after a change of Server::is_draining.
   void handle_drain_change();
 
@@ -36,7 +38,7 @@ class Repair {
   absl::btree_set<ServerId> plan_file(const File& file, FilePlanner::Options options);
   void plan_background_file(const File& file);
   void remove_finished_moves(const File& file);
-  bool admit_rejection(ClientId client_id, ServerId server_id);
+  bool admit_rejection(ClientId client_id, const pb::LayoutError::Request& request);
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
@@ -64,6 +66,7 @@ class Repair {
   std::map<FileId, PlacementHints> hints_;
   // The servers that each client has reported as unreachable, and until when that counts.
   std::map<ClientId, std::map<ServerId, LocalTime>> rejections_;
+  FailureReports reports_;
   TaskScope scope_;
 };
 

@@ -81,6 +81,7 @@ std::string StatusService::describe_problem(const DataServer& server, bool is_dr
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
   if (server.report.is_full()) return "it is full";
+  if (term_.runtime.get_time() < server.slow_until) return "its disk is far slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
   return {};
 }

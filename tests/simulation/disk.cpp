@@ -10,7 +10,7 @@ tl::unexpected<Error> make_not_found_error(const std::string& name) {
 }  // namespace
 
 template <typename T, typename Function>
-Future<Result<T>> SimulatedDisk::start_operation(Function perform) {
+Future<Result<T>> SimulatedDisk::start_operation(Function perform, uint64_t byte_count) {
   Promise<Result<T>> promise(node_);
   const uint64_t id = next_operation_id_++;
   operations_[id] = [promise, perform = std::move(perform)](Outcome outcome) mutable {
@@ -18,9 +18,19 @@ Future<Result<T>> SimulatedDisk::start_operation(Function perform) {
     if (outcome == Outcome::kError) result = make_error(ErrorCode::kIo, "simulated disk error");
     if (outcome != Outcome::kInterrupted) promise.set_value(std::move(result));
   };
-  node_.get_simulator().schedule_event(random_.draw_duration(options_.latency),
-                                       [this, id] { complete_operation(id); });
+  node_.get_simulator().schedule_event(
+      random_.draw_duration(options_.latency) + schedule_transfer(byte_count),
+      [this, id] { complete_operation(id); });
   return promise.get_future();
+}
+
+Duration SimulatedDisk::schedule_transfer(uint64_t byte_count) {
+  if (options_.bytes_per_second == 0 || byte_count == 0) return 0ns;
+  const SimulatedTime now = node_.get_simulator().get_time();
+  transfer_end_time_ =
+      std::max(transfer_end_time_, now) + Duration(1s) * static_cast<int64_t>(byte_count) /
+                                              static_cast<int64_t>(options_.bytes_per_second);
+  return transfer_end_time_ - now;
 }
 
 class SimulatedDisk::SimulatedFile : public DiskFile {
@@ -33,20 +43,24 @@ class SimulatedDisk::SimulatedFile : public DiskFile {
       LEASEFS_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
       LEASEFS_CHECK(buffer.size() % kBlockSize == 0);
     }
+    const uint64_t byte_count = get_total_size(buffers);
     return disk_.start_operation<void>(
         [file = *this, offset, buffers = std::move(buffers)](Outcome outcome) {
           return file.write_blocks(offset, buffers, outcome != Outcome::kSuccess);
-        });
+        },
+        byte_count);
   }
 
   Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
-    return disk_.start_operation<Buffer>([file = *this, offset, length](Outcome) -> Result<Buffer> {
-      const auto& bad_offset = file.disk_.options_.unreadable_offset;
-      if (bad_offset && offset <= *bad_offset && *bad_offset < offset + length) {
-        return make_error(ErrorCode::kIo, "simulated bad sector at offset {}", *bad_offset);
-      }
-      return file.image_->read_range(offset, length);
-    });
+    return disk_.start_operation<Buffer>(
+        [file = *this, offset, length](Outcome) -> Result<Buffer> {
+          const auto& bad_offset = file.disk_.options_.unreadable_offset;
+          if (bad_offset && offset <= *bad_offset && *bad_offset < offset + length) {
+            return make_error(ErrorCode::kIo, "simulated bad sector at offset {}", *bad_offset);
+          }
+          return file.image_->read_range(offset, length);
+        },
+        length);
   }
 
   Future<Status> sync() override {

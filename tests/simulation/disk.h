@@ -12,6 +12,8 @@ struct DiskOptions {
   uint64_t capacity_bytes = 1024 * kGiB;
   // The probability that an operation fails with kIo. A failed write or sync has a partial effect.
   double error_probability = 0;
+  // Reads and writes transfer their bytes one after another at this rate; 0 for no limit.
+  uint64_t bytes_per_second = 0;
   // Reads that include this offset of any file fail with kIo, as for a bad sector.
   std::optional<uint64_t> unreadable_offset;
 };
@@ -71,7 +73,9 @@ class SimulatedDisk : public Disk {
   // After the latency, completes with the result of `perform(outcome)`, which is discarded unless
   // `outcome` is kSuccess.
   template <typename T, typename Function>
-  Future<Result<T>> start_operation(Function perform);
+  Future<Result<T>> start_operation(Function perform, uint64_t byte_count = 0);
+  // Returns how long `byte_count` bytes wait for earlier transfers and their own.
+  Duration schedule_transfer(uint64_t byte_count);
   void complete_operation(uint64_t id);
   void change_directory(DirectoryChange change);
   void sync_directory_changes(uint64_t change_count, double probability);
@@ -88,6 +92,7 @@ class SimulatedDisk : public Disk {
   std::map<uint64_t, absl::AnyInvocable<void(Outcome)>> operations_;
   uint64_t next_operation_id_ = 0;
   uint64_t flipped_bit_count_ = 0;
+  SimulatedTime transfer_end_time_{};
   bool is_hanging_ = false;
   std::vector<uint64_t> hanging_ids_;
 };

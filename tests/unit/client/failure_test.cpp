@@ -116,6 +116,17 @@ TEST_F(FailureTest, UnreachableServerIsReported) {
   expect_close_to_save_bytes();
 }
 
+TEST_F(FailureTest, UnreachableServerIsSuspectedAfterTwoSecondsAndGivenUpAfterFive) {
+  network.set_isolated(get_server(1).node, true);
+  auto sync = start_task(handle->sync());
+  simulator.run_for(2100ms);
+  ASSERT_EQ(metadata.count_requests<pb::LayoutError>(), 1);
+  simulator.run_for(2700ms);
+  EXPECT_TRUE(metadata.get_requests<pb::LayoutError>().back().is_suspicion());
+  simulator.run_for(300ms);
+  EXPECT_FALSE(metadata.get_requests<pb::LayoutError>().back().is_suspicion());
+}
+
 TEST_F(FailureTest, FullServerIsReportedAndReplacedWithoutAnError) {
   get_server(1).failures[pb::Write::ID] = ErrorCode::kNoSpace;
   simulator.run_for(1s);

@@ -265,5 +265,45 @@ TEST_F(RepairTest, RejectedServerKeepsItsReplicasOnceTheFileHasNoWriter) {
   EXPECT_EQ(count_in_sync("/file", victim_), replica_count);
 }
 
+TEST_F(RepairTest, SuspicionCountsOnlyAgainstAServerThatReceivesNoWrites) {
+  pb::LayoutError::Request request;
+  request.set_layout_id(client_.open_file("/file").layout_id());
+  request.set_server_id(victim_.id);
+  request.set_is_suspicion(true);
+  set_copies_finishing(false);
+  for (const uint64_t backlog_bytes : {kMiB, uint64_t{0}}) {
+    victim_.heartbeat.set_backlog_bytes(backlog_bytes);
+    simulator_.run_for(2s);
+    get_value(client_.call<pb::LayoutError>(request));
+    EXPECT_EQ(count_replicas("/file", victim_, pb::REPLICA_RETIRED), backlog_bytes > 0 ? 0 : 2);
+  }
+}
+
+TEST_F(RepairTest, SuspicionsOfManyServersAreOverload) {
+  pb::LayoutError::Request request;
+  request.set_layout_id(client_.open_file("/file").layout_id());
+  request.set_is_suspicion(true);
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_backlog_bytes(kMiB);
+  victim_.heartbeat.set_backlog_bytes(0);
+  simulator_.run_for(2s);
+  for (const FakeDataServer& server : data_servers_ | std::views::reverse) {
+    request.set_server_id(server.id);
+    get_value(client_.call<pb::LayoutError>(request));
+  }
+  EXPECT_EQ(get_placement("/file").epoch, 1);
+}
+
+TEST_F(RepairTest, ServerThatMostWritersReachIsLeftOnlyAfterRepeatedReports) {
+  const pb::Layout layout = client_.open_file("/file");
+  for (int count = 0; count < 2; ++count) add_client().open_file("/file");
+  set_copies_finishing(false);
+  victim_.heartbeat.set_backlog_bytes(kMiB);
+  for (const int retired_count : {0, 0, 2}) {
+    simulator_.run_for(5s);
+    get_value(report_error(layout, victim_, false));
+    EXPECT_EQ(count_replicas("/file", victim_, pb::REPLICA_RETIRED), retired_count);
+  }
+}
+
 }  // namespace
 }  // namespace leasefs::metadata

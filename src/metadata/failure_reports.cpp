@@ -1,0 +1,46 @@
+#include "metadata/failure_reports.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// A server that is cut off from its clients receives no writes.
+constexpr Duration kMinIdleDuration = 1s;
+// Suspicions of more servers than this show overload, not a partition.
+constexpr size_t kMaxSuspectedServerCount = 2;
+// A client that still cannot reach a server repeats its report about every five seconds.
+constexpr Duration kReportMemory = 8s;
+// A server that most writers reach is left only if one of the others has reported it for this long.
+constexpr Duration kMinorityFailureDuration = 8s;
+
+}  // namespace
+
+bool FailureReports::is_cut_off(const DataServer& server) const {
+  return suspicion_times_.size() <= kMaxSuspectedServerCount &&
+         server.activity.get_idle_duration() >= kMinIdleDuration;
+}
+
+bool FailureReports::confirm_suspicion(const DataServer& server, LocalTime now) {
+  suspicion_times_[server.id] = now;
+  return is_cut_off(server);
+}
+
+bool FailureReports::confirm_failure(const DataServer& server, const File& file, LayoutId layout_id,
+                                     LocalTime now) {
+  auto& failures = failures_[{file.id, server.id}];
+  Failure& failure = failures.try_emplace(layout_id, Failure{.first_time = now}).first->second;
+  failure.last_time = now;
+  return is_cut_off(server) || 2 * failures.size() >= file.writer_ids.size() ||
+         now - failure.first_time >= kMinorityFailureDuration;
+}
+
+void FailureReports::remove_expired_reports(LocalTime now) {
+  std::erase_if(suspicion_times_,
+                [&](const auto& entry) { return now - entry.second > kReportMemory; });
+  for (auto& [key, failures] : failures_) {
+    std::erase_if(failures,
+                  [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
+  }
+  std::erase_if(failures_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,41 @@
+// The recent client writes of one data server, as its heartbeats report them.
+#pragma once
+
+#include <span>
+
+#include "common/runtime.h"
+#include "protocol/control.pb.h"
+
+namespace leasefs::metadata {
+
+class WriteActivity {
+ public:
+  void add_heartbeat(const pb::Heartbeat::Request& previous, const pb::Heartbeat::Request& current,
+                     LocalTime now);
+
+  // How long the heartbeats have shown neither a backlog nor a finished write.
+  [[nodiscard]] Duration get_idle_duration() const { return update_time_ - last_active_time_; }
+  // True if writes have been queueing for more than a second.
+  [[nodiscard]] bool is_saturated() const;
+  // True if most of those `others` that wrote a comparable amount needed a fraction of the time.
+  // Latency alone proves nothing: the slowest server collects the queue, however small its lag.
+  [[nodiscard]] bool is_far_slower_than(std::span<const WriteActivity* const> others) const;
+
+ private:
+  // Bytes per second of backlog; infinite before the first write.
+  [[nodiscard]] double get_service_rate() const;
+
+  // Exponential moving averages.
+  double bytes_per_second_ = 0;
+  double utilization_ = 0;
+  // Sums with exponential decay.
+  double served_bytes_ = 0;
+  double service_seconds_ = 0;
+  double pending_busy_seconds_ = 0;  // Since the last heartbeat with progress.
+  LocalTime update_time_;
+  LocalTime last_active_time_;
+  uint64_t backlog_bytes_ = 0;
+  bool has_high_latency_ = false;
+};
+
+}  // namespace leasefs::metadata
