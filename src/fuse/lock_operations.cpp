@@ -138,7 +138,7 @@ Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t
   FileSystem& file_system = request.get_file_system();
   const auto guard = acquire_lock_mutex(handle);
   handle.lock_owners.erase({owner_id});
-  const Status status = set_without_waiting(file_system, handle, make_unlock({owner_id}));
+  Status status = set_without_waiting(file_system, handle, make_unlock({owner_id}));
   for (auto& [owner, state] : handle.lock_owners) {
     // The kernel does not name the kind of a record lock. If the process that set it closes under
     // another owner id, it was F_OFD_SETLK; that close is the last one or precedes the last one.
