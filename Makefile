@@ -7,6 +7,9 @@ CORE_COUNT := $(shell nproc)
 CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 PRODUCT_TARGETS := $(patsubst %/CMakeLists.txt,%/all,$(wildcard src/*/CMakeLists.txt))
 FUZZ_SECONDS ?= 30
+# Each soak run simulates seeds that no earlier run has.
+SOAK_FIRST_SEED ?= $(shell date +%s)000
+SOAK_SEED_COUNT ?= 50000
 
 # Debian's interpreter, which has the packaged modules.
 PYTHON := /usr/bin/python3
@@ -58,6 +61,8 @@ soak: build-all
 	$(BUILD_DIRECTORY)/bin/metadata_test --gtest_also_run_disabled_tests --gtest_filter='*Headroom*'
 	$(PYTEST) --soak tests/cluster tests/history
 	$(PYTHON) spec/check_model.py --large
+	$(BUILD_DIRECTORY)/bin/leasefs_simulate --seed $(SOAK_FIRST_SEED) --count $(SOAK_SEED_COUNT)
+	$(PYTHON) tests/simulation/mutants/run_mutants.py
 
 fuzz:
 	@$(INSTALL_PACKAGES) build test
