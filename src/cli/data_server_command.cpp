@@ -25,6 +25,8 @@ class DataServerCommand {
     settings_.add_size_setting(
         "capacity", options_.capacity_bytes,
         "Upper limit on the stored bytes; by default the file system's size");
+    settings_.add_size_setting("index_memory", options_.index_memory_bytes,
+                               "Upper limit on the memory for extent indexes");
     settings_.add_setting("direct_writes", disk_.use_direct_writes,
                           "Write with O_DIRECT instead of through the page cache");
   }

@@ -1,5 +1,6 @@
 #include "data/client_service.h"
 
+#include "data/index_limits.h"
 #include "protocol/placement.h"
 
 namespace leasefs::data {
@@ -160,7 +161,13 @@ Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   const ReplicaPointer replica =
       server_.replicas.find_or_add_replica({ticket.file_id(), call.request.stripe()});
+  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, true));
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
+  if (!store->has_batch(get_batch_id(batch)) && !check_index_size(server_, *store)) {
+    // Overwritten extents count until the index is built.
+    std::ignore = co_await store->capture_image();
+    CO_RETURN_IF_ERROR(check_index_size(server_, *store));
+  }
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   if (store->has_batch(get_batch_id(batch))) co_return Status();
   CO_RETURN_IF_ERROR(server_.storage.check_space(call.payload.size()));
@@ -201,6 +208,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
   const ReplicaPointer replica =
       server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
+  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, false));
   CO_ASSIGN_OR_RETURN(const StorePointer store,
                       co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
   if (store->get_version() < request.min_version()) {

@@ -21,6 +21,8 @@ struct DataServerOptions {
   std::vector<std::string> metadata_addresses;
   TicketKey ticket_key{};
   uint64_t capacity_bytes = 0;  // 0: whatever the disk has.
+  // For the indexes of the loaded replicas. The default holds about 67 million extents.
+  uint64_t index_memory_bytes = 4 * kGiB;
   // A replica is compacted once it has been idle this long and holds this much garbage.
   Duration compaction_delay = 5s;
   uint64_t compaction_min_garbage_bytes = kMiB;

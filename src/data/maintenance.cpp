@@ -14,8 +14,8 @@ constexpr Duration kMaxMaintenanceDelay = 1min;
 constexpr size_t kMaxRunningMaintenanceCount = 8;
 
 constexpr Duration kUnloadDelay = 1min;
-constexpr uint64_t kMemoryLimitBytes = 384 * kMiB;
-// A replica that is in use stays loaded even above the memory limit, since it would be reloaded.
+constexpr uint64_t kMemoryTargetBytes = 384 * kMiB;
+// A replica that is in use stays loaded even above the target, since it would be reloaded.
 constexpr Duration kMinUnusedTime = 2s;
 constexpr size_t kMaxRunningUnloadCount = 64;
 
@@ -97,14 +97,15 @@ std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
     const ReplicaPointer& replica = replicas.emplace_back(server_.replicas.find_replica(key));
     memory_bytes += replica->get_store()->estimate_memory_bytes();
   }
+  context_.memory_bytes = memory_bytes;
+  const uint64_t target_bytes = std::min(kMemoryTargetBytes, server_.options.index_memory_bytes);
   std::ranges::sort(replicas, {}, &Replica::get_last_use_time);
   const size_t max_count =
       context_.has_many_open_logs() ? ReplicaContext::kMaxOpenLogCount / 2 : replicas.size();
   size_t selected_count = 0;
   for (const ReplicaPointer& replica : replicas) {
     const Duration unused_time = server_.runtime.get_time() - replica->get_last_use_time();
-    const Duration max_unused_time =
-        memory_bytes > kMemoryLimitBytes ? kMinUnusedTime : kUnloadDelay;
+    const Duration max_unused_time = memory_bytes > target_bytes ? kMinUnusedTime : kUnloadDelay;
     if (unused_time < max_unused_time && replicas.size() - selected_count <= max_count) break;
     memory_bytes -= replica->get_store()->estimate_memory_bytes();
     ++selected_count;

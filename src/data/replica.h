@@ -23,6 +23,7 @@ struct ReplicaContext {
   absl::btree_set<ReplicaKey> loaded;
   absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
   absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
+  uint64_t memory_bytes = 0;                 // Of the loaded replicas, as last measured.
   Condition unload_needed;                   // Notified when has_many_open_logs() holds.
   Condition report_urgent;                   // Notified when a report should not wait.
   std::function<void(ReplicaKey)>

@@ -80,6 +80,7 @@ class ReplicaStore {
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
   // Fails with kRetryLater unless the store is clean and still at `change_count`.
   [[nodiscard]] Status check_unchanged(uint64_t change_count) const;
+  [[nodiscard]] uint64_t estimate_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 
  private:

@@ -1,0 +1,15 @@
+// Refuses client requests that would let the extent indexes exhaust the server's memory.
+#pragma once
+
+#include "data/server_context.h"
+
+namespace leasefs::data {
+
+// Fails with kLimitExceeded if `store` may take no further extents.
+Status check_index_size(const ServerContext& server, const ReplicaStore& store);
+
+// Fails with kRetryLater if the request would enlarge or load the index of `replica` while the
+// loaded indexes exceed the limit. A refused request does not keep its replica loaded.
+Status check_total_index_memory(ServerContext& server, const Replica& replica, bool is_write);
+
+}  // namespace leasefs::data
