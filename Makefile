@@ -13,18 +13,19 @@ SOAK_SEED_COUNT ?= 50000
 
 # Debian's interpreter, which has the packaged modules.
 PYTHON := /usr/bin/python3
-PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs \
+PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs LEASEFS_LIBRARY_BUILD=$(CURDIR)/build/release \
 	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS) $(PYTEST_FLAGS)
 # The longest tests come first.
 CLUSTER_TESTS := tests/history tests/cluster tests/formats tests/unit/api
 APPLICATION_TESTS := tests/applications
+export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/support/tsan_suppressions.txt
 INSTALL_PACKAGES := packaging/install-dependencies
 
 find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name '$(name)' -o) -false \))
 CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
 
 .PHONY: build demo test test-unit test-system test-cluster test-applications soak fuzz lint \
-	format package build-all clean
+	format package build-all release-libraries clean
 .NOTPARALLEL:
 
 build:
@@ -38,6 +39,12 @@ build-all:
 	cmake --preset $(PRESET) --log-level=WARNING
 	cmake --build --preset $(PRESET)
 
+# Tests load the libraries into programs without a sanitizer runtime, such as Python.
+release-libraries:
+ifneq ($(PRESET),release)
+	$(MAKE) PRESET=release build
+endif
+
 demo: build
 	@packaging/run-demo $(BUILD_DIRECTORY)/bin/leasefs
 
@@ -48,16 +55,16 @@ test-unit: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
 
 # Both of the following in one run, so that the short tests overlap the long ones.
-test-system: build-all
+test-system: build-all release-libraries
 	$(PYTEST) $(CLUSTER_TESTS) $(APPLICATION_TESTS)
 
-test-cluster: build-all
+test-cluster: build-all release-libraries
 	$(PYTEST) $(CLUSTER_TESTS)
 
-test-applications: build-all
+test-applications: build-all release-libraries
 	$(PYTEST) $(APPLICATION_TESTS)
 
-soak: build-all
+soak: build-all release-libraries
 	$(BUILD_DIRECTORY)/bin/metadata_test --gtest_also_run_disabled_tests --gtest_filter='*Headroom*'
 	$(PYTEST) --soak tests/cluster tests/history
 	$(PYTHON) spec/check_model.py --large

@@ -6,9 +6,8 @@ import subprocess
 
 import pytest
 
-from support.build import BINARY, REPOSITORY
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY, REPOSITORY
 
-BUILD_DIRECTORY = BINARY.parents[1]
 COMPILERS = {"c": ("clang-19", "-std=c99"), "cpp": ("clang++-19", "-std=c++17")}
 MAIN_FUNCTION = "int main(void) { return leasefs_get_version()[0] == 0; }\n"
 CMAKE_PROJECT = """
@@ -37,7 +36,8 @@ def write_documented_example(directory, language):
 @pytest.fixture
 def prefix(work_directory):
     """An installation that was moved after it was made."""
-    run_command("cmake", "--install", BUILD_DIRECTORY / "src/api", "--prefix", work_directory / "a")
+    run_command("cmake", "--install", LIBRARY_BUILD_DIRECTORY / "src/api",
+                "--prefix", work_directory / "a")
     return (work_directory / "a").rename(work_directory / "prefix")
 
 
@@ -48,7 +48,8 @@ def test_library_on_a_cluster(cluster):
 def test_exported_symbols_are_the_declared_functions():
     header = (REPOSITORY / "include/leasefs/leasefs.h").read_text()
     symbols = run_command("nm", "--dynamic", "--defined-only", "--just-symbols",
-                          "--without-symbol-versions", BUILD_DIRECTORY / "lib/libleasefs.so")
+                          "--without-symbol-versions",
+                          LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so")
     declared = set(re.findall(r"^LEASEFS_API .*?(\w+)\(", header, re.MULTILINE))
     assert set(symbols.split()) - {"LEASEFS_0"} == declared
 
