@@ -53,6 +53,9 @@ All 28 scripted scenarios passed on their first run. The random runs found these
 | Client | An OPEN waited for the recall of the orphan of an earlier OPEN, which waited for the OPEN | 1 of 4,000 |
 | Client | One slow clock probe left the interval wider than the lease, and nothing probed again | 1 of 2,000 |
 | Client | A waiting lock request got EBADF after a revocation | 4 of 15,000 |
+| Client | An OPEN with `O_TRUNC` whose reply was lost was repeated after the lease expired, and truncated twice | 1 of 60,000 |
+| Client | A read remembered a replica as corrupt after its repair, and failed | 1 of 20,000 |
+| Metadata | A client's report of an unreachable server took a replica from an idle file a minute later | 1 of 20,000 |
 | RPC | A running callback kept the channel of a destroyed metadata link open; its close callback then used freed memory | 1 of 19,000 |
 
 ## Wrong guesses

@@ -110,7 +110,13 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   do {
     CO_ASSIGN_OR_RETURN(lease, get_lease());
     reply = co_await lease->call<pb::Open>(request);
-  } while (has_error(reply, ErrorCode::kExpired));
+    if (has_error(reply, ErrorCode::kBadStateid) && (request.truncate() || request.must_create())) {
+      // Repeating it would discard what others have written since, or find its own file.
+      co_return make_error(ErrorCode::kIo,
+                           "the file was created or truncated, but the handle was revoked: {}",
+                           reply.error().message);
+    }
+  } while (!reply && Layout::is_revocation(reply.error()));
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
 
   const FileId file_id = reply->attributes().file_id();

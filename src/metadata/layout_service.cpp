@@ -47,6 +47,10 @@ Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
   LayoutId layout_id = caller.outcome.value_or(0);
   if (!caller.outcome) {
     CO_ASSIGN_OR_RETURN(layout_id, co_await open_layout(caller, request));
+  } else if (term_.state.find_layout(layout_id) == nullptr) {
+    // kExpired would tell the client that the request had no effect.
+    co_return make_error(ErrorCode::kBadStateid, "layout {} ended before its OPEN was answered",
+                         layout_id);
   }
   CO_ASSIGN_OR_RETURN(pb::Open::Reply reply,
                       encoder_.make_layout_reply<pb::Open::Reply>(caller, layout_id, 0));

@@ -21,6 +21,23 @@ TEST_F(CommitScenario, CommitWithAnOldPlacementIsConfirmedAgainAndSucceeds) {
   EXPECT_EQ(read_file(), "data");
 }
 
+TEST_F(CommitScenario, TruncatingOpenWithALostReplyIsNotRepeatedAfterExpiry) {
+  Client& writer = add_client();
+  Client& truncator = connect_client();
+  hold_frames<pb::Open>(truncator, FrameKind::kReply);
+  auto open = start_task(open_file(truncator, pb::IOMODE_WRITE, /*truncates=*/true));
+  stop_holding_frames();
+  set_blocked_from_metadata_servers(truncator.machine, true);
+  cluster.get_network().break_connections(truncator.machine.get_node());
+  simulator.run_for(kLease + 2s);
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
+  ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
+
+  set_blocked_from_metadata_servers(truncator.machine, false);
+  EXPECT_THAT(run_task(std::move(open)), fails_with(ErrorCode::kIo));
+  EXPECT_EQ(read_file(), "data");
+}
+
 TEST_F(CommitScenario, CommitDoesNotCountAnAcknowledgementFromAWipedDisk) {
   Client& writer = add_client();
   ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());

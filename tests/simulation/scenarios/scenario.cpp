@@ -36,9 +36,10 @@ Scenario::Client& Scenario::connect_client() {
   return clients_.emplace_back(Client{machine});
 }
 
-Task<Status> Scenario::open_file(Client& client, pb::Iomode iomode) {
+Task<Status> Scenario::open_file(Client& client, pb::Iomode iomode, bool truncates) {
   pb::Open::Request request = make_open_request(kPath, true);
   request.set_iomode(iomode);
+  request.set_truncate(truncates);
   CO_ASSIGN_OR_RETURN(client.file, co_await RecordedFile::open_file(
                                        {recorder, *client.machine.get_session()}, request));
   co_return {};

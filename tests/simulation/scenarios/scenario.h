@@ -41,7 +41,8 @@ class Scenario : public testing::Test {
   void TearDown() override;
 
   Client& connect_client();
-  Task<Status> open_file(Client& client, pb::Iomode iomode = pb::IOMODE_WRITE);
+  Task<Status> open_file(Client& client, pb::Iomode iomode = pb::IOMODE_WRITE,
+                         bool truncates = false);
   // Connects a client and opens the file for writing, with `iomode` as its first segment.
   Client& add_client(pb::Iomode iomode = pb::IOMODE_WRITE);
   // Starts `task` and runs the simulator for `duration`.
