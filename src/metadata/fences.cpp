@@ -59,6 +59,12 @@ Task<> Fences::wait_until_complete(uint64_t fence_id) {
   while (!is_complete(fence_id)) co_await completed_.wait();
 }
 
+Task<> Fences::wait_for_eviction(ClientId client_id) {
+  const auto& fences = term_.state.fences;
+  const auto fence = std::ranges::find(fences, client_id, &stored::Fence::client_id);
+  if (fence != fences.end()) co_await wait_until_complete(fence->fence_id());
+}
+
 uint64_t Fences::get_last_id() const {
   return term_.state.fences.empty() ? 0 : term_.state.fences.back().fence_id();
 }

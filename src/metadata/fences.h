@@ -22,6 +22,8 @@ class Fences {
   // True once no data server admits a ticket that the fence covers.
   [[nodiscard]] bool is_complete(uint64_t fence_id) const { return fence_id <= complete_id_; }
   Task<> wait_until_complete(uint64_t fence_id);
+  // Returns once the fence of the client, if it has been evicted, is complete.
+  Task<> wait_for_eviction(ClientId client_id);
 
  private:
   struct Delivery {

@@ -20,6 +20,8 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
     recalls.push_back(recall_file(Demand::for_recall(file_id, range, request.client_id()), reply));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_all(term_.runtime, std::move(recalls)));
+  // An eviction removes the client's layouts before their tickets are fenced.
+  if (request.client_id() != 0) co_await fences_.wait_for_eviction(request.client_id());
   co_return reply;
 }
 

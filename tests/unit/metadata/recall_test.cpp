@@ -198,6 +198,20 @@ TEST_F(RecallTest, OperatorRecallAndEvictionReplyAfterTheirFences) {
   EXPECT_EQ(data_servers_[1].fences.size(), 2);
 }
 
+TEST_F(RecallTest, RecallOfAnEvictedClientWaitsForItsFence) {
+  acquire_first_exclusive();
+  data_servers_[0].acknowledges_fences = false;
+  pb::Evict::Request eviction;
+  eviction.set_client_id(first_.id);
+  ASSERT_TRUE(is_blocked(operator_->start_call<pb::Evict>(eviction)));
+  pb::Recall::Request request;
+  request.set_client_id(first_.id);
+  const auto recall = operator_->start_call<pb::Recall>(request);
+  EXPECT_TRUE(is_blocked(recall));
+  data_servers_[0].acknowledges_fences = true;
+  EXPECT_FALSE(is_blocked(recall));
+}
+
 TEST_F(RecallTest, SyncReadsShareOnlyRoundsThatStartAfterTheirArrival) {
   first_.open_file("/file");
   first_.answers_flushes = false;
