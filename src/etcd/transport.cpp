@@ -1,5 +1,6 @@
 #include "etcd/transport.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 
@@ -63,6 +64,8 @@ class Transport::Implementation {
   Implementation(RealRuntime& runtime, const std::vector<std::string>& addresses,
                  const Credentials& credentials)
       : runtime_(runtime) {
+    // Debian builds Abseil with lock-order checks, which take a global lock for each mutex of gRPC.
+    absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
     for (const std::string& address : addresses) {
       stubs_.emplace_back(create_channel(address, credentials));
     }
