@@ -80,6 +80,11 @@ void CombiningLock::stop() {
   dedicated_thread_.join();
 }
 
+std::vector<Callback> CombiningLock::take_deferred() {
+  ++slice_number_;
+  return std::exchange(deferred_, {});
+}
+
 void CombiningLock::spin_while_locked() const {
   for (int count = 0; count < kSpinCount && is_locked_.load(std::memory_order_relaxed); ++count) {
     pause_processor();
@@ -134,7 +139,7 @@ bool CombiningLock::run_slice() {
       if (batch_.empty()) batch_.swap(queue_);
       is_released = batch_.empty() && urgent_sections.empty();
       if (is_released) {
-        deferred.swap(deferred_);
+        deferred = take_deferred();
         is_locked_.store(false, std::memory_order_relaxed);
         break;
       }
@@ -146,7 +151,7 @@ bool CombiningLock::run_slice() {
       batch_.pop_front();
     }
     if (std::chrono::steady_clock::now() >= *deadline) {
-      deferred.swap(deferred_);
+      deferred = take_deferred();
       break;
     }
   }

@@ -49,10 +49,12 @@ class CombiningLock {
   // Called under the lock. Runs `callback` soon, after the lock is released unless sections are
   // queued. For wakeups and other system calls.
   void defer(Callback callback) { deferred_.push_back(std::move(callback)); }
+  // Called under the lock. Changes whenever the deferred callbacks are taken to be run.
+  [[nodiscard]] uint64_t get_slice_number() const { return slice_number_; }
   // Runs the queued sections and joins the dedicated thread. The lock remains usable.
   void stop();
   // Destroys the deferred callbacks. Returns false if there were none.
-  bool discard_deferred() { return !std::exchange(deferred_, {}).empty(); }
+  bool discard_deferred() { return !take_deferred().empty(); }
 
  private:
   // Spins briefly before it sleeps.
@@ -70,6 +72,7 @@ class CombiningLock {
     ThreadSignal* completion = nullptr;
   };
 
+  std::vector<Callback> take_deferred();
   void spin_while_locked() const;
   // Returns true if the caller has acquired the lock. Otherwise queues `section` and, if it is
   // urgent or the queue is full, waits until it has run.
@@ -85,6 +88,7 @@ class CombiningLock {
   // Guarded by the lock.
   std::deque<QueuedSection> batch_;  // Taken from `queue_`.
   std::vector<Callback> deferred_;
+  uint64_t slice_number_ = 1;
   bool is_stopped_ = false;
 
   alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next four members.

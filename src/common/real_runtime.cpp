@@ -1,6 +1,7 @@
 #include "common/real_runtime.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -20,6 +21,13 @@ constexpr Duration kMaxTimerSlack = 10ms;
 struct ParallelJob {
   Callback work;
   Callback on_done;
+};
+
+// The callbacks for one I/O thread. `callbacks` is valid only during the lock's slice
+// `slice_number`.
+struct IoBatch {
+  uint64_t slice_number = 0;
+  std::vector<Callback>* callbacks = nullptr;
 };
 
 // An application thread inside run_task(). While it waits, it serves as a worker for parallel jobs.
@@ -97,6 +105,20 @@ class RealRuntime::Implementation {
   void cancel_timer(TimerId id) { const auto destroyed_after_removal = timers_.extract(id); }
 
   CombiningLock& get_lock() { return lock_; }
+
+  void post_to_io_thread(asio::io_context& context, Callback callback) {
+    IoBatch& batch = io_batches_[&context];
+    if (std::exchange(batch.slice_number, lock_.get_slice_number()) != lock_.get_slice_number()) {
+      auto callbacks = std::make_unique<std::vector<Callback>>();
+      batch.callbacks = callbacks.get();
+      lock_.defer([&context, callbacks = std::move(callbacks)]() mutable {
+        asio::post(context, [callbacks = std::move(callbacks)] {
+          for (Callback& next : *callbacks) std::exchange(next, nullptr)();
+        });
+      });
+    }
+    batch.callbacks->push_back(std::move(callback));
+  }
 
   void block_on(Task<> task) {
     BlockedThread self;
@@ -196,6 +218,7 @@ class RealRuntime::Implementation {
   // Guarded by `lock_`, up to `blocked_tasks_`.
   std::deque<Callback> ready_;
   std::vector<ParallelJob> jobs_;
+  absl::flat_hash_map<asio::io_context*, IoBatch> io_batches_;
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_number_ = 0;
   LocalTime armed_time_ = LocalTime::max();
@@ -252,8 +275,8 @@ void RealRuntime::submit_callback(Callback callback) {
   implementation_->get_lock().submit(std::move(callback));
 }
 
-void RealRuntime::defer_system_call(Callback callback) {
-  implementation_->get_lock().defer(std::move(callback));
+void RealRuntime::post_to_io_thread(asio::io_context& context, Callback callback) {
+  implementation_->post_to_io_thread(context, std::move(callback));
 }
 
 void RealRuntime::block_on(Task<> task) {

@@ -30,9 +30,9 @@ class RealRuntime final : public Runtime {
   void post_parallel(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId id) override;
-  // Runs `callback` soon after the current one, if possible outside the mutex. It must be
-  // thread-safe and must not block.
-  void defer_system_call(Callback callback);
+  // Runs `callback` on the thread of `context`, outside the mutex. The callbacks of one burst share
+  // one wakeup.
+  void post_to_io_thread(asio::io_context& context, Callback callback);
 
   // The following methods are thread-safe and must not be called from a callback or task.
 

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/connect.hpp>
+#include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
@@ -51,6 +52,7 @@ std::string format_endpoint(const tcp::endpoint& endpoint) {
 
 TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::socket socket)
     : environment_(std::move(environment)),
+      io_context_(socket.get_executor().target<asio::io_context::executor_type>()->context()),
       socket_(std::move(socket)),
       stall_timer_(socket_.get_executor()),
       decoder_(std::bind_front(&TcpStream::allocate_payload, this)) {}
@@ -77,9 +79,10 @@ void TcpStream::post_to_io_thread(Function function) {
              });
 }
 
-void TcpStream::defer_to_io_thread(void (TcpStream::*method)()) {
-  environment_->runtime.defer_system_call([self = shared_from_this(), method] {
-    self->post_to_io_thread([stream = self.get(), method] { (stream->*method)(); });
+template <void (TcpStream::*method)()>
+void TcpStream::defer_to_io_thread() {
+  environment_->runtime.post_to_io_thread(io_context_, [self = shared_from_this()] {
+    if (!self->is_closed_) (self.get()->*method)();
   });
 }
 
@@ -286,7 +289,7 @@ void TcpStream::send_frame(Frame frame) {
     });
   }
   queued_frames_.push_back({std::move(frame)});
-  if (!std::exchange(is_flushing_, true)) defer_to_io_thread(&TcpStream::flush_frames);
+  if (!std::exchange(is_flushing_, true)) defer_to_io_thread<&TcpStream::flush_frames>();
 }
 
 void TcpStream::flush_frames() {
@@ -329,7 +332,7 @@ void TcpStream::send_bytes() {
 
 void TcpStream::detach() {
   is_detached_ = true;
-  defer_to_io_thread(&TcpStream::close_socket);
+  defer_to_io_thread<&TcpStream::close_socket>();
 }
 
 void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {

@@ -52,7 +52,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   template <typename Function>
   void post_to_io_thread(Function function);
   // Under the mutex: wakes the I/O thread later, once for all frames of a burst.
-  void defer_to_io_thread(void (TcpStream::*method)());
+  template <void (TcpStream::*method)()>
+  void defer_to_io_thread();
 
   void connect_socket();
   void send_hello();
@@ -75,6 +76,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void close_socket();
 
   const std::shared_ptr<const TcpEnvironment> environment_;
+  asio::io_context& io_context_;
   Peer peer_;
 
   // Guarded by the runtime's mutex.
