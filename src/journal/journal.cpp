@@ -130,6 +130,10 @@ Task<> Journal::wait_until_durable() {
   return implementation_->get_leader().wait_until_durable();
 }
 
+void Journal::run_when_durable(Callback callback) {
+  implementation_->get_leader().run_when_durable(std::move(callback));
+}
+
 uint64_t Journal::get_pending_bytes() const {
   return implementation_->get_leader().get_pending_bytes();
 }

@@ -59,6 +59,8 @@ class Journal {
   // in FIFO order, and never after end_term().
   Task<> wait_until_durable();
 
+  // Invokes `callback` when wait_until_durable() would complete, in one order with its waiters.
+  void run_when_durable(Callback callback);
   // The size of the records that are not stored yet, for overload control.
   [[nodiscard]] uint64_t get_pending_bytes() const;
 

@@ -55,11 +55,18 @@ void Leader::append_record(std::string record) {
 }
 
 Task<> Leader::wait_until_durable() {
-  Barrier barrier{appended_record_count_, runtime_.get_time()};
-  if (barriers_.empty() && is_satisfied(barrier)) co_return;
-  barrier.waiter = std::make_shared<internal::Waiter>();
-  barriers_.push_back(barrier);
-  co_await internal::WaitAwaiter(runtime_, barrier.waiter, kNoTimeout);
+  const auto waiter = std::make_shared<internal::Waiter>();
+  run_when_durable([waiter] {
+    waiter->is_notified = true;
+    waiter->resume();
+  });
+  co_await internal::WaitAwaiter(runtime_, waiter, kNoTimeout);
+}
+
+void Leader::run_when_durable(Callback callback) {
+  Barrier barrier{appended_record_count_, runtime_.get_time(), std::move(callback)};
+  if (barriers_.empty() && is_satisfied(barrier)) return barrier.on_satisfied();
+  barriers_.push_back(std::move(barrier));
 }
 
 // An entry ends where a captured state does, so that the snapshot matches the entry's index.
@@ -134,9 +141,9 @@ Task<> Leader::resume_waiters() {
   while (true) {
     co_await entry_stored_.wait();
     while (!barriers_.empty() && is_satisfied(barriers_.front())) {
-      std::shared_ptr<internal::Waiter> waiter = std::move(barriers_.front().waiter);
+      Callback callback = std::move(barriers_.front().on_satisfied);
       barriers_.pop_front();
-      waiter->resume();
+      callback();
     }
   }
 }

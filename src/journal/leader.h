@@ -24,6 +24,7 @@ class Leader {
   // See Journal.
   void append_record(std::string record);
   Task<> wait_until_durable();
+  void run_when_durable(Callback callback);
   [[nodiscard]] uint64_t get_pending_bytes() const { return pending_bytes_; }
 
  private:
@@ -31,7 +32,7 @@ class Leader {
   struct Barrier {
     uint64_t record_count;
     LocalTime call_time;
-    std::shared_ptr<internal::Waiter> waiter;
+    Callback on_satisfied;
   };
   // The state after `record_count` records, which must be stored before the snapshot is.
   struct CapturedState {

@@ -30,16 +30,28 @@ ActiveService::ActiveService(Runtime& runtime, journal::Journal& journal, State&
 template <typename M, typename Service, typename Function>
 void ActiveService::add_handler(Policy policy, Service& service, Function function) {
   prometheus::Histogram& durations = term_.metrics.get_request_histogram(M::descriptor()->name());
-  dispatcher_.add_handler<M>(policy.role, [=, this, &service, &durations](rpc::Call<M> call) {
-    return serve_call<M>(std::move(call), policy, service, function, durations);
+  dispatcher_.add_handler<M>(
+      policy.role,
+      [=, this, &service](rpc::Call<M> call) {
+        return serve_call<M>(std::move(call), policy, service, function);
+      },
+      [this, &durations](rpc::PendingReply reply) {
+        send_when_durable(std::move(reply), durations);
+      });
+}
+
+void ActiveService::send_when_durable(rpc::PendingReply reply, prometheus::Histogram& durations) {
+  ++pending_reply_count_;
+  term_.run_when_durable([this, &durations, reply = std::move(reply)]() mutable {
+    --pending_reply_count_;
+    durations.Observe(convert_to_seconds(term_.runtime.get_time() - reply.request_time));
+    std::move(reply).send();
   });
 }
 
 template <typename M, typename Service, typename Function>
 Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Policy policy,
-                                                         Service& service, Function function,
-                                                         prometheus::Histogram& durations) {
-  const LocalTime start_time = term_.runtime.get_time();
+                                                         Service& service, Function function) {
   const Result<Caller> caller =
       admit_request(std::move(call.channel), get_context(call.request), policy);
   Result<typename M::Reply> reply;
@@ -54,9 +66,6 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     }
     sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   }
-  // Errors reveal state too.
-  co_await term_.wait_until_durable();
-  durations.Observe(convert_to_seconds(term_.runtime.get_time() - start_time));
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   co_return rpc::Response<M>(std::move(*reply));
 }
@@ -65,7 +74,7 @@ Result<Caller> ActiveService::admit_request(rpc::ChannelPointer channel,
                                             const pb::RequestContext& context, Policy policy) {
   if (policy.is_refused_under_overload &&
       (term_.get_pending_bytes() > kMaxPendingJournalBytes ||
-       dispatcher_.get_running_count() > kMaxRunningRequestCount)) {
+       dispatcher_.get_running_count() + pending_reply_count_ > kMaxRunningRequestCount)) {
     term_.metrics.overload_refusals.Increment();
     return make_error(ErrorCode::kRetryLater, "metadata server {} is overloaded",
                       term_.options.name);

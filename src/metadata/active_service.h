@@ -39,12 +39,15 @@ class ActiveService {
   void add_handler(Policy policy, Service& service, Function function);
   template <typename M, typename Service, typename Function>
   Task<Result<rpc::Response<M>>> serve_call(rpc::Call<M> call, Policy policy, Service& service,
-                                            Function function, prometheus::Histogram& durations);
+                                            Function function);
+  // Errors reveal state too, so every reply passes through here.
+  void send_when_durable(rpc::PendingReply reply, prometheus::Histogram& durations);
   Result<Caller> admit_request(rpc::ChannelPointer channel, const pb::RequestContext& context,
                                Policy policy);
   Task<> run_maintenance();
 
   rpc::Dispatcher& dispatcher_;
+  size_t pending_reply_count_ = 0;
   Term term_;
   Sessions sessions_{term_};
   DataServers servers_{term_};

@@ -14,8 +14,7 @@ class LayoutEncoder {
   // Sets everything but the placement and the view.
   void encode_state(const Layout& layout, pb::Layout& message);
   // Adds the result of encode_state() to `lease` in serialized form, so only the receiver sees it
-  // in layouts(). Thousands of replies are sent in one callback when a journal entry is durable,
-  // and must not delay the next entry by serializing and destroying a message per layout.
+  // in layouts().
   void append_state(const Layout& layout, pb::Lease& lease);
   // Also adds the view, and the placement unless `known_epoch` is the current one. Both are in
   // serialized form.

@@ -20,6 +20,7 @@ class Term {
   void write_record(stored::Record record);
   void write_settings(const stored::Settings& settings);
   Task<> wait_until_durable() { return journal_.wait_until_durable(); }
+  void run_when_durable(Callback callback) { journal_.run_when_durable(std::move(callback)); }
   [[nodiscard]] uint64_t get_pending_bytes() const { return journal_.get_pending_bytes(); }
   // `observer` is called after each record and must not write one.
   void add_observer(std::function<void(const Effects&)> observer) {

@@ -84,20 +84,32 @@ void Channel::send_request(uint16_t method, const google::protobuf::MessageLite&
   connection_->send(std::move(frame));
 }
 
-void Channel::send_reply(uint64_t call_id, const google::protobuf::MessageLite& reply,
-                         BufferList payload) {
+Frame Channel::encode_reply(uint64_t call_id, const google::protobuf::MessageLite& reply,
+                            BufferList payload) {
   Frame frame{FrameKind::kReply, 0, call_id, reply.SerializeAsString(), std::move(payload)};
-  if (Status status = check_frame_size(frame); !status) return send_error(call_id, status.error());
+  if (Status status = check_frame_size(frame); !status)
+    return encode_error(call_id, status.error());
+  return frame;
+}
+
+Frame Channel::encode_error(uint64_t call_id, const Error& error) {
+  pb::ErrorReply reply;
+  reply.set_code(static_cast<uint32_t>(error.code));
+  reply.set_message(error.message);
+  return {FrameKind::kError, 0, call_id, reply.SerializeAsString()};
+}
+
+void Channel::send_reply(Frame frame) {
   --running_request_count_;
   if (is_open()) connection_->send(std::move(frame));
 }
 
 void Channel::send_error(uint64_t call_id, const Error& error) {
-  pb::ErrorReply reply;
-  reply.set_code(static_cast<uint32_t>(error.code));
-  reply.set_message(error.message);
-  --running_request_count_;
-  if (is_open()) connection_->send({FrameKind::kError, 0, call_id, reply.SerializeAsString()});
+  send_reply(encode_error(call_id, error));
+}
+
+void PendingReply::send() && {
+  channel->send_reply(std::move(frame));
 }
 
 void Channel::receive_frame(Frame frame) {

@@ -35,6 +35,20 @@ struct Call {
   ChannelPointer channel;
 };
 
+// The serialized reply to one request.
+struct PendingReply {
+  ChannelPointer channel;
+  Frame frame;
+  LocalTime request_time;
+
+  // Must be called at most once.
+  void send() &&;
+};
+
+// Decides when a reply is sent. It is invoked straight after the handler has returned. Unlike a
+// handler that waits, a reply that waits here keeps no request, messages or coroutine frames.
+using ReplyGate = std::function<void(PendingReply)>;
+
 // The request handlers of one endpoint. A handler runs to completion even if its channel closes,
 // and is cancelled only when the Dispatcher is destroyed. Channels that outlive it refuse requests.
 class Dispatcher {
@@ -42,11 +56,13 @@ class Dispatcher {
   template <typename M>
   using Handler = std::function<Task<Result<Response<M>>>(Call<M>)>;
 
-  // Registers `handler` for peers with at least `role`.
+  // Registers `handler` for peers with at least `role`. Without a `gate`, replies are sent at once.
   template <typename M>
-  void add_handler(Role role, Handler<M> handler) {
-    add_entry(M::ID, {role, [handler = std::move(handler)](ChannelPointer channel, Frame frame) {
-                        return serve_request<M>(handler, std::move(channel), std::move(frame));
+  void add_handler(Role role, Handler<M> handler, ReplyGate gate = {}) {
+    add_entry(M::ID, {role, [handler = std::move(handler), gate = std::move(gate)](
+                                ChannelPointer channel, Frame frame) {
+                        return serve_request<M>(handler, gate, std::move(channel),
+                                                std::move(frame));
                       }});
   }
 
@@ -67,7 +83,8 @@ class Dispatcher {
   };
 
   template <typename M>
-  static Task<> serve_request(const Handler<M>& handler, ChannelPointer channel, Frame frame);
+  static Task<> serve_request(const Handler<M>& handler, const ReplyGate& gate,
+                              ChannelPointer channel, Frame frame);
   void add_entry(uint16_t method, Entry entry) {
     LEASEFS_CHECK(entries_.emplace(method, std::move(entry)).second);
   }
@@ -124,6 +141,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
  private:
   friend class Dispatcher;
+  friend struct PendingReply;
   using ReplyCallback = absl::AnyInvocable<void(Result<Frame>)>;
   struct PendingCall {
     ReplyCallback on_reply;
@@ -143,7 +161,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void send_request(uint16_t method, const google::protobuf::MessageLite& request,
                     BufferList payload, Duration timeout, ReplyCallback on_reply);
-  void send_reply(uint64_t call_id, const google::protobuf::MessageLite& reply, BufferList payload);
+  static Frame encode_reply(uint64_t call_id, const google::protobuf::MessageLite& reply,
+                            BufferList payload);
+  static Frame encode_error(uint64_t call_id, const Error& error);
+  void send_reply(Frame frame);
   void send_error(uint64_t call_id, const Error& error);
   void receive_frame(Frame frame);
   void dispatch_request(Frame frame);
@@ -166,7 +187,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
 };
 
 template <typename M>
-Task<> Dispatcher::serve_request(const Handler<M>& handler, ChannelPointer channel, Frame frame) {
+Task<> Dispatcher::serve_request(const Handler<M>& handler, const ReplyGate& gate,
+                                 ChannelPointer channel, Frame frame) {
+  const LocalTime request_time = channel->get_last_receive_time();
   Call<M> call{.channel = channel};
   if (!call.request.ParseFromString(frame.body)) {
     channel->send_error(frame.call_id, {ErrorCode::kInvalidArgument,
@@ -175,10 +198,15 @@ Task<> Dispatcher::serve_request(const Handler<M>& handler, ChannelPointer chann
   }
   if (!frame.payload.empty()) call.payload = std::move(frame.payload.front());
   Result<Response<M>> response = co_await handler(std::move(call));
-  if (response) {
-    channel->send_reply(frame.call_id, response->reply, std::move(response->payload));
+  PendingReply reply{
+      std::move(channel),
+      response ? Channel::encode_reply(frame.call_id, response->reply, std::move(response->payload))
+               : Channel::encode_error(frame.call_id, response.error()),
+      request_time};
+  if (gate) {
+    gate(std::move(reply));
   } else {
-    channel->send_error(frame.call_id, response.error());
+    std::move(reply).send();
   }
 }
 
