@@ -1,6 +1,7 @@
 # The entry points for building, testing and packaging. See CONTRIBUTING.md.
 
 PRESET ?= release
+PREFIX ?= /usr/local
 BUILD_DIRECTORY := build/$(PRESET)
 CORE_COUNT := $(shell nproc)
 # Each cluster test runs about a dozen server processes.
@@ -25,7 +26,7 @@ find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name 
 CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
 
 .PHONY: build demo test test-unit test-system test-cluster test-applications soak fuzz lint \
-	format package build-all release-libraries clean
+	format install package build-all release-libraries clean
 .NOTPARALLEL:
 
 build:
@@ -88,6 +89,9 @@ lint: build-all
 format:
 	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 -i $(CXX_FILES)
+
+install: build
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip
 
 package: build
 	@$(INSTALL_PACKAGES) package
