@@ -60,3 +60,12 @@ ratios mean anything.
 
 Only the first row is outside the noise. The change also gives `fsync` its POSIX meaning, the whole
 file, on one machine.
+
+## A stale size after a delegated write
+
+`check_size_while_local_writers_extend` failed once with preload: `SEEK_END` missed the caller's own write.
+Another process's `stat` had computed its size before that write, and the kernel applied it during the
+seek's GETATTR, which it therefore discarded. A write through FUSE makes the kernel discard the older
+reply instead; a delegated write below the raised size told it nothing. The first write after each size
+query now announces itself, and the mount invalidates the attributes.
+`check_seek_to_the_end_while_stat_replies_are_in_flight` failed in one of three runs without that.

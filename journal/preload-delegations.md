@@ -53,13 +53,30 @@ the descriptor) must still see its writes, and must commit them where the mount 
   intercepted, and falling back to FUSE is silent. The client count in `leasefs status` shows whether
   a run really bypasses the mount.
 
-## Open: throughput against FUSE
+## Throughput against FUSE and the library
 
-With 32 short-lived writers on 8 mounts, 1.5 GiB on tmpfs and a load average of 400 to 600, preload
-was no faster than FUSE (segmented 1,201, 771, 884 MiB/s against 1,224, 1,101, 1,151; strided 905,
-418, 608 against 868, 530, 879). A threshold of 0 and a 24 MiB write buffer changed nothing beyond the
-noise. In the profile, scheduling takes 20% and the first touch of each process's buffers 10%; the
-mounts reuse theirs. This needs a quiet machine.
+Preload was no faster than FUSE, and I looked for a cost of its own. It has little: on an overloaded
+machine the library is no faster than FUSE either. 8 data servers on tmpfs, 32 writers, 16 cores, load
+average about 80, three alternating runs:
+
+| | Library | Preload | FUSE |
+| --- | --- | --- | --- |
+| Strided write, 1 GiB, MiB/s | 648, 683, 981 | 692, 739, 745 | 979, 1,026, 1,396 |
+| CPU of clients and mounts, write and read, s | 7.6, 7.6, 8.6 | 9.0, 9.8, 10.4 | 7.7, 9.2, 8.6 |
+| Segmented write, 2 GiB, MiB/s | not run | 872, 1,098, 1,015 | 1,008, 1,107, 1,187 |
+| CPU of clients and mounts per GiB, s | not run | 2.8, 2.8, 2.6 | 3.6, 2.2, 2.4 |
+
+A mount fills larger batches, and reuses its buffers and connections. Each short-lived process touches
+its buffers for the first time: with `write_buffer = "24MiB"` the processes took 3.8, 4.1 and 3.1 s for
+the segmented write instead of 4.9, 5.0 and 4.5 s, at the same rate.
+
+| Change | Gain by itself |
+| --- | --- |
+| The ordering wait on the caller's thread, not the timer thread | Grid, 512 MiB: 8.4, 7.9 and 6.4 s of CPU instead of 13.8, 10.7 and 11.4 s |
+| A shared file is opened in the background, while writes continue through FUSE | The program no longer waits for two journal writes. Not timed. |
+| A recall answers before it closes a committed handle | One journal write less in `close`. Not timed. |
+
+An only writer still opens in the foreground, because one more write through FUSE would take its status.
 
 ## Stopped processes
 

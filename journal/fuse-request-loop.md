@@ -1,0 +1,56 @@
+# The mount's request loop
+
+All figures: 8 data servers on tmpfs, 8 mounts, 32 writers, 16 cores of a virtual machine whose load
+average was 60 to 290 from other work. Old and new ran alternately. CPU times and counts of context
+switches mean more than the rates.
+
+## Problem
+
+With 47,008 B records, over a third of the mounts' CPU time was in the scheduler, and about a tenth in
+copies and checksums. libfuse's loop wakes another worker for each request. That worker then slept for
+the ordering wait, and the timer thread woke it again.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A worker that polls after each reply | The kernel wakes a blocked worker all the same. Not built. |
+| Handlers as coroutines | Several block in system calls (invalidation, commands to preloaded processes). Not built. |
+| FUSE over io_uring | Off by default in the kernel, and unknown to Debian 12's libfuse. |
+| One reader that serves requests inline and hands over before it blocks; write replies are deferred | Chosen. Handlers stay blocking code. |
+
+The deferral and the single reader need each other, since a handler that sleeps hands over. They were
+not measured separately.
+
+| Writing and reading back | libfuse's loop | Own loop |
+| --- | --- | --- |
+| Strided, 512 MiB: CPU of the mounts, s | 6.58, 6.29, 4.46 | 5.53, 5.04, 3.36 |
+| Strided: write, MiB/s | 551, 518, 706 | 564, 586, 790 |
+| Grid, 128 MiB: CPU of the mounts, s | 5.06, 4.94 | 2.99, 2.78 |
+| Grid: context switches of the mounts | 103,668, 103,115 | 36,905, 35,946 |
+| Grid: write, MiB/s | 108, 113 | 123, 130 |
+| 3,200 small files: CPU of the mounts, s | 23.9, 25.1 | 16.4, 21.3 |
+| Segmented, 1 GiB: CPU of the mounts, s | 4.58, 4.70, 4.65 | 4.56, 5.03, 4.54 |
+
+| Variant, by itself | Result |
+| --- | --- |
+| Sleeping for every deferral, instead of polling below 30 us | Grid: 3.11 and 2.92 s, 112 and 117 MiB/s. Slightly worse. |
+| Polling for 60 us, and for 50 us after each request | Grid: 3.71 and 3.08 s, 103 and 120 MiB/s. Worse. |
+| Serving 1 MiB requests inline too (my first version) | Segmented read fell from 2,838 and 2,983 to 2,262 and 2,206 MiB/s. They now hand over first, which restored parity. |
+
+Wrong guess: that the extra handover would slow metadata requests. They became cheaper, perhaps because
+the thread that parked last is reused and the kernel rotates through all of them.
+
+## Copies
+
+In a segmented write the copy from `/dev/fuse` is 17% of the mounts' CPU time, the copy into the batch
+5%, and the threads that send 56%. The data servers use twice as much as the mounts. Receiving straight
+into batch buffers would save that 5%, under 2% of the total, so it was not built.
+
+A 1 MiB write from an unaligned buffer spans 257 pages and arrives as two requests. Only the system-wide
+`fs.fuse.max_pages_limit` could change that.
+
+## copy_file_range
+
+`cp` within a mount fell back to the kernel's splice through the page cache. With a handler, 512 MiB take
+2.1, 1.2 and 1.4 s instead of 4.5, 4.5 and 3.8 s.
