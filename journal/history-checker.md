@@ -65,7 +65,7 @@ The lease check at commit was not disabled: expiry removes the layout, so no sin
   keep commits whose records had not reached the replicas.
 - Two copies that are damaged right after a write, with a crash in between, left the stripe at version 0
   on one server and unable to copy from the other: reads timed out where `EIO` was expected. The test
-  now has two variants, and the case is a stated limit.
+  now has two variants; [lost-data.md](lost-data.md) has the fix.
 - Killing a client that is blocked on a mount, and waiting for it before the unmount, hangs the cleanup.
 - Opening 50,000 layouts from one client, one after another, did not finish in 250 s on a busy disk.
   With 200 clients, group commit makes the whole scenario take about 30 s.

@@ -1,0 +1,47 @@
+# Review of tests that changed after a failure
+
+## Problem
+
+An author who changes a failing test can remove the failure instead of its cause. Each such change was
+compared with the test that it replaced, by a model that wrote none of the product's code. A change passes
+if the old expectation was wrong and the new one rejects every defect that the old one rejected.
+
+## Verdicts
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| No good copy: stop the servers cleanly, and accept a timeout after a crash | **Loosened.** It hid a real defect, which was fixed later. The crash variant still did not read an undamaged range, `get` or scrub | One test, with every assertion for both kinds of shutdown |
+| Restore: any version of each stripe unit, in place of the newest | **Loosened in part.** The manual allows the loss of the last second's commits, so the old test was wrong. But the new one accepted the oldest bytes although a mirror held the newest | The newest bytes are required once `fsck` passes, and after a kill that follows the commit by 1 s |
+| Bit flips skip the `identity` file | **Loosened.** Right while the file had one copy; it has had two since | One flip per injection reaches it again |
+| The crash scan ignores etcd's rollback panic | **Too wide.** It applied to every log of every test, so a member that lost its log for another reason went unreported | Ignored only for a member that the test rolled back in place |
+| 50,000 layouts from 200 clients, in place of one | **Loosened.** Closer to a real job, but no test was left in which one client reclaims that many | Both now run |
+| Fence checker: a client's recall covers open layouts | **Loosened.** It took as open only the layouts that the server had recalled, so the server defined its own obligation | A layout is open until its client sends the close. This found the defect below |
+| Fence checker: a downgraded exclusive ticket | **Too wide.** One downgrade exempted the range for every later ticket of the layout | Only tickets from before the downgrade's reply are exempt |
+| Replica checker: a duplicate of a refused commit | Accepted. Some request of the transaction must still list current incarnations before any is answered as applied | |
+| Recovery checks repeat the undrain | Accepted. Operator requests are not promised to be exactly-once, and the drain check itself is unchanged | |
+| A simulated server that cannot start gets a new disk | Accepted. It needs `kCorrupt` and more than one flipped bit, and the data checks still apply | |
+| Compaction race: 64 small commits and a truncate | Accepted. The old workload did not reach the race; the assertions are the same | |
+| Replica crash test: always lose power after a failed sync | It avoided a real defect. Its author has since removed the exemption and fixed the defect | |
+| fio's mmap engine with one job | The cause is confirmed: on ext4, fio 3.33 with three jobs writes only the first 8 MiB and fails its verification. The concurrency was lost without need | Three concurrent jobs, each on its own file |
+| `tar --directory` in place of `--one-top-level` | Accepted. On ext4, GNU tar 1.34 does not prefix the target of a hard link, and links to the file of that name outside the new directory | |
+| Send window: 5 s of warm-up before the measurement | **Loosened.** Without it, 18,228 batches are sent where more than 19,000 are required | The original test is back |
+
+The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a
+standby. Neither weakens an assertion.
+
+## What the stricter tests found
+
+`recall --client` returned success for a client whose eviction fence was still in flight, because the
+client no longer had any layout. A data server then accepted a WRITE under its ticket 15 ms later, against
+P2. One of 1,500 seeds showed it.
+
+## Checks that could not fail, or hardly
+
+| Check | Fault |
+| --- | --- |
+| A full server sends writes elsewhere | With 32 MiB beside servers of many GiB, placement leaves the server out. The test now asserts that it holds a replica |
+| Histories through preload | They ran with the default threshold of 4 MiB per file, on files that live for 2 s, and nothing showed that FUSE was ever bypassed. The test now waits until the process is a client |
+| Checkpoints under concurrent faults | Only the last 1,000 characters of the output were searched, and a list of mismatches follows the flag |
+
+No history checked renames, removals, that a handle stays failed, that a truncate commits and discards
+uncommitted writes, or that `fstat` refreshes a descriptor. Each now has a rule.
