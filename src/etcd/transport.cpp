@@ -116,8 +116,12 @@ class Transport::Implementation {
 };
 
 Transport::Transport(RealRuntime& runtime, const std::vector<std::string>& addresses,
-                     const Credentials& credentials)
-    : implementation_(std::make_unique<Implementation>(runtime, addresses, credentials)) {}
+                     const Credentials& credentials) {
+  // With its default resolver, gRPC 1.51 calls shutdown() on a DNS socket that c-ares has closed,
+  // and so on whichever socket has reused the descriptor. See journal/grpc-resolver.md.
+  setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)
+  implementation_ = std::make_unique<Implementation>(runtime, addresses, credentials);
+}
 
 Transport::~Transport() = default;
 

@@ -79,6 +79,8 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
 
   void retry_later(std::error_code error) {
     spdlog::warn("cannot accept a connection: {}", error.message());
+    // The socket no longer listens. A server that nobody can reach must not keep its role.
+    LEASEFS_CHECK(error != asio::error::invalid_argument);
     retry_timer_.expires_after(kAcceptRetryDelay);
     retry_timer_.async_wait(
         [self = shared_from_this()](std::error_code) { self->accept_socket(); });
