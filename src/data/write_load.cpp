@@ -81,28 +81,29 @@ double WriteLoad::get_background_rate(double limit) const {
 }
 
 Task<> WriteLoad::pace_maintenance(uint64_t byte_count) {
-  return pace(maintenance_debt_, byte_count, [] { return false; });
+  return wait_for_tokens(maintenance_bucket_, byte_count, [] { return false; });
 }
 
 Task<> WriteLoad::pace_scrub(uint64_t byte_count) {
-  co_await pace(scrub_debt_, byte_count, [] { return false; });
+  co_await wait_for_tokens(scrub_bucket_, byte_count, [] { return false; });
   co_await pace_maintenance(byte_count);
 }
 
 Task<> WriteLoad::pace_copy(uint64_t byte_count, std::function<bool()> is_urgent) {
-  return pace(copy_debt_, byte_count, std::move(is_urgent));
+  return wait_for_tokens(copy_bucket_, byte_count, std::move(is_urgent));
 }
 
-Task<> WriteLoad::pace(Debt& debt, uint64_t byte_count, std::function<bool()> is_urgent) {
+Task<> WriteLoad::wait_for_tokens(TokenBucket& bucket, uint64_t byte_count,
+                                  std::function<bool()> is_urgent) {
   while (!is_urgent()) {
-    const double rate = get_background_rate(debt.rate_limit);
+    const double rate = get_background_rate(bucket.rate_limit);
     const LocalTime now = runtime_.get_time();
-    debt.byte_count -= rate * convert_to_seconds(now - std::exchange(debt.time, now));
-    if (rate == 0 || debt.byte_count <= 0) {
-      debt.byte_count = rate == 0 ? 0 : byte_count;
+    bucket.byte_count -= rate * convert_to_seconds(now - std::exchange(bucket.time, now));
+    if (rate == 0 || bucket.byte_count <= 0) {
+      bucket.byte_count = rate == 0 ? 0 : byte_count;
       co_return;
     }
-    const std::chrono::duration<double> delay(debt.byte_count / rate);
+    const std::chrono::duration<double> delay(bucket.byte_count / rate);
     co_await sleep_for(runtime_, delay < kMaxPacingSleep ? std::chrono::ceil<Duration>(delay) + 1us
                                                          : kMaxPacingSleep);
   }

@@ -24,10 +24,10 @@ class WriteLoad {
   [[nodiscard]] Duration get_latency() const;
 
   // The limit for copies that are not urgent; 0 for none.
-  void set_copy_limit(uint64_t bytes_per_second) { copy_debt_.rate_limit = bytes_per_second; }
-  [[nodiscard]] uint64_t get_copy_limit() const { return copy_debt_.rate_limit; }
+  void set_copy_limit(uint64_t bytes_per_second) { copy_bucket_.rate_limit = bytes_per_second; }
+  [[nodiscard]] uint64_t get_copy_limit() const { return copy_bucket_.rate_limit; }
   // 0 for none.
-  void set_scrub_limit(uint64_t bytes_per_second) { scrub_debt_.rate_limit = bytes_per_second; }
+  void set_scrub_limit(uint64_t bytes_per_second) { scrub_bucket_.rate_limit = bytes_per_second; }
   // Delays `byte_count` bytes of background I/O, so that it takes a small share of the disk while
   // clients write.
   Task<> pace_maintenance(uint64_t byte_count);
@@ -45,8 +45,8 @@ class WriteLoad {
     Duration total_latency{};
     Duration busy_time{};
   };
-  // A token bucket without burst: the bytes that were let through and are not yet paid for.
-  struct Debt {
+  // It allows no burst: `byte_count` has been admitted and must drain before the next admission.
+  struct TokenBucket {
     double byte_count = 0;
     LocalTime time;
     uint64_t rate_limit = 0;  // Bytes per second; 0 for none.
@@ -54,7 +54,7 @@ class WriteLoad {
 
   void advance_time();
   void update_throughput();
-  Task<> pace(Debt& debt, uint64_t byte_count, std::function<bool()> is_urgent);
+  Task<> wait_for_tokens(TokenBucket& bucket, uint64_t byte_count, std::function<bool()> is_urgent);
   // 0 for no limit.
   [[nodiscard]] double get_background_rate(double limit) const;
 
@@ -66,9 +66,9 @@ class WriteLoad {
   Window previous_window_;
   LocalTime window_start_time_;
   LocalTime last_event_time_;
-  Debt copy_debt_;
-  Debt scrub_debt_;
-  Debt maintenance_debt_;
+  TokenBucket copy_bucket_;
+  TokenBucket scrub_bucket_;
+  TokenBucket maintenance_bucket_;
 };
 
 }  // namespace leasefs::data
