@@ -26,6 +26,11 @@ its sources.
 | Once every peer has answered | Rejected: a transient read error at a draining source would lose the chunk |
 | Once every peer has answered for 30 s | Chosen |
 
+The first version lost data itself, in 1 of 20,000 simulator seeds. A returning replica reuses its own
+bytes through one merged index, in which an uncommitted write hid the committed one. That used to cost a
+needless fetch; now the fetch found a corrupt chunk and the good local bytes were dropped. Lost extents
+are therefore matched against every local batch, and a source also offers its uncommitted batches.
+
 A failed disk read used to mark all its chunks, up to 2 MiB, as corrupt. That was harmless while every
 such chunk was fetched from a peer, but now it would be lost, so the read is repeated block by block.
 

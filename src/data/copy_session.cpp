@@ -24,6 +24,22 @@ Result<Buffer> get_payload(const rpc::Response<M>& response, uint64_t expected_s
                     expected_size);
 }
 
+// Points the lost extents of `index` at any bytes that `local` has for them. The merged local
+// extents do not suffice, because a batch with a higher stamp hides others there.
+void replace_lost_extents(const ReplicaImage& local, ExtentIndex& index) {
+  ExtentIndex lost;
+  for (const StoredExtent& extent : index) {
+    if (extent.is_lost()) lost.insert(extent);
+  }
+  StoredExtents matches;
+  for (const StoredExtent& extent : *local.index) lost.find_matching_parts(extent, matches);
+  for (const auto& [id, batch] : local.state.get_uncommitted_batches()) {
+    for (const auto& extent : batch->get_stored_extents())
+      lost.find_matching_parts(extent, matches);
+  }
+  for (const StoredExtent& extent : matches) index.relocate(extent);
+}
+
 }  // namespace
 
 CopySession::~CopySession() {
@@ -128,6 +144,7 @@ Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentInde
   Status status = co_await assemble_index(local, *index);
   if (status && std::ranges::any_of(*index, &StoredExtent::is_lost)) {
     target_.replica.require_copy_round();
+    replace_lost_extents(co_await target_.store.capture_image(), *index);
   }
   if (status) status = co_await target_.store.install_image(std::move(summary), index);
   if (status) {

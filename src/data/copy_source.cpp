@@ -12,6 +12,24 @@ constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
 constexpr size_t kPageSize = 65536;
 
+// Moves the parts of `missing` that `batches` hold to `present`. A replica that has missed a commit
+// record may have the only intact copy of its bytes.
+void match_batches(const std::vector<BatchPointer>& batches, StoredExtents& present,
+                   StoredExtents& missing) {
+  ExtentIndex needed;
+  for (const StoredExtent& extent : missing) needed.insert(extent);
+  StoredExtents matches;
+  for (const BatchPointer& batch : batches) {
+    for (const auto& extent : batch->get_stored_extents())
+      needed.find_matching_parts(extent, matches);
+  }
+  ExtentIndex found;
+  for (const StoredExtent& extent : matches) found.insert(extent);
+  for (const auto& extent : std::exchange(missing, {}))
+    found.match_extent(extent, present, missing);
+  std::ranges::sort(present, {}, &StoredExtent::offset);
+}
+
 }  // namespace
 
 CopySource::CopySource(ServerContext& server, rpc::Dispatcher& dispatcher) : server_(server) {
@@ -149,6 +167,7 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   StoredExtents missing;
   for (const StoredExtent& extent : requested)
     session->index->match_extent(extent, present, missing);
+  if (!missing.empty()) match_batches(session->batches, present, missing);
   pb::FetchExtents::Reply reply;
   if (missing.empty()) {
     const StorePointer store = session->store;

@@ -80,6 +80,14 @@ void ExtentIndex::match_extent(const StoredExtent& extent, StoredExtents& presen
   if (!remainder.is_empty()) missing.push_back(extent.get_slice(remainder));
 }
 
+void ExtentIndex::find_matching_parts(const StoredExtent& candidate, StoredExtents& matches) const {
+  for (const StoredExtent& existing : find_extents(candidate.get_range())) {
+    if (existing.get_rank() == candidate.get_rank()) {
+      matches.push_back(candidate.get_slice(existing.get_range()));
+    }
+  }
+}
+
 uint64_t ExtentIndex::get_end_offset() const {
   return extents_.empty() ? 0 : extents_.rbegin()->get_range().end;
 }

@@ -60,6 +60,9 @@ class ExtentIndex {
   void match_extent(const StoredExtent& extent, StoredExtents& present,
                     StoredExtents& missing) const;
 
+  // Appends to `matches` the parts of `candidate` that hold the same bytes as a visible extent.
+  void find_matching_parts(const StoredExtent& candidate, StoredExtents& matches) const;
+
   [[nodiscard]] auto begin() const { return extents_.begin(); }
   [[nodiscard]] auto end() const { return extents_.end(); }
   [[nodiscard]] size_t get_extent_count() const { return extents_.size(); }

@@ -255,6 +255,32 @@ TEST_F(LostChunkTest, NewReplicaCombinesSourcesWithDifferentCorruptChunks) {
   expect_complete_copy(2, 0);
 }
 
+TEST_F(LostChunkTest, ReturningReplicaKeepsItsChunkBelowAnUncommittedWrite) {
+  get_value(write_batch(1, {{1, 1, 0}, 0, generate_bytes(kMiB, 0), 1000}));
+  cut_power(1);
+  place_replica(1, pb::REPLICA_RETIRED);
+  commit_bytes(kMiB, 100);
+  trim_records();
+  hosts_[0].disk.flip_bit(kLogName, kChunkPosition);
+  hosts_[0].disk.get_options().capacity_bytes = 0;  // It cannot repair itself from server 1.
+  simulator_.run_for(2s);
+  place_replica(1, pb::REPLICA_SYNCING);
+  get_value(start_server(1));
+  expect_complete_copy(1, 0);
+}
+
+TEST_F(CopyTest, ChunkIsRepairedFromARetiredReplicaThatMissedItsCommitRecord) {
+  commit_bytes(0, kMiB);
+  cut_power(1);
+  place_replica(1, pb::REPLICA_RETIRED);
+  trim_records();
+  hosts_[0].disk.flip_bit(kLogName, kFirstPayloadPosition);
+  place_replica(2, pb::REPLICA_SYNCING);
+  simulator_.run_for(5s);
+  get_value(start_server(1));
+  expect_complete_copy(2, 0);
+}
+
 // Recovery cannot tell the damage from a torn tail, so both replicas drop the committed batch.
 TEST_F(CopyTest, ReadReportsCorruptionOnceNoPeerHasTheVersion) {
   commit_bytes(0, kMiB);
