@@ -24,6 +24,7 @@ if the old expectation was wrong and the new one rejects every defect that the o
 | Replica crash test: always lose power after a failed sync | It avoided a real defect. Its author has since removed the exemption and fixed the defect | |
 | fio's mmap engine with one job | The cause is confirmed: on ext4, fio 3.33 with three jobs writes only the first 8 MiB and fails its verification. The concurrency was lost without need | Three concurrent jobs, each on its own file |
 | `tar --directory` in place of `--one-top-level` | Accepted. On ext4, GNU tar 1.34 does not prefix the target of a hard link, and links to the file of that name outside the new directory | |
+| Client: no good copy fails within 1.1 s, in place of 100 ms | Accepted. The old limit required an `EIO` for data that the mirrors were about to repair. The new one is the two deliberate waits plus the same 100 ms, in simulated time, and the number of requests is now exact | |
 | Send window: 5 s of warm-up before the measurement | **Loosened.** Without it, 18,228 batches are sent where more than 19,000 are required | The original test is back |
 
 The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a
@@ -33,7 +34,7 @@ standby. Neither weakens an assertion.
 
 `recall --client` returned success for a client whose eviction fence was still in flight, because the
 client no longer had any layout. A data server then accepted a WRITE under its ticket 15 ms later, against
-P2. One of 1,500 seeds showed it.
+P2. One of 1,500 seeds showed it. The recall now waits for that fence.
 
 ## Checks that could not fail, or hardly
 
