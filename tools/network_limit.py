@@ -15,6 +15,7 @@ import socket
 import time
 
 MIB = 1 << 20
+TCP_CONGESTION = socket.TCP_CONGESTION  # type: ignore[attr-defined]  # Missing from mypy 1.0.
 
 
 def receive_streams(port: int, stream_count: int) -> int:
@@ -44,7 +45,7 @@ def send_streams(hosts: list[str], port: int, start_time: float, stream_size: in
     remaining_sizes = {}
     for host in hosts:
         connection = socket.create_connection((host, port))
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
         connection.setblocking(False)
         selector.register(connection, selectors.EVENT_WRITE, connection)
         remaining_sizes[connection] = stream_size
