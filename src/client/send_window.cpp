@@ -34,8 +34,9 @@ void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
   mean_latency_ += (latency - mean_latency_) / 8;
   const double ratio =
       convert_to_seconds(kTargetLatency) / convert_to_seconds(std::max<Duration>(latency, 1us));
-  // In one round trip, the size moves halfway to the one that would meet the target.
-  const double change = std::min((ratio * size_ + kMinSize - size_) / 2, size_);
+  // In one round trip, the size grows to the one that would meet the target, or shrinks halfway.
+  const double difference = ratio * size_ + kMinSize - size_;
+  const double change = std::min(ratio > 1 ? difference : difference / 2, size_);
   if (change > 0 && semaphore_.get_waiter_count() == 0 &&
       2 * semaphore_.get_used_count() < get_size()) {
     return;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kWatchInterval = 250ms;
 // A silent server is probed after the first time if calls are pending, else after the second.
-constexpr Duration kBusyProbeDelay = 250ms;
+constexpr Duration kBusyProbeDelay = 500ms;
 constexpr Duration kIdleProbeDelay = 1s;
 // After the first silence with a probe unanswered, the other servers are asked for a later term.
 // After the second, a new connection to the same server is tried too.
