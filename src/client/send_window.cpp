@@ -5,6 +5,8 @@ namespace {
 
 // What a client keeps in flight however long the queues are: one full batch.
 constexpr double kMinSize = kMiB;
+// One batch to both mirrors at once.
+constexpr double kInitialSize = 2 * kMiB;
 constexpr double kMaxSize = kGiB;
 // Not relative to the lowest latency seen: a client that starts under load would then push the
 // others aside.
@@ -15,12 +17,12 @@ constexpr Duration kIdleResetDelay = 1s;
 }  // namespace
 
 SendWindow::SendWindow(Runtime& runtime)
-    : runtime_(runtime), size_(kMinSize), semaphore_(runtime, get_size()) {}
+    : runtime_(runtime), size_(kInitialSize), semaphore_(runtime, get_size()) {}
 
 Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count) {
   if (semaphore_.get_used_count() == 0 &&
       runtime_.get_time() - last_acknowledgement_time_ > kIdleResetDelay) {
-    set_size(kMinSize);
+    set_size(kInitialSize);
   }
   return semaphore_.acquire(byte_count);
 }
