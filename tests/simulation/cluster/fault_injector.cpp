@@ -54,6 +54,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
       FAULT(block_data_server_from_metadata_servers),
       FAULT(block_data_server_from_clients),
       FAULT(hang_disk),
+      FAULT(slow_down_disk),
       FAULT(fill_disk),
       FAULT(fail_disk_operations),
       FAULT(flip_bits),
@@ -289,6 +290,14 @@ Task<> FaultInjector::hang_disk() {
   machine.get_disk().set_hanging(true);
   co_await sleep_for_fault_duration();
   machine.get_disk().set_hanging(false);
+}
+
+Task<> FaultInjector::slow_down_disk() {
+  DataMachine& machine = draw_data_machine();
+  spdlog::info("the disk of {} is slow", machine.get_name());
+  machine.get_disk().get_options().latency = {100ms, 400ms};
+  co_await sleep_for_fault_duration();
+  machine.get_disk().get_options().latency = DiskOptions().latency;
 }
 
 Task<> FaultInjector::fill_disk() {

@@ -73,6 +73,7 @@ class FaultInjector {
   Task<> block_data_server_from_metadata_servers();
   Task<> block_data_server_from_clients();
   Task<> hang_disk();
+  Task<> slow_down_disk();
   Task<> fill_disk();
   Task<> fail_disk_operations();
   Task<> flip_bits();
