@@ -143,6 +143,12 @@ TEST_F(FailureTest, FullClusterGivesAStickyErrorAndAbortsTheLayout) {
   EXPECT_TRUE(metadata.get_requests<pb::LayoutCommit>().at(0).abort());
 }
 
+TEST_F(FailureTest, WriteBeyondALimitOfTheServerIsNotRetried) {
+  get_server(1).failures[pb::Write::ID] = ErrorCode::kLimitExceeded;
+  expect_sticky_error(ErrorCode::kIo);
+  EXPECT_LE(get_server(1).count_requests<pb::Write>(), 2);  // One for each of its stripes.
+}
+
 TEST_F(FailureTest, ServerThatNeverRecoversGivesATimeoutThatNamesIt) {
   get_server(1).failures[pb::Write::ID] = ErrorCode::kNotReady;
   const Status status = run_task(handle->sync());
