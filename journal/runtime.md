@@ -18,7 +18,8 @@ than its logic. Clients are called from many application threads.
 ## Choice
 
 The last. Sockets, handshakes, frame checksums and large copies (`run_in_parallel`) run outside the mutex.
-A thread blocked in a library call serves as a worker for those copies.
+A thread blocked in a library call serves as a worker for those copies. Contention later made the mutex a
+combining lock; see [combining-lock.md](combining-lock.md).
 
 Asio provides sockets and its reactor, but not the coroutines: the simulator must cancel all tasks of one
 node at a crash and resume them in a seeded order, and Asio's headers in every file would multiply the

@@ -42,6 +42,17 @@ def test_failover_with_many_layouts_is_verified(start_cluster, is_soak):
     cluster.expect_exit(node)
 
 
+def test_failover_with_ten_times_the_layouts_needs_one_takeover(start_cluster, is_soak):
+    if not is_soak:
+        pytest.skip("opens and closes 500,000 layouts; runs with --soak")
+    cluster = start_cluster(data_servers=8)
+    node = cluster.get_active_metadata_server()
+    result = run_benchmark(cluster, "failover", "--dir", cluster.directory, "--clients=1000",
+                           "--layouts=500000")
+    assert result["takeover_count"] == 1
+    cluster.expect_exit(node)
+
+
 @pytest.mark.parametrize("fail_node", [
     failures.kill_node, failures.pause_node, failures.isolate_node, failures.partition_from_etcd,
     failures.block_incoming_traffic, failures.block_outgoing_traffic])
