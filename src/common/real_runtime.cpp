@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kMinCoalescedDelay = 20ms;
 constexpr Duration kMaxTimerSlack = 10ms;
+// The I/O threads start on a long burst of sends while it is still being produced.
+constexpr size_t kMaxIoBatchSize = 32;
 
 struct ParallelJob {
   Callback work;
@@ -29,6 +31,12 @@ struct IoBatch {
   uint64_t slice_number = 0;
   std::vector<Callback>* callbacks = nullptr;
 };
+
+void post_callbacks(asio::io_context& context, std::vector<Callback> callbacks) {
+  asio::post(context, [callbacks = std::move(callbacks)]() mutable {
+    for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
+  });
+}
 
 // An application thread inside run_task(). While it waits, it serves as a worker for parallel jobs.
 struct BlockedThread {
@@ -112,12 +120,13 @@ class RealRuntime::Implementation {
       auto callbacks = std::make_unique<std::vector<Callback>>();
       batch.callbacks = callbacks.get();
       lock_.defer([&context, callbacks = std::move(callbacks)]() mutable {
-        asio::post(context, [callbacks = std::move(callbacks)] {
-          for (Callback& next : *callbacks) std::exchange(next, nullptr)();
-        });
+        post_callbacks(context, std::move(*callbacks));
       });
     }
     batch.callbacks->push_back(std::move(callback));
+    if (batch.callbacks->size() == kMaxIoBatchSize) {
+      post_callbacks(context, std::exchange(*batch.callbacks, {}));
+    }
   }
 
   void block_on(Task<> task) {
