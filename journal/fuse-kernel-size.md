@@ -69,3 +69,7 @@ seek's GETATTR, which it therefore discarded. A write through FUSE makes the ker
 reply instead; a delegated write below the raised size told it nothing. The first write after each size
 query now announces itself, and the mount invalidates the attributes.
 `check_seek_to_the_end_while_stat_replies_are_in_flight` failed in one of three runs without that.
+
+It then failed again, while the second writer was opening the file. The GETATTR that the mount answers
+from the preceding lookup is older than the kernel assumes, with or without preload. That shortcut is now
+off for a file that the mount has written since it was opened. The test also calls `stat` by name.

@@ -20,7 +20,11 @@ Result<pb::Attributes> call_stat(const Request& request, const pb::Location& loc
 
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode) {
   const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
-  if (cached && cached->file_id() == inode) return *cached;
+  if (cached && cached->file_id() == inode) {
+    // The kernel takes this reply for newer than a write that has ended since the lookup.
+    const auto open_inode = request.get_file_system().open_files.find_inode(inode);
+    if (!open_inode || !open_inode->may_be_resized) return *cached;
+  }
   return mark_missing_as_stale(fetch_attributes(request, make_location(inode)));
 }
 

@@ -145,6 +145,7 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
   RETURN_IF_ERROR(check_delegated_writes(handle));
   // Lets the delegation become the file's only writer, which skips ordering waits and SYNCREAD.
   if (is_only_writer) RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
+  if (handle.is_writable) handle.inode->may_be_resized = true;
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
   message.mount = file_system.identity;
   message.has_other_writers = handle.is_writable && !is_only_writer;
@@ -169,6 +170,7 @@ void commit_local_writes(const Request& request, FileId file_id) {
   const auto handles = request.get_file_system().open_files.list_handles(file_id);
   if (handles.empty()) return;
   handles.front()->inode->kernel_size = 0;
+  handles.front()->inode->may_be_resized = true;
   std::ignore = handles.front()->inode->delegations.recall(select_all);
   flush_handles(request, handles);
 }

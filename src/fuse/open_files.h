@@ -23,6 +23,8 @@ struct OpenInode {
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
   std::atomic<bool> has_cached_pages = false;
 
+  // Set before the first request or delegation that may change the size.
+  std::atomic<bool> may_be_resized = false;
   // An estimate of the size that the kernel has cached.
   std::atomic<uint64_t> kernel_size = 0;
   // Of the attributes that the kernel received last.

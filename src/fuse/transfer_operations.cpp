@@ -92,6 +92,7 @@ bool is_append(uint64_t offset, int flags) {
 Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags,
                       LocalTime& reply_time) {
   RETURN_IF_ERROR(check_delegated_writes(handle));
+  handle.inode->may_be_resized = true;
   if (is_append(piece.offset, flags)) {
     handle.inode->require_exact_kernel_size();  // Unless the file was opened with O_APPEND.
     auto may_continue =
@@ -174,6 +175,7 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
     return request.reply_status();
   }
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
+  handle.inode->may_be_resized = true;
   return request.reply_status(
       request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true)));
 }

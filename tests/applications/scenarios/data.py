@@ -207,12 +207,13 @@ def check_seek_to_the_end_while_stat_replies_are_in_flight(first):
                     assert offset < size <= 3000, (offset, size)
             """, first / "file") for rank in range(2)]
 
-        def query_size_repeatedly():
+        def query_size_repeatedly(file):
             while any(writer.poll() is None for writer in writers):
-                assert os.fstat(descriptor).st_size <= 3000
+                assert os.stat(file).st_size <= 3000
 
         with concurrent.futures.ThreadPoolExecutor() as pool:
-            for observer in [pool.submit(query_size_repeatedly) for _ in range(4)]:
+            for observer in [pool.submit(query_size_repeatedly, file)
+                             for file in [descriptor] * 4 + [first / "file"] * 2]:
                 observer.result()
         wait_for_scripts(*writers)
 
