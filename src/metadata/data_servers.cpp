@@ -158,6 +158,10 @@ void DataServers::suspect_server(ServerId id, Duration duration) {
   servers_[id - 1].suspected_until = term_.runtime.get_time() + duration;
 }
 
+void DataServers::forget_slow_disks() {
+  for (DataServer& server : servers_) server.slow_until = {};
+}
+
 void DataServers::set_health(DataServer& server, Health health, std::string reason) {
   if (server.health == health) return;
   const std::string& name = term_.state.get_server(server.id).name();

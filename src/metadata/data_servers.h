@@ -56,6 +56,8 @@ class DataServers {
   void handle_closed_channel(const rpc::Channel& channel);
   // Keeps new replicas away from the server for `duration`, if other servers can take them.
   void suspect_server(ServerId id, Duration duration);
+  // Lets written files use the servers that were found to be slow.
+  void forget_slow_disks();
 
   [[nodiscard]] const DataServer& get_server(ServerId id) const { return servers_[id - 1]; }
   [[nodiscard]] const std::deque<DataServer>& get_servers() const { return servers_; }

@@ -69,7 +69,15 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
     rejected_until =
         std::max(rejected_until, now + (is_full ? kFullDuration : kUnreachableDuration));
   }
-  if (plan_file(file, {.is_written = true}).contains(server_id) && is_full) {
+  if (!plan_file(file, {.is_written = true}).contains(server_id) || !is_full) return {};
+
+  // A server that is merely avoided, as slow or recently unreachable, may have room.
+  servers_.forget_slow_disks();
+  if (PlacementHints* hints = find_value(hints_, file.id)) {
+    std::erase_if(hints->rejected_until,
+                  [&](const auto& entry) { return entry.second > now + kFullDuration; });
+  }
+  if (plan_file(file, {.is_written = true}).contains(server_id)) {
     return make_error(ErrorCode::kNoSpace, "data server {} is full and no other server has room",
                       term_.state.get_server(server_id).name());
   }

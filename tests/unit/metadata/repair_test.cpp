@@ -201,6 +201,15 @@ TEST_F(RepairTest, FullServerIsReplacedAndFullClusterHasNoSpace) {
   EXPECT_EQ(get_error_code(client_.call<pb::Open>(make_open_request("/new"))), ErrorCode::kNoSpace);
 }
 
+TEST_F(RepairTest, FullServerIsReplacedByOneThatWasReportedAsUnreachable) {
+  const pb::Layout layout = client_.open_file("/file");
+  for (const size_t index : {1, 2}) get_value(report_error(layout, data_servers_[index], false));
+  simulator_.run_for(2s);
+  victim_.heartbeat.set_is_full(true);
+  EXPECT_TRUE(report_error(layout, victim_, true));
+  EXPECT_EQ(count_in_sync("/file", victim_), 0);
+}
+
 TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
   for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index));
   set_copies_finishing(false);
