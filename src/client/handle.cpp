@@ -8,6 +8,14 @@ namespace {
 constexpr uint64_t kMinReadBudget = 4 * kMiB;
 constexpr uint64_t kMaxReadBudget = 32 * kMiB;
 
+// False for a hole or the end of the file, where no fence would tell an only writer that it has
+// been evicted and that others may have written.
+bool is_read_from_data_server(const Layout& layout, uint64_t offset) {
+  const uint32_t stripe = layout.get_placement()->get_striping().get_stripe(offset);
+  const FileView& view = layout.get_view();
+  return offset < view.get_size() && view.get_min_version(stripe).value_or(0) > 0;
+}
+
 }  // namespace
 
 uint64_t SharedFile::get_size() const {
@@ -89,7 +97,7 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
       co_return co_await read_ahead_.read(pieces.front());
     }
   } else if (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
-             !layout_.is_ticket_valid()) {
+             !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset)) {
     CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
   }
   co_return co_await read_pieces(layout_, budgets_.read_window, pieces);

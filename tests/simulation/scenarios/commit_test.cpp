@@ -38,6 +38,23 @@ TEST_F(CommitScenario, TruncatingOpenWithALostReplyIsNotRepeatedAfterExpiry) {
   EXPECT_EQ(read_file(), "data");
 }
 
+TEST_F(CommitScenario, EvictedOnlyWriterSeesALaterCommitBeyondItsSize) {
+  Client& reader = add_client();
+  ASSERT_TRUE(reader.file->get_file().is_only_writer());
+  set_blocked_from_metadata_servers(reader.machine, true);
+  pb::Evict::Request eviction;
+  eviction.set_client_id(reader.machine.get_session()->get_client_id());
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::Evict>(eviction)), is_ok());
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
+  ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
+
+  // The history checker requires the read to return the data.
+  auto read = start_task(reader.file->read_ranges({{0, 4}}));
+  set_blocked_from_metadata_servers(reader.machine, false);
+  EXPECT_THAT(run_task(std::move(read)), is_ok());
+}
+
 TEST_F(CommitScenario, CommitDoesNotCountAnAcknowledgementFromAWipedDisk) {
   Client& writer = add_client();
   ASSERT_THAT(run_task(writer.write_text(0, "data")), is_ok());
