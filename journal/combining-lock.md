@@ -3,7 +3,7 @@
 ## Problem
 
 With 4,000 clients opening, writing and closing 4 files, the active metadata server used 1.2 cores and held
-its mutex well under half of the time, yet requests waited for seconds. The mutex passed between eight I/O
+its mutex about a third of the time, yet requests waited for seconds. The mutex passed between eight I/O
 threads that slept on it. On this virtual machine a wakeup costs several microseconds of CPU time, and much
 more latency on a busy host. The timer thread and the journal's completions competed as equals, and could
 lose the leader lease. Each reply also woke an I/O thread from under the mutex.
@@ -65,4 +65,4 @@ Releasing a batch at 32 sends took `bench recall --clients 4000 --file-size 40G`
 
 Opens sometimes ran at 4,500 per second instead of 30,000, and a defect in the server was suspected. The
 scheduler's statistics showed the logic thread runnable but waiting for three quarters of the time: it
-competed with 4,000 client threads. Give the metadata servers their own cores before measuring.
+competed with 4,000 client threads and other jobs. Give the metadata servers their own cores before measuring.
