@@ -269,6 +269,15 @@ std::vector<Candidate> DataServers::get_candidates() const {
   return candidates;
 }
 
+bool DataServers::is_any_server_expected_back() const {
+  const LocalTime now = term_.runtime.get_time();
+  return std::ranges::any_of(servers_, [&](const DataServer& server) {
+    if (server.is_up() || term_.state.get_server(server.id).is_draining()) return false;
+    return server.health == Health::kConnecting ||
+           now - server.health_change_time < term_.options.repair_delay;
+  });
+}
+
 bool DataServers::is_awaiting_registrations() const {
   if (term_.get_age() >= get_registration_timeout(term_.options)) return false;
   const size_t connecting_count = std::ranges::count_if(servers_, [&](const DataServer& server) {

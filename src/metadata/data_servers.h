@@ -70,6 +70,8 @@ class DataServers {
   [[nodiscard]] bool accepts_unplaced_replicas(const File& file, uint32_t stripe) const;
   // The servers that can take new replicas: up, not full and not draining.
   [[nodiscard]] std::vector<Candidate> get_candidates() const;
+  // True if a server is connecting, or has been down for less than repair_delay.
+  [[nodiscard]] bool is_any_server_expected_back() const;
   // True early in a term, while a new placement would omit servers that are about to register.
   [[nodiscard]] bool is_awaiting_registrations() const;
 

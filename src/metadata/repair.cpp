@@ -77,7 +77,8 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
     std::erase_if(hints->rejected_until,
                   [&](const auto& entry) { return entry.second > now + kFullDuration; });
   }
-  if (plan_file(file, {.is_written = true}).contains(server_id)) {
+  if (plan_file(file, {.is_written = true}).contains(server_id) &&
+      !servers_.is_any_server_expected_back()) {
     return make_error(ErrorCode::kNoSpace, "data server {} is full and no other server has room",
                       term_.state.get_server(server_id).name());
   }

@@ -205,9 +205,23 @@ TEST_F(RepairTest, FullServerIsReplacedByOneThatWasReportedAsUnreachable) {
   const pb::Layout layout = client_.open_file("/file");
   for (const size_t index : {1, 2}) get_value(report_error(layout, data_servers_[index], false));
   simulator_.run_for(2s);
-  victim_.heartbeat.set_is_full(true);
+  for (FakeDataServer& server : data_servers_) {
+    server.heartbeat.set_is_full(&server != &data_servers_[1] && &server != &data_servers_[2]);
+  }
+  simulator_.run_for(1s);
   EXPECT_TRUE(report_error(layout, victim_, true));
+  simulator_.run_for(2s);
   EXPECT_EQ(count_in_sync("/file", victim_), 0);
+}
+
+TEST_F(RepairTest, WriteToAFullServerWaitsForAServerThatMayReturn) {
+  const pb::Layout layout = client_.open_file("/file");
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_is_full(true);
+  data_servers_[1].kill_process();
+  simulator_.run_for(1s);
+  EXPECT_TRUE(report_error(layout, victim_, true));
+  simulator_.run_for(options_.repair_delay);
+  EXPECT_EQ(get_error_code(report_error(layout, victim_, true)), ErrorCode::kNoSpace);
 }
 
 TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
