@@ -148,8 +148,11 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
   // A server that does not answer leaves half of the window to the others.
   const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
   auto permit = co_await window.acquire_permit(byte_count);
-  const Timer permit_timer(layout_.get_runtime(), window.get_permit_timeout(),
-                           [&permit] { permit = {}; });
+  const Duration permit_timeout = window.get_permit_timeout();
+  const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
+    window.record_timeout(byte_count, permit_timeout);
+    permit = {};
+  });
   const LocalTime start_time = layout_.get_runtime().get_time();
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();

@@ -11,6 +11,7 @@ constexpr double kMaxSize = kGiB;
 // Not relative to the lowest latency seen: a client that starts under load would then push the
 // others aside.
 constexpr Duration kTargetLatency = 100ms;
+constexpr Duration kMaxPermitTimeout = 10s;
 // The load may have changed completely after this long without a write.
 constexpr Duration kIdleResetDelay = 1s;
 
@@ -28,7 +29,7 @@ Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count) {
 }
 
 Duration SendWindow::get_permit_timeout() const {
-  return std::max(4 * mean_latency_, 2 * kTargetLatency);
+  return std::clamp(4 * mean_latency_, 2 * kTargetLatency, kMaxPermitTimeout);
 }
 
 void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
@@ -44,6 +45,11 @@ void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
     return;
   }
   set_size(size_ + change * std::min(1.0, byte_count / size_));
+}
+
+void SendWindow::record_timeout(uint64_t byte_count, Duration timeout) {
+  record_acknowledgement(byte_count, timeout);
+  mean_latency_ = std::max(mean_latency_, timeout / 2);
 }
 
 void SendWindow::set_size(double size) {

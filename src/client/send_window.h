@@ -20,6 +20,10 @@ class SendWindow {
   // Call it for a successful WRITE, before its permit is released.
   void record_acknowledgement(uint64_t byte_count, Duration latency);
 
+  // Call it before a permit is released after `timeout`. If every server is slow, the following
+  // timeouts are longer, so that they do not add to the congestion.
+  void record_timeout(uint64_t byte_count, Duration timeout);
+
   [[nodiscard]] uint64_t get_size() const { return static_cast<uint64_t>(size_); }
 
  private:

@@ -21,6 +21,8 @@ constexpr Duration kMinorityRegistrationWait = 1s;
 constexpr int kOverloadTimeoutFactor = 10;
 // A slow server is tried again after this time.
 constexpr Duration kSlowDuration = 60s;
+// Leaving a server costs copies, which slow others down. See journal/send-window.md.
+constexpr size_t kServersPerSlowServer = 64;
 constexpr size_t kMaxLabelLength = 255;
 
 Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
@@ -223,7 +225,7 @@ void DataServers::detect_slow_disk(DataServer& server) {
     if (now < other.slow_until) ++slow_count;
     if (other.is_up() && &other != &server) others.push_back(&other.activity);
   }
-  if (slow_count >= std::max<size_t>(1, servers_.size() / 4) ||
+  if (slow_count >= std::max<size_t>(1, servers_.size() / kServersPerSlowServer) ||
       !server.activity.is_far_slower_than(others)) {
     return;
   }

@@ -29,8 +29,14 @@ bool FailureReports::confirm_failure(const DataServer& server, const File& file,
   auto& failures = failures_[{file.id, server.id}];
   Failure& failure = failures.try_emplace(layout_id, Failure{.first_time = now}).first->second;
   failure.last_time = now;
-  return is_cut_off(server) || 2 * failures.size() >= file.writer_ids.size() ||
-         now - failure.first_time >= kMinorityFailureDuration;
+  if (is_cut_off(server) || 2 * failures.size() >= file.writer_ids.size()) return true;
+  if (now - failure.first_time < kMinorityFailureDuration) return false;
+  // A client whose own link is congested reports many servers, and leaving all would add to it.
+  if (server.id == minority_server_id_) return true;
+  if (minority_server_id_ != 0 && now - minority_time_ < kMinorityFailureDuration) return false;
+  minority_server_id_ = server.id;
+  minority_time_ = now;
+  return true;
 }
 
 void FailureReports::remove_expired_reports(LocalTime now) {

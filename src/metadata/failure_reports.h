@@ -28,6 +28,8 @@ class FailureReports {
 
   std::map<ServerId, LocalTime> suspicion_times_;  // The latest of each server.
   std::map<std::pair<FileId, ServerId>, std::map<LayoutId, Failure>> failures_;
+  ServerId minority_server_id_ = 0;  // The last one that was left for a minority of its writers.
+  LocalTime minority_time_;
 };
 
 }  // namespace leasefs::metadata

@@ -28,7 +28,9 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   const Duration elapsed = now - std::exchange(update_time_, now);
   const Duration latency(current.write_latency_ns());
   backlog_bytes_ = current.backlog_bytes();
-  has_high_latency_ = backlog_bytes_ > 0 && (latency == 0ns || latency >= kSaturatedLatency);
+  // A server that is receiving a copy is slow only until the copy ends.
+  has_high_latency_ = backlog_bytes_ > 0 && (latency == 0ns || latency >= kSaturatedLatency) &&
+                      current.copied_bytes() == previous.copied_bytes();
   if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes()) {
     last_active_time_ = now;
   }
