@@ -78,7 +78,10 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
     image = {store->get_state(), std::make_shared<ExtentIndex>()};
   }
   *reply.mutable_summary() = encode_summary(image.state.get_summary());
-  reply.set_is_incomplete(replica->is_incomplete());
+  // A replica that is retired, or has not heard of the epoch, may have missed batches.
+  const Assignment& assignment = replica->get_assignment();
+  reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
+                          assignment.epoch < request.epoch());
   reply.set_session_id(add_session(store, image));
   co_return reply;
 }

@@ -136,10 +136,13 @@ void Replica::apply_update(Assignment assignment, uint64_t first_version,
   for (size_t i = 0; i < records.size(); ++i) queued_records_[first_version + i] = records[i];
   const uint64_t version = std::max(assignment.version, assignment_.version);
   if (assignment.epoch >= assignment_.epoch) {
+    const bool is_syncing = assignment.state == pb::REPLICA_SYNCING;
     if (assignment.state != assignment_.state) {
-      needs_copy_round_ = assignment.state == pb::REPLICA_SYNCING;
+      needs_copy_round_ = is_syncing;
       required_version_ = version;
     }
+    // Updates are coalesced, so the replica may have been out of the placement in between.
+    needs_copy_round_ |= is_syncing && assignment.epoch > assignment_.epoch;
     assignment_ = std::move(assignment);
   }
   assignment_.version = version;
@@ -318,7 +321,8 @@ void Replica::finish_copy_round(const CopyRound& round) {
   last_round_ = round;
   if (round.has_all_sources) last_exhaustive_round_ = round;
   const bool is_loss_confirmed = confirm_loss(round);
-  if (round.has_enough_sources && (!store_->has_lost_extents() || is_loss_confirmed)) {
+  if (round.has_enough_sources && round.epoch == assignment_.epoch &&
+      (!store_->has_lost_extents() || is_loss_confirmed)) {
     needs_copy_round_ = false;
   }
   batches_copied_.notify_all();

@@ -103,6 +103,31 @@ TEST_F(CopyTest, ConfirmReportsLossOnlyAfterEveryPeerAnswered) {
   EXPECT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 2)), ErrorCode::kDataLost);
 }
 
+TEST_F(CopyTest, RetiredPeerIsNotASufficientSourceOfBatches) {
+  commit_bytes(0, 100);
+  place_replica(1, pb::REPLICA_RETIRED);
+  get_value(write_batch(0, {{1, 1, 0}, 0, "abc", 1000}));
+  hosts_[0].node.set_paused(true);
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_FALSE(wait_until_complete(2, 2s));
+  hosts_[0].node.set_paused(false);
+  ASSERT_TRUE(wait_until_complete(2));
+  cut_power(0);
+  get_value(confirm_batches(2, {1, 1, 0}, 1));
+}
+
+TEST_F(CopyTest, SyncingReplicaCopiesBatchesAgainInANewEpoch) {
+  commit_bytes(0, 100);
+  place_replica(2, pb::REPLICA_SYNCING);
+  ASSERT_TRUE(wait_until_complete(2));
+  ++metadata_.epoch;  // Server 2 never hears that it was absent from this epoch.
+  for (const size_t host : {0, 1}) get_value(write_batch(host, {{1, 1, 0}, 0, "abc", 1000}));
+  place_replica(2, pb::REPLICA_SYNCING);
+  ASSERT_TRUE(wait_until_complete(2));
+  for (const size_t host : {0, 1}) cut_power(host);
+  get_value(confirm_batches(2, {1, 1, 0}, 1));
+}
+
 TEST_F(CopyTest, SourceDrainsWritesOfEarlierEpoch) {
   hosts_[0].disk.get_options().latency = {50ms, 50ms};
   auto write = start_write(0, {{1, 1, 0}, 0, "abc", 1});
