@@ -59,6 +59,7 @@ All 28 scripted scenarios passed on their first run. The random runs found these
 | Data server | A copy recorded a chunk as lost although a local uncommitted batch held it; see [lost-data.md](lost-data.md) | 2 of 30,000 |
 | Metadata | A write got `ENOSPC` while servers that clients had reported earlier, or that were still starting, had room | 2 of 40,000 |
 | Client | An evicted only writer answered a read at the end of the file from its old size | 1 of 4,000 |
+| Data server | A new replica came into sync without the uncommitted batches, from an outdated peer or an earlier assignment. It took a rebalance that looped around a suspected server to lose them | 1 of 100,000 |
 | RPC | A running callback kept the channel of a destroyed metadata link open; its close callback then used freed memory | 1 of 19,000 |
 
 ## Wrong guesses

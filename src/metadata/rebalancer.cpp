@@ -27,6 +27,8 @@ class Rebalancer::Balance {
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
     }
     for (const Candidate& candidate : servers.get_candidates()) {
+      // The planner would choose another target, and the imbalance would start the move again.
+      if (candidate.is_suspected) continue;
       targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
     }
   }

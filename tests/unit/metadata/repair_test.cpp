@@ -224,6 +224,14 @@ TEST_F(RepairTest, WriteToAFullServerWaitsForAServerThatMayReturn) {
   EXPECT_EQ(get_error_code(report_error(layout, victim_, true)), ErrorCode::kNoSpace);
 }
 
+TEST_F(RepairTest, RebalanceEndsAlthoughTheEmptiestServerIsSuspected) {
+  get_value(report_error(client_.open_file("/open"), victim_, false));
+  for (int index = 0; index < 20; ++index) write_file(fmt::format("/{}", index));
+  get_value(operator_->call<pb::Rebalance>({}));
+  simulator_.run_for(20s);
+  EXPECT_FALSE(get_status().is_rebalancing());
+}
+
 TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
   for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index));
   set_copies_finishing(false);
