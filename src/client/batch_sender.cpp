@@ -154,6 +154,8 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
     permit = {};
   });
   const LocalTime start_time = layout_.get_runtime().get_time();
+  CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
+  shipment.request.set_reservation_id(reservation_id);
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
   shipment.request.set_ticket(delivery.ticket);

@@ -7,6 +7,9 @@ namespace leasefs::client {
 namespace {
 
 constexpr uint64_t kInitialCredit = 4 * kMiB;
+// So little is sent without a reservation, however busy the server is.
+constexpr uint64_t kMinUnreservedBytes = 64 * kKiB;
+constexpr Duration kUnreservedDuration = 1s;
 // A call that takes this long is repeated, on a new channel if its own was silent meanwhile.
 constexpr Duration kCallTimeout = 30s;
 // The metadata server detects dead and hung servers itself, and sooner. These limits only catch a
@@ -90,12 +93,33 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
   co_return response;
 }
 
+Task<Result<uint64_t>> DataServerLink::reserve_write(uint64_t byte_count) {
+  const uint64_t allowance = runtime_.get_time() < unreserved_until_ ? unreserved_bytes_ : 0;
+  if (credit_.get_used_count() <= std::max(allowance, kMinUnreservedBytes)) co_return 0;
+  pb::Reserve::Request request;
+  request.set_reservation_id(runtime_.generate_random() | 1);
+  request.set_byte_count(byte_count);
+  bool is_granted = false;
+  const absl::Cleanup release_unless_granted = [&] {
+    if (is_granted || !write_channel_) return;
+    request.set_byte_count(0);
+    std::ignore = write_channel_->call<pb::Reserve>(request, kCallTimeout);
+  };
+  start_monitor();
+  const auto response = co_await call<pb::Reserve>(write_channel_, request, kCallTimeout);
+  if (!response && is_transport_error(response.error())) co_return tl::unexpected(response.error());
+  is_granted = true;
+  co_return request.reservation_id();
+}
+
 Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& request,
                                                      BufferList payload) {
   start_monitor();
   CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::Write>(write_channel_, request, kCallTimeout,
                                                               std::move(payload)));
   server_credit_ = response.reply.credit_bytes();
+  unreserved_bytes_ = response.reply.unreserved_bytes();
+  unreserved_until_ = runtime_.get_time() + kUnreservedDuration;
   co_return std::move(response.reply);
 }
 

@@ -40,6 +40,10 @@ class DataServerLink {
   Task<Semaphore::Permit> acquire_credit(uint64_t byte_count, uint64_t max_credit);
   void limit_credit(uint64_t max_credit);
 
+  // Returns when the server is ready to receive `byte_count` bytes, for which the caller holds
+  // credit. Pass the result, which may be 0, to write() at once as the reservation id.
+  Task<Result<uint64_t>> reserve_write(uint64_t byte_count);
+
   // Each of these serializes `request` before it first suspends.
   Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
   Task<Result<pb::Confirm::Reply>> confirm(const pb::Confirm::Request& request);
@@ -74,6 +78,8 @@ class DataServerLink {
   rpc::ChannelPointer read_channel_;
   uint64_t server_credit_;
   Semaphore credit_;
+  uint64_t unreserved_bytes_ = 0;
+  LocalTime unreserved_until_;
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
   LocalTime busy_since_;  // When the write channel last went from idle to busy.

@@ -123,16 +123,34 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
 }
 
 ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
-    : server_(server), read_budget_(server.runtime, kReadBudgetBytes) {
+    : server_(server),
+      read_budget_(server.runtime, kReadBudgetBytes),
+      reservations_(server.runtime) {
   add_ticket_handler(dispatcher, &ClientService::handle_write);
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_reserve);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
 }
 
+ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::Reserve> call) {
+  const uint64_t byte_count = call.request.byte_count();
+  if (byte_count > kMaxTransferSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "RESERVE of {} bytes exceeds the limit of {}",
+                         byte_count, kMaxTransferSize);
+  }
+  if (byte_count == 0) {
+    reservations_.release_reservation(call.request.reservation_id());
+  } else {
+    co_await reservations_.reserve_bytes(call.request.reservation_id(), byte_count, call.channel);
+  }
+  co_return pb::Reserve::Reply();
+}
+
 ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
+  reservations_.release_reservation(call.request.reservation_id());
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
@@ -149,6 +167,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   pb::Write::Reply reply;
   reply.set_incarnation(server_.admission.get_incarnation());
   reply.set_credit_bytes(server_.write_load.get_credit_bytes());
+  reply.set_unreserved_bytes(server_.write_load.get_unreserved_bytes());
   co_return reply;
 }
 

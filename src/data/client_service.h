@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/server_context.h"
+#include "data/write_reservations.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::data {
@@ -21,6 +22,7 @@ class ClientService {
   template <typename M>
   Outcome<M> count_fenced_request(Outcome<M> task);
 
+  Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
   Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);
   Outcome<pb::Confirm> handle_confirm(rpc::Call<pb::Confirm> call);
   Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
@@ -33,6 +35,7 @@ class ClientService {
 
   ServerContext& server_;
   Semaphore read_budget_;
+  WriteReservations reservations_;
 };
 
 }  // namespace leasefs::data

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kWindowDuration = 500ms;
 constexpr uint64_t kMinCreditBytes = kMiB;
+constexpr uint64_t kUnreservedBudgetBytes = 64 * kMiB;
 constexpr uint64_t kMaxCreditBytes = 64 * kMiB;
 // At a lower mean latency the clients, not the disk, limit the throughput.
 constexpr Duration kSaturatedLatency = 100ms;
@@ -55,9 +56,16 @@ void WriteLoad::update_throughput() {
   }
 }
 
+uint64_t WriteLoad::get_channel_count() const {
+  return std::max({window_.channel_count, previous_window_.channel_count, uint64_t{1}});
+}
+
+uint64_t WriteLoad::get_unreserved_bytes() const {
+  return backlog_bytes_ > kUnreservedBudgetBytes ? 0 : kUnreservedBudgetBytes / get_channel_count();
+}
+
 uint64_t WriteLoad::get_credit_bytes() const {
-  const uint64_t channel_count =
-      std::max({window_.channel_count, previous_window_.channel_count, uint64_t{1}});
+  const uint64_t channel_count = get_channel_count();
   return std::clamp<uint64_t>(bytes_per_second_ / channel_count, kMinCreditBytes, kMaxCreditBytes);
 }
 

@@ -17,6 +17,8 @@ class WriteLoad {
 
   // One connection's share of a second of disk throughput.
   [[nodiscard]] uint64_t get_credit_bytes() const;
+  // One connection's share of what may be sent without a reservation.
+  [[nodiscard]] uint64_t get_unreserved_bytes() const;
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   // The total time during which there was a backlog.
   [[nodiscard]] Duration get_busy_time() const;
@@ -52,6 +54,7 @@ class WriteLoad {
     uint64_t rate_limit = 0;  // Bytes per second; 0 for none.
   };
 
+  [[nodiscard]] uint64_t get_channel_count() const;
   void advance_time();
   void update_throughput();
   Task<> wait_for_tokens(TokenBucket& bucket, uint64_t byte_count, std::function<bool()> is_urgent);

@@ -19,6 +19,7 @@ ScriptedDataServer::ScriptedDataServer(simulation::SimulatedNetwork& network,
   add_method(&ScriptedDataServer::serve_write);
   add_method(&ScriptedDataServer::serve_confirm);
   add_method(&ScriptedDataServer::serve_read);
+  add_method(&ScriptedDataServer::accept_request<pb::Reserve>);
   add_method(&ScriptedDataServer::accept_request<pb::Ping>);
 }
 
@@ -47,6 +48,7 @@ Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::W
   pb::Write::Reply reply;
   reply.set_incarnation(incarnation);
   reply.set_credit_bytes(credit_bytes);
+  reply.set_unreserved_bytes(credit_bytes);
   return reply;
 }
 

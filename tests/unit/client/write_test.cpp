@@ -102,6 +102,27 @@ TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
   EXPECT_EQ(get_server(3).batches.size(), 8);
 }
 
+TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
+  const Handle handle = open_file(connect_session(), true);
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(kMiB))), is_ok());
+  const auto synced = start_task(handle->sync());
+  simulator.run_for(100ms);
+  replace_server(1, /*notify=*/true);
+  ASSERT_THAT(run_task(synced), is_ok());
+  get_server(1).node.set_paused(false);
+  simulator.run_for(100ms);
+  EXPECT_EQ(get_server(1).count_requests<pb::Write>(), 0);
+  std::map<uint64_t, std::vector<bool>> is_release_by_id;
+  for (const auto& request : get_server(1).get_requests<pb::Reserve>()) {
+    is_release_by_id[request.reservation_id()].push_back(request.byte_count() == 0);
+  }
+  ASSERT_FALSE(is_release_by_id.empty());
+  for (const auto& [id, is_release] : is_release_by_id) {
+    EXPECT_EQ(is_release, (std::vector{false, true}));
+  }
+}
+
 TEST_F(WriteTest, WriteReturnsOnlyAfterClusterTimeHasPassedItsStamp) {
   network.set_options({.delay = {2ms, 3ms}});
   const std::array handles = {open_file(connect_session(), true),
