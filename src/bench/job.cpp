@@ -100,7 +100,7 @@ uint32_t Job::get_clients_per_process() const {
   const uint32_t local_count = options_.local_ranks->count;
   if (options_.clients_per_process != 0) return std::min(options_.clients_per_process, local_count);
   return std::min(
-      divide_rounding_up(local_count, std::max(1U, std::thread::hardware_concurrency())),
+      divide_rounding_up(local_count, std::max(1U, get_usable_core_count())),
       options_.target.share_connections ? kMaxClientsPerProcess : kMaxUnsharedClientsPerProcess);
 }
 

@@ -106,10 +106,10 @@ TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
   const Handle handle = open_file(connect_session(), true);
   get_server(1).node.set_paused(true);
   ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(kMiB))), is_ok());
-  const auto synced = start_task(handle->sync());
+  auto synced = start_task(handle->sync());
   simulator.run_for(100ms);
   replace_server(1, /*notify=*/true);
-  ASSERT_THAT(run_task(synced), is_ok());
+  ASSERT_THAT(run_task(std::move(synced)), is_ok());
   get_server(1).node.set_paused(false);
   simulator.run_for(100ms);
   EXPECT_EQ(get_server(1).count_requests<pb::Write>(), 0);
