@@ -10,6 +10,8 @@
 #include <random>
 #include <thread>
 
+#include "common/host.h"
+
 namespace leasefs::bench {
 namespace {
 
