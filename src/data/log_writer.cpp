@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxGroupBytes = 8 * kMiB;
 constexpr size_t kMaxGroupEntryCount = 1024;
-// While a write is running, entries accumulate until they have this size.
+// While a write or a sync is running, entries accumulate until they have this size.
 constexpr uint64_t kMinConcurrentWriteBytes = kMiB;
 constexpr size_t kMaxRunningWriteCount = 8;
 
@@ -50,8 +50,9 @@ void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_du
 }
 
 bool LogWriter::can_start_write() const {
-  return running_write_count_ == 0 || (running_write_count_ < kMaxRunningWriteCount &&
-                                       queued_bytes_ >= kMinConcurrentWriteBytes);
+  return (running_write_count_ == 0 && !is_syncing_) ||
+         (running_write_count_ < kMaxRunningWriteCount &&
+          queued_bytes_ >= kMinConcurrentWriteBytes);
 }
 
 Task<> LogWriter::dispatch_groups() {

@@ -103,6 +103,19 @@ TEST_F(ReplicaStoreTest, ReadsUnitInterleavedFromManyBatches) {
   EXPECT_TRUE(has_bytes(read_content(), content));
 }
 
+TEST_F(ReplicaStoreTest, SmallWritesAccumulateWhileSyncRuns) {
+  constexpr uint64_t kWriteCount = 200;
+  disk.get_options().latency = {10ms, 10ms};
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    std::ignore = start_write(index + 1, index, "x");
+    simulator.run_for(1ms);
+  }
+  simulator.run_for(1s);
+  EXPECT_TRUE(store->has_batch({1, kWriteCount, 0}));
+  // The header, and a group of one block for each write and sync of 20 ms together.
+  EXPECT_LE(get_log_size(), 13 * kBlockSize);
+}
+
 TEST_F(ReplicaStoreTest, AppliesCommitOnlyWithAllBatches) {
   get_value(simulator.run_task(start_write(1, 0, "abc")));
   EXPECT_FALSE(store->apply_record({pb::RECORD_COMMIT, 2, 1, 1}));
