@@ -161,7 +161,8 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
   shipment.request.set_ticket(delivery.ticket);
   auto reply = co_await link.write(shipment.request, shipment.batch.builder.get_payload());
   if (reply) {
-    window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time);
+    window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time,
+                                  reply->storage_time_us() * 1us);
     link.limit_credit(window.get_size() / 2);
   }
   co_return reply;

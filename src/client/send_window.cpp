@@ -12,6 +12,9 @@ constexpr double kMaxSize = kGiB;
 // others aside.
 constexpr Duration kTargetLatency = 100ms;
 constexpr Duration kMaxPermitTimeout = 10s;
+// A disk's queue loses no packets, and a longer one makes each sync cover more writes. So time on
+// the server counts for less than time in the network. See journal/group-commit.md.
+constexpr int kStorageTimeDivisor = 4;
 // The load may have changed completely after this long without a write.
 constexpr Duration kIdleResetDelay = 1s;
 
@@ -32,11 +35,14 @@ Duration SendWindow::get_permit_timeout() const {
   return std::clamp(4 * mean_latency_, 2 * kTargetLatency, kMaxPermitTimeout);
 }
 
-void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
+void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency,
+                                        Duration storage_time) {
   last_acknowledgement_time_ = runtime_.get_time();
   mean_latency_ += (latency - mean_latency_) / 8;
+  const Duration disk_time = std::min(storage_time, latency);
+  const Duration delay = latency - disk_time + disk_time / kStorageTimeDivisor;
   const double ratio =
-      convert_to_seconds(kTargetLatency) / convert_to_seconds(std::max<Duration>(latency, 1us));
+      convert_to_seconds(kTargetLatency) / convert_to_seconds(std::max<Duration>(delay, 1us));
   // In one round trip, the size grows to the one that would meet the target, or shrinks halfway.
   const double difference = ratio * size_ + kMinSize - size_;
   const double change = std::min(ratio > 1 ? difference : difference / 2, size_);
@@ -48,7 +54,7 @@ void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency) {
 }
 
 void SendWindow::record_timeout(uint64_t byte_count, Duration timeout) {
-  record_acknowledgement(byte_count, timeout);
+  record_acknowledgement(byte_count, timeout, 0s);
   mean_latency_ = std::max(mean_latency_, timeout / 2);
 }
 

@@ -17,8 +17,9 @@ class SendWindow {
   Task<Semaphore::Permit> acquire_permit(uint64_t byte_count);
   // A WRITE that takes this long is waiting for one slow server, and must not delay the others.
   [[nodiscard]] Duration get_permit_timeout() const;
-  // Call it for a successful WRITE, before its permit is released.
-  void record_acknowledgement(uint64_t byte_count, Duration latency);
+  // Call it for a successful WRITE, before its permit is released. `storage_time` is the part of
+  // `latency` that the server reports.
+  void record_acknowledgement(uint64_t byte_count, Duration latency, Duration storage_time);
 
   // Call it before a permit is released after `timeout`. If every server is slow, the following
   // timeouts are longer, so that they do not add to the congestion.

@@ -25,8 +25,8 @@ class SendWindowTest : public testing::Test {
       const auto permit = co_await client.window.acquire_permit(kMiB);
       const LocalTime start_time = node.get_time();
       queue_end_time = std::max(queue_end_time, start_time) + kTimePerBatch;
-      co_await sleep_for(node, queue_end_time - start_time + base_latency);
-      client.window.record_acknowledgement(kMiB, node.get_time() - start_time);
+      co_await sleep_for(node, queue_end_time - start_time + base_latency + storage_time);
+      client.window.record_acknowledgement(kMiB, node.get_time() - start_time, storage_time);
       ++client.batch_count;
     }
   }
@@ -36,6 +36,7 @@ class SendWindowTest : public testing::Test {
   simulation::Simulator simulator{1};
   simulation::Node& node = simulator.add_node("client");
   LocalTime queue_end_time;
+  Duration storage_time{};
   std::deque<Client> clients;
   TaskScope scope;
 };
@@ -44,6 +45,13 @@ TEST_F(SendWindowTest, OneClientFillsPathWithLongLatency) {
   start_client(80ms);
   simulator.run_for(20s);
   EXPECT_GT(clients[0].batch_count, 19s / kTimePerBatch);
+}
+
+TEST_F(SendWindowTest, OneClientFillsPathToDiskWithSlowSyncs) {
+  storage_time = 150ms;
+  start_client(1ms);
+  simulator.run_for(20s);
+  EXPECT_GT(clients[0].batch_count, 18s / kTimePerBatch);
 }
 
 TEST_F(SendWindowTest, LateClientsGetEqualSharesAndQueueStaysShort) {
