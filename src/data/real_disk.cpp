@@ -12,6 +12,7 @@
 #include <climits>
 
 #include "data/io_ring.h"
+#include "data/space_reclaimer.h"
 
 namespace leasefs::data {
 namespace {
@@ -23,6 +24,7 @@ struct DiskWorkers {
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
+  SpaceReclaimer reclaimer{reclaim_thread};
 
   template <typename Function, typename T = std::invoke_result_t<Function>>
   Future<T> run_blocking(asio::thread_pool& pool, Function function) {
@@ -49,16 +51,15 @@ struct Descriptors {
       : workers(std::move(disk_workers)), name(std::move(file_name)) {}
   Descriptors(const Descriptors&) = delete;
   ~Descriptors() {
-    auto close_descriptors = [descriptors = std::array{buffered, direct}] {
-      for (const int descriptor : descriptors) {
-        if (descriptor >= 0) close(descriptor);
+    const auto owner = workers.lock();
+    for (const int descriptor : {buffered, direct}) {
+      if (descriptor < 0) continue;
+      // The last close of a removed file frees its blocks.
+      if (owner) {
+        owner->reclaimer.close_descriptor(descriptor);
+      } else {
+        close(descriptor);
       }
-    };
-    // The last close of a removed file frees its blocks.
-    if (const auto owner = workers.lock()) {
-      asio::post(owner->reclaim_thread, close_descriptors);
-    } else {
-      close_descriptors();
     }
   }
 
@@ -175,6 +176,7 @@ class RealFile final : public DiskFile {
       : workers_(workers), file_(std::move(file)) {}
 
   Future<Status> write(uint64_t offset, BufferList buffers) override {
+    workers_.reclaimer.record_write(get_total_size(buffers));
     return submit_operation<WriteOperation, void>(offset, std::move(buffers));
   }
   Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
@@ -218,6 +220,7 @@ class RealDisk final : public Disk {
   ~RealDisk() override {
     workers_->metadata_threads.join();
     workers_->ring.reset();
+    workers_->reclaimer.stop();
     workers_->reclaim_thread.join();
   }
 
