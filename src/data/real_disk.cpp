@@ -13,6 +13,9 @@
 
 #include "data/io_ring.h"
 #include "data/space_reclaimer.h"
+#include "data/shared_log_disk.h"
+
+#include "common/experiment.h"
 
 namespace leasefs::data {
 namespace {
@@ -136,23 +139,31 @@ class ReadOperation final : public FileOperation<Buffer> {
   ReadOperation(std::shared_ptr<const Descriptors> file, Promise<Result<Buffer>> promise,
                 uint64_t offset, size_t length)
       : FileOperation(std::move(file), std::move(promise)),
-        offset_(offset),
-        buffer_(Buffer::allocate(length)) {}
+        is_direct_(get_file().direct >= 0 && length >= kMinDirectReadSize),
+        head_size_(is_direct_ ? offset % kBlockSize : 0),
+        length_(length),
+        offset_(offset - head_size_),
+        buffer_(Buffer::allocate(is_direct_ ? round_up(head_size_ + length, kBlockSize) : length)) {}
 
   void prepare_entry(io_uring_sqe& entry) override {
-    io_uring_prep_read(&entry, get_file().buffered, buffer_.data() + read_size_,
+    io_uring_prep_read(&entry, is_direct_ ? get_file().direct : get_file().buffered, buffer_.data() + read_size_,
                        buffer_.size() - read_size_, offset_ + read_size_);
   }
 
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "read");
     read_size_ += result;
-    if (result > 0 && read_size_ < buffer_.size()) return false;
-    buffer_.resize(read_size_);
+    if (result > 0 && read_size_ < head_size_ + length_) return false;
+    buffer_.resize(std::clamp(read_size_, head_size_, head_size_ + length_));
+    if (head_size_ > 0) buffer_ = buffer_.get_slice(head_size_, buffer_.size() - head_size_);
     return complete_with(std::move(buffer_));
   }
 
  private:
+  static inline const size_t kMinDirectReadSize = get_experiment_value("DREAD", 1 << 20) * kKiB;
+  bool is_direct_;
+  size_t head_size_;
+  size_t length_;
   uint64_t offset_;
   Buffer buffer_;
   size_t read_size_ = 0;
@@ -269,11 +280,11 @@ class RealDisk final : public Disk {
         openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | create_flag, 0600);
     RETURN_IF_ERROR(check_call(file->buffered, "open", name));
     if (options_.use_direct_writes) {
-      file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
+      file->direct = openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
       RETURN_IF_ERROR(check_call(file->direct, "open with O_DIRECT", name));
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
-    posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
+    if (get_experiment_value("RA") == 0) posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
     struct stat status{};
     RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
     return OpenedFile{std::make_shared<RealFile>(*workers_, file),
@@ -317,8 +328,10 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   RETURN_IF_ERROR(check_call(fsync(parent.buffered), "sync", parent.name));
 
   ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
-  return std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),
+  auto disk = std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),
                                     std::move(directory), options);
+  if (get_experiment_value("ONELOG") == 0) return disk;
+  return std::make_unique<SharedLogDisk>(runtime, std::move(disk));
 }
 
 }  // namespace leasefs::data

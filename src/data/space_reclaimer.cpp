@@ -6,6 +6,8 @@
 
 #include <asio/post.hpp>
 
+#include "common/experiment.h"
+
 namespace leasefs::data {
 namespace {
 
@@ -29,7 +31,7 @@ void SpaceReclaimer::record_write(uint64_t byte_count) {
 
 void SpaceReclaimer::close_descriptor(int descriptor) {
   asio::post(thread_, [this, descriptor] {
-    if (!is_large_removed_file(descriptor)) {
+    if (get_experiment_value("NODEFER") != 0 || !is_large_removed_file(descriptor)) {
       close(descriptor);
       return;
     }
