@@ -4,8 +4,6 @@
 #include <random>
 #include <thread>
 
-#include "common/experiment.h"
-
 namespace leasefs::bench {
 namespace {
 
@@ -77,7 +75,7 @@ Status CheckpointFiles::write_bodies(const View& view, const OwnedHandles& owned
   for (uint32_t index = 0; index < files_.size(); ++index) {
     if (owned_handles.contains(index)) continue;
     const std::string path = get_path(view.generation, index) + kTemporarySuffix;
-    ASSIGN_OR_RETURN(handles[index], rank.get_client().open_file(path, get_experiment_value("RWRANKS") > 0 ? OpenMode::kReadWrite : OpenMode::kWrite));
+    ASSIGN_OR_RETURN(handles[index], rank.get_client().open_file(path, OpenMode::kWrite));
   }
   rank.record_sample(kOpenSample, step_time.take_seconds());
 
@@ -171,15 +169,6 @@ Result<uint64_t> CheckpointFiles::write_body(const View& view, uint32_t file_ind
       byte_count += range.end - range.offset;
     }
     RETURN_IF_ERROR(handle.write(pieces));
-    static const int64_t kReaderCount = get_experiment_value("RWRANKS");
-    if (view.rank.get_index() >= files_.size() && view.rank.get_index() < files_.size() + kReaderCount) {
-      std::string bytes(std::min<size_t>(4096, pieces.back().bytes.size()), 0);
-      const client::ReadPiece piece{pieces.back().offset, bytes};
-      const Stopwatch read_time;
-      RETURN_IF_ERROR(handle.read({&piece, 1}));
-      view.rank.record_sample(kAnalysisReadSample, read_time.get_seconds());
-      if (!pieces.back().bytes.starts_with(bytes)) view.rank.record_mismatch("own record differs");
-    }
     view.rank.add_progress(byte_count);
     total_byte_count += byte_count;
     return {};

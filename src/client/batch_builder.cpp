@@ -2,13 +2,11 @@
 
 #include <cstring>
 
-#include "common/experiment.h"
-
 namespace leasefs::client {
 namespace {
 
 constexpr size_t kMaxExtentsPerBatch = 16384;
-static_assert(kMaxExtentsPerBatch <= kMaxExtentCount);
+static_assert(kMaxExtentsPerBatch <= kMaxExtentCount && 2 * kBatchSize <= kMaxTransferSize);
 static_assert(kBlockSize % kChecksumChunkSize == 0, "no checksum chunk may span two blocks");
 
 // Replaces each 0 in `checksums` with the checksum of that chunk of `payload`.

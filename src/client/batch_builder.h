@@ -6,12 +6,10 @@
 #include "common/buffer.h"
 #include "protocol/batch.h"
 
-#include "common/experiment.h"
-
 namespace leasefs::client {
 
 // A batch is sealed once it has this much payload, and no extent is longer.
-inline const size_t kBatchSize = get_experiment_value("BATCH", 1024) * kKiB;
+inline constexpr size_t kBatchSize = kMiB;
 
 // Fills space that a batch has reserved. Distinct copies may run on different threads.
 struct PayloadCopy {

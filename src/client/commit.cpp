@@ -2,8 +2,6 @@
 
 #include "client/batch_sender.h"
 
-#include "common/experiment.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -117,10 +115,6 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction, const Ev
 
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close) {
   Backoff backoff = layout.create_backoff();
-  static const bool kFlushesAtCommit = get_experiment_value("LATEFLUSH") != 0;
-  if (kFlushesAtCommit) {
-    for (auto& [stripe, writes] : transaction.stripes) writes.receipts.clear();
-  }
   while (!backoff.has_timed_out()) {
     Evidence evidence = collect_evidence(*layout.get_placement(), transaction);
     if (!evidence.unconfirmed.empty()) {

@@ -2,8 +2,6 @@
 
 #include "client/reader.h"
 
-#include "common/experiment.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -100,8 +98,7 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
     }
   } else if (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
              !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset)) {
-    static const bool kSkipsSyncRead = get_experiment_value("NOSYNCREAD") != 0;
-    if (!kSkipsSyncRead) CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
   }
   co_return co_await read_pieces(layout_, budgets_.read_window, pieces);
 }

@@ -1,7 +1,5 @@
 #include "client/send_window.h"
 
-#include "common/experiment.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -12,11 +10,11 @@ constexpr double kInitialSize = 2 * kMiB;
 constexpr double kMaxSize = kGiB;
 // Not relative to the lowest latency seen: a client that starts under load would then push the
 // others aside.
-const Duration kTargetLatency = 1ms * get_experiment_value("WDELAY", 100);
+constexpr Duration kTargetLatency = 100ms;
 constexpr Duration kMaxPermitTimeout = 10s;
 // A disk's queue loses no packets, and a longer one makes each sync cover more writes. So time on
 // the server counts for less than time in the network. See journal/group-commit.md.
-const int kStorageTimeDivisor = get_experiment_value("DW", 4);
+constexpr int kStorageTimeDivisor = 4;
 // The load may have changed completely after this long without a write.
 constexpr Duration kIdleResetDelay = 1s;
 

@@ -3,8 +3,6 @@
 #include "data/index_limits.h"
 #include "protocol/placement.h"
 
-#include "common/experiment.h"
-
 namespace leasefs::data {
 namespace {
 
@@ -212,9 +210,6 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   const Status status =
       co_await replica->confirm_batches({ticket.layout_id(), request.transaction(), 0},
                                         request.batch_count(), ticket.epoch(), kConfirmTimeout);
-  if (const StorePointer store = replica->get_store()) {
-    CO_RETURN_IF_ERROR(co_await store->flush_log());
-  }
   // After a placement change, the peers that were asked prove nothing.
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   CO_RETURN_IF_ERROR(status);

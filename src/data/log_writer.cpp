@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/experiment.h"
-
 namespace leasefs::data {
 namespace {
 
@@ -23,11 +21,6 @@ constexpr uint64_t kFreeBytesPerPreallocatedByte = 1024;
 
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
-
-const bool kFlushesAtCommit = get_experiment_value("LATEFLUSH") != 0;
-const bool kWaitsForSync = get_experiment_value("SERIAL", 1) != 0;
-const Duration kSyncPeriod = 1ms * get_experiment_value("TICK");
-const uint64_t kMinPreallocation = get_experiment_value("PREALLOC") * kMiB;
 
 }  // namespace
 
@@ -57,8 +50,9 @@ void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_du
 }
 
 bool LogWriter::can_start_write() const {
-  return (running_write_count_ == 0 && !(kWaitsForSync && is_syncing_)) || (running_write_count_ < kMaxRunningWriteCount &&
-                                       queued_bytes_ >= kMinConcurrentWriteBytes);
+  return (running_write_count_ == 0 && !is_syncing_) ||
+         (running_write_count_ < kMaxRunningWriteCount &&
+          queued_bytes_ >= kMinConcurrentWriteBytes);
 }
 
 Task<> LogWriter::dispatch_groups() {
@@ -125,7 +119,7 @@ Task<> LogWriter::preallocate() {
                 storage_.get_disk_free_bytes() / kFreeBytesPerPreallocatedByte});
   const uint64_t start = std::exchange(allocated_size_, size_);
   if (excess < kMinPreallocatedLogSize) co_return;
-  allocated_size_ += round_up(std::max(excess, kMinPreallocation), kBlockSize);
+  allocated_size_ += round_up(excess, kBlockSize);
   // A failure is harmless: the write allocates its own space or reports the error.
   std::ignore =
       co_await storage_.await_operation(log_.file->allocate(start, allocated_size_ - start));
@@ -152,13 +146,8 @@ uint64_t LogWriter::get_written_size() const {
 Task<> LogWriter::sync_groups() {
   is_syncing_ = true;
   while (get_written_size() > log_.size) {
-    if (kSyncPeriod > 0s && get_size() - log_.size >= 32 * kKiB) {
-      Runtime& runtime = storage_.get_runtime();
-      co_await sleep_for(runtime, kSyncPeriod - runtime.get_time().time_since_epoch() % kSyncPeriod);
-    }
     const uint64_t written_size = get_written_size();
-    Status status;
-    if (!kFlushesAtCommit) status = co_await storage_.await_operation(log_.file->sync());
+    Status status = co_await storage_.await_operation(log_.file->sync());
     if (status && directory_sync_) {
       status = co_await *directory_sync_;
       is_name_durable_ = status.has_value();
@@ -169,23 +158,6 @@ Task<> LogWriter::sync_groups() {
   }
   is_syncing_ = false;
   operation_finished_.notify_all();
-}
-
-Task<Status> LogWriter::flush() {
-  const uint64_t size = log_.size;
-  while (kFlushesAtCommit && flushed_size_ < size) {
-    if (std::exchange(is_flushing_, true)) {
-      co_await operation_finished_.wait();
-      continue;
-    }
-    const uint64_t written_size = log_.size;
-    const Status status = co_await storage_.await_operation(log_.file->sync());
-    is_flushing_ = false;
-    operation_finished_.notify_all();
-    CO_RETURN_IF_ERROR(status);
-    flushed_size_ = written_size;
-  }
-  co_return Status();
 }
 
 void LogWriter::complete_groups(uint64_t durable_size) {

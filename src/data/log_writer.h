@@ -37,8 +37,6 @@ class LogWriter {
   Task<> seal(uint64_t version, uint64_t replay_position);
   // Fails all unfinished and future appends with kNotReady. The file stays readable.
   void close();
-  // Syncs what was acknowledged without a sync.
-  Task<Status> flush();
   // Waits until no disk operation of a closed writer is running.
   Task<> wait_until_stopped();
 
@@ -100,8 +98,6 @@ class LogWriter {
   bool is_name_durable_ = false;
   Semaphore resize_mutex_;  // Held by whichever task may change the file's size.
   Condition operation_finished_;
-  uint64_t flushed_size_ = 0;
-  bool is_flushing_ = false;
   TaskScope scope_;
 };
 

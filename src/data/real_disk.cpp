@@ -12,10 +12,6 @@
 #include <climits>
 
 #include "data/io_ring.h"
-#include "data/space_reclaimer.h"
-#include "data/shared_log_disk.h"
-
-#include "common/experiment.h"
 
 namespace leasefs::data {
 namespace {
@@ -27,7 +23,6 @@ struct DiskWorkers {
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
-  SpaceReclaimer reclaimer{reclaim_thread};
 
   template <typename Function, typename T = std::invoke_result_t<Function>>
   Future<T> run_blocking(asio::thread_pool& pool, Function function) {
@@ -54,15 +49,16 @@ struct Descriptors {
       : workers(std::move(disk_workers)), name(std::move(file_name)) {}
   Descriptors(const Descriptors&) = delete;
   ~Descriptors() {
-    const auto owner = workers.lock();
-    for (const int descriptor : {buffered, direct}) {
-      if (descriptor < 0) continue;
-      // The last close of a removed file frees its blocks.
-      if (owner) {
-        owner->reclaimer.close_descriptor(descriptor);
-      } else {
-        close(descriptor);
+    auto close_descriptors = [descriptors = std::array{buffered, direct}] {
+      for (const int descriptor : descriptors) {
+        if (descriptor >= 0) close(descriptor);
       }
+    };
+    // The last close of a removed file frees its blocks.
+    if (const auto owner = workers.lock()) {
+      asio::post(owner->reclaim_thread, close_descriptors);
+    } else {
+      close_descriptors();
     }
   }
 
@@ -139,31 +135,23 @@ class ReadOperation final : public FileOperation<Buffer> {
   ReadOperation(std::shared_ptr<const Descriptors> file, Promise<Result<Buffer>> promise,
                 uint64_t offset, size_t length)
       : FileOperation(std::move(file), std::move(promise)),
-        is_direct_(get_file().direct >= 0 && length >= kMinDirectReadSize),
-        head_size_(is_direct_ ? offset % kBlockSize : 0),
-        length_(length),
-        offset_(offset - head_size_),
-        buffer_(Buffer::allocate(is_direct_ ? round_up(head_size_ + length, kBlockSize) : length)) {}
+        offset_(offset),
+        buffer_(Buffer::allocate(length)) {}
 
   void prepare_entry(io_uring_sqe& entry) override {
-    io_uring_prep_read(&entry, is_direct_ ? get_file().direct : get_file().buffered, buffer_.data() + read_size_,
+    io_uring_prep_read(&entry, get_file().buffered, buffer_.data() + read_size_,
                        buffer_.size() - read_size_, offset_ + read_size_);
   }
 
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "read");
     read_size_ += result;
-    if (result > 0 && read_size_ < head_size_ + length_) return false;
-    buffer_.resize(std::clamp(read_size_, head_size_, head_size_ + length_));
-    if (head_size_ > 0) buffer_ = buffer_.get_slice(head_size_, buffer_.size() - head_size_);
+    if (result > 0 && read_size_ < buffer_.size()) return false;
+    buffer_.resize(read_size_);
     return complete_with(std::move(buffer_));
   }
 
  private:
-  static inline const size_t kMinDirectReadSize = get_experiment_value("DREAD", 1 << 20) * kKiB;
-  bool is_direct_;
-  size_t head_size_;
-  size_t length_;
   uint64_t offset_;
   Buffer buffer_;
   size_t read_size_ = 0;
@@ -187,7 +175,6 @@ class RealFile final : public DiskFile {
       : workers_(workers), file_(std::move(file)) {}
 
   Future<Status> write(uint64_t offset, BufferList buffers) override {
-    workers_.reclaimer.record_write(get_total_size(buffers));
     return submit_operation<WriteOperation, void>(offset, std::move(buffers));
   }
   Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
@@ -231,7 +218,6 @@ class RealDisk final : public Disk {
   ~RealDisk() override {
     workers_->metadata_threads.join();
     workers_->ring.reset();
-    workers_->reclaimer.stop();
     workers_->reclaim_thread.join();
   }
 
@@ -280,11 +266,11 @@ class RealDisk final : public Disk {
         openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | create_flag, 0600);
     RETURN_IF_ERROR(check_call(file->buffered, "open", name));
     if (options_.use_direct_writes) {
-      file->direct = openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
+      file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
       RETURN_IF_ERROR(check_call(file->direct, "open with O_DIRECT", name));
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
-    if (get_experiment_value("RA") == 0) posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
+    posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
     struct stat status{};
     RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
     return OpenedFile{std::make_shared<RealFile>(*workers_, file),
@@ -328,10 +314,8 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   RETURN_IF_ERROR(check_call(fsync(parent.buffered), "sync", parent.name));
 
   ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
-  auto disk = std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),
+  return std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),
                                     std::move(directory), options);
-  if (get_experiment_value("ONELOG") == 0) return disk;
-  return std::make_unique<SharedLogDisk>(runtime, std::move(disk));
 }
 
 }  // namespace leasefs::data

@@ -52,7 +52,6 @@ class ReplicaStore {
   Task<> seal() { return log_.seal(durable_version_, replay_cost_.position); }
   // Refuses further changes. The store stays readable.
   void close();
-  Task<Status> flush_log() { return log_.flush(); }
 
   // Reads the known corrupt chunks again, forgets those that are intact or no longer needed, and
   // returns the visible extents in the others.
