@@ -1,0 +1,70 @@
+# The roofline on one machine
+
+## Method
+
+An otherwise idle virtual machine with 32 AMD EPYC cores and one virtio disk (ext4 with `discard`), in
+three sessions of about ten minutes, each on a new machine. `leasefs bench checkpoint` used default
+settings and verified every byte. The limit is `measure_disk_limit` of `tools/benchmark_matrix.py`. All
+rates are MiB/s of user data; the disk writes twice as much.
+
+## The disk
+
+| Session | Checkpoint, fio jobs | Buffered | Buffered, `fdatasync` per 16 MiB | Direct | Direct read |
+| --- | --- | --- | --- | --- | --- |
+| 1, start | 4 GiB, 8 | 754 | 1,917 | 1,435 | 2,569 (32 jobs) |
+| 1, after 3 minutes | 4 GiB, 32 | 1,490 | 1,368 | 972 | |
+| 1, end | 8 GiB, 32 | 605 | 858 | 566 | |
+| 3, start | 4 GiB, 8 | 785 | 1,984 | 1,554 | 2,682 |
+| 3, after 2 minutes | 4 GiB, 8 | 1,460 | 1,391 | 1,106 | 2,750 |
+| 3, after 3 minutes | 4 GiB, 8 | | 1,270 | | |
+| 3, after 5 minutes | 16 GiB, 8 | | 498 | | |
+
+The limit falls with time and with the size, so it must be measured at the same size, next to the run.
+Session 2 has no fio figures. With 8 servers the device performed about 500 flushes per 8 GiB written,
+because the kernel merges concurrent ones; its highest flush rate was not measured. With 200 servers
+each further disk request cost about 18 us ([group-commit.md](group-commit.md)).
+
+## Copies and CPU
+
+A written byte is copied three times on the client (into the batch, and into the socket of each mirror)
+and once on each server (out of the socket; the disk write is direct). The client and each server
+checksum it once. A read is copied twice on each side: page cache and socket, socket and caller.
+
+32 clients and 8 servers on tmpfs, 4 GiB, segmented, three alternating runs on 16 cores of a machine
+with a load of about 100. tmpfs adds a copy and a page allocation on each server.
+
+| | `baseline` | With the send window |
+| --- | --- | --- |
+| Write, MiB/s | 2,021, 2,032, 2,118 | 1,853, 1,977, 1,866 |
+| Client CPU for writing, s/GiB | 2.3, 2.5, 2.3 | 2.6, 2.6, 2.6 |
+| Client CPU for reading, s/GiB | 0.9, 1.0, 0.9 | 0.9, 1.0, 1.0 |
+| Server CPU for writing two mirrors and reading one, s/GiB | 5.8, 5.8, 5.5 | 6.3, 6.0, 6.3 |
+
+On the disk, clients take about 2.1 s/GiB for writing and servers 4.4 s/GiB for both. A checkpoint of
+32 clients thus uses fewer than 10 of the 32 cores.
+
+## `baseline` beside the limit
+
+Session 3, one run each. The last column has the send window and the changes of
+[group-commit.md](group-commit.md), and precedes RESERVE.
+
+| Workload | Limit | `baseline` | After |
+| --- | --- | --- | --- |
+| 32 clients, segmented, 3 x 4 GiB | 1,984 before, 1,460 after | 1,632, 1,263, 1,199 | 1,428, 1,086, 1,140 |
+| 32 clients, strided, 3 x 4 GiB | 1,460 before, 1,270 after | 1,193, 952, 967 | 1,274 (first checkpoint) |
+| 32 clients, grid, 4 GiB | the same | not run | 1,096 (first checkpoint) |
+| Cold read, 4 GiB | 2,682, 2,750 | 3,146, 2,908, 3,167 | 2,992, 2,941, 2,905; 3,069 |
+| 4,000 clients, 200 servers, segmented, 16 GiB | 498 | 241 | 485 |
+| The same, strided | 498 | 282 | 423 |
+| 4,000 clients, 4 KiB to each of 4 files, s | | 2.12, 2.32, 2.08 | 0.81, 0.78, 0.73 |
+
+The strided, grid and 4,000-client runs of the last column still had the delayed freeing of
+[space-reclamation.md](space-reclamation.md), so their later checkpoints are left out (strided 525 and
+604, grid 633 and 1,304). The runs of 16 GiB delete nothing large.
+
+With 32 clients the disk is the bottleneck: no variant of sync policy, log layout, batch size or I/O mode
+moved the rate by more than the drift. Consecutive checkpoints lose 20 to 35% while the previous one
+is freed, which fio's limit does not include. With 4,000 clients, `baseline` spent 640 s of client CPU
+on 16 GiB, against 130 to 140 s afterwards.
+
+Not explained: reads by 4,000 clients usually reached 1,270 to 2,780 MiB/s, but once 720 and once 290.
