@@ -336,5 +336,54 @@ TEST_F(RepairTest, ServerThatMostWritersReachIsLeftOnlyAfterRepeatedReports) {
   }
 }
 
+TEST_F(RepairTest, ReportsOfAMinorityRetireOneServerAtATime) {
+  const pb::Layout layout = client_.open_file("/file");
+  for (int count = 0; count < 2; ++count) add_client().open_file("/file");
+  set_copies_finishing(false);
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_backlog_bytes(kMiB);
+  FakeDataServer& second = data_servers_[1];
+  for (const int expected_count : {0, 0, 1, 1, 2}) {
+    simulator_.run_for(5s);
+    int server_count = 0;
+    for (const FakeDataServer* server : {&victim_, &second}) {
+      get_value(report_error(layout, *server, false));
+      server_count += count_replicas("/file", *server, pb::REPLICA_RETIRED) > 0 ? 1 : 0;
+    }
+    EXPECT_EQ(server_count, expected_count);
+  }
+}
+
+// Every server writes 1 MiB per heartbeat. Servers 0 and 1 are always busy, the others for 5%.
+class SlowDiskTest : public RepairTest {
+ protected:
+  // Returns how many servers the status then lists as slow.
+  size_t count_slow_servers_after_load(uint64_t copied_bytes_per_step) {
+    constexpr Duration kStep = 20ms;
+    for (Duration time = 0s; time < 5s; time += kStep) {
+      for (size_t index = 0; index < data_servers_.size(); ++index) {
+        pb::Heartbeat::Request& heartbeat = data_servers_[index].heartbeat;
+        const bool is_slow = index < 2;
+        heartbeat.set_written_bytes(heartbeat.written_bytes() + kMiB / 5);
+        heartbeat.set_copied_bytes(heartbeat.copied_bytes() + copied_bytes_per_step);
+        heartbeat.set_write_busy_ns(heartbeat.write_busy_ns() + kStep.count() / (is_slow ? 1 : 20));
+        heartbeat.set_backlog_bytes(is_slow ? 10 * kMiB : 0);
+      }
+      simulator_.run_for(kStep);
+    }
+    return std::ranges::count_if(data_servers_, [&](const FakeDataServer& server) {
+      return get_server_status(server).problem().find("slower") != std::string::npos;
+    });
+  }
+};
+
+TEST_F(SlowDiskTest, SmallClusterLeavesOnlyOneSlowServer) {
+  EXPECT_EQ(count_slow_servers_after_load(0), 1);
+}
+
+TEST_F(SlowDiskTest, ServerIsNotSlowWhileItReceivesACopy) {
+  EXPECT_EQ(count_slow_servers_after_load(kMiB), 0);
+  EXPECT_EQ(count_slow_servers_after_load(0), 1);
+}
+
 }  // namespace
 }  // namespace leasefs::metadata
