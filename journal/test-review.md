@@ -26,6 +26,10 @@ if the old expectation was wrong and the new one rejects every defect that the o
 | `tar --directory` in place of `--one-top-level` | Accepted. On ext4, GNU tar 1.34 does not prefix the target of a hard link, and links to the file of that name outside the new directory | |
 | Client: no good copy fails within 1.1 s, in place of 100 ms | Accepted. The old limit required an `EIO` for data that the mirrors were about to repair. The new one is the two deliberate waits plus the same 100 ms, in simulated time, and the number of requests is now exact | |
 | Send window: 5 s of warm-up before the measurement | **Loosened.** Without it, 18,228 batches are sent where more than 19,000 are required | The original test is back |
+| The scripted data server answers RESERVE and exempts its whole credit from it | Accepted. The credit test failed because its paused server had never granted an exemption; its assertions are unchanged. But it now bypasses RESERVE | A second test requires the same credit limit and isolation of a server that demands reservations |
+| A full server is replaced by an avoided one: all other servers are full, and the check comes 2 s later | Accepted. The workload is stricter, and the test fails when the fix is disabled | |
+| `SEEK_END` race: two more observers, by path | Stricter | |
+| The version 1 fixture is regenerated | Accepted only because no version has been released. The test is unchanged | |
 
 The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a
 standby. Neither weakens an assertion.
@@ -43,6 +47,8 @@ P2. One of 1,500 seeds showed it. The recall now waits for that fence.
 | A full server sends writes elsewhere | With 32 MiB beside servers of many GiB, placement leaves the server out. The test now asserts that it holds a replica |
 | Histories through preload | They ran with the default threshold of 4 MiB per file, on files that live for 2 s, and nothing showed that FUSE was ever bypassed. The test now waits until the process is a client |
 | Checkpoints under concurrent faults | Only the last 1,000 characters of the output were searched, and a list of mismatches follows the flag |
+| A write larger than the buffer sends at most one buffer to a paused server | With RESERVE, the client sent it 0 bytes. The test now obtains an exemption first and requires more than 0 |
+| A retired server holds up neither memory nor the commit | With RESERVE, timing decided which reply the batches waited for. The test now runs once for RESERVE and once for WRITE, and asserts which |
 
 No history checked renames, removals, that a handle stays failed, that a truncate commits and discards
 uncommitted writes, or that `fstat` refreshes a descriptor. Each now has a rule.

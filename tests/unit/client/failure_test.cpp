@@ -59,13 +59,27 @@ TEST_F(FailureTest, BatchesThatNoReplicaHoldsAreReportedAsLost) {
   expect_sticky_error(ErrorCode::kDataLost);
 }
 
-TEST_F(FailureTest, RetiredServerHoldsUpNeitherMemoryNorTheCommit) {
-  simulator.run_for(1s);
+// The parameter is true if the batches wait for a RESERVE reply, and false for a WRITE reply.
+class RetiredServerTest : public FailureTest, public testing::WithParamInterface<bool> {
+ protected:
+  bool has_sent_payload = false;
+};
+INSTANTIATE_TEST_SUITE_P(RequiresReservations, RetiredServerTest, testing::Bool());
+
+TEST_P(RetiredServerTest, HoldsUpNeitherMemoryNorTheCommit) {
+  get_server(1).requires_reservations = GetParam();
+  simulator.run_for(500ms);
+  network.add_send_observer([&](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) {
+      has_sent_payload = true;
+    }
+  });
   get_server(1).node.set_paused(true);
   bytes = generate_bytes(8 * kMiB);
   auto write = start_task(write_bytes(handle, 0, bytes));
   simulator.run_for(500ms);
   ASSERT_FALSE(write.is_ready());
+  ASSERT_NE(has_sent_payload, GetParam());
   replace_server(1, true);
   const auto start_time = simulator.get_time();
   ASSERT_THAT(run_task(std::move(write)), is_ok());

@@ -83,6 +83,7 @@ class ScriptedDataServer : public ScriptedServer {
 
   uint64_t incarnation;
   uint64_t credit_bytes = 4 * kMiB;
+  bool requires_reservations = false;
   bool corrupts_reads = false;  // Flips a bit after computing the checksums.
   std::map<std::pair<uint32_t, BatchId>, StoredBatch> batches;  // By stripe and id.
   std::vector<ScriptedDataServer*> peers;                       // The sources for CONFIRM.

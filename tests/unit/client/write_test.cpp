@@ -60,6 +60,10 @@ TEST_F(WriteTest, SmallWritesShareABatchThatIsSentWithoutACommit) {
 
 TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
   const Handle handle = open_file(connect_session({.write_buffer_bytes = kMiB}), true);
+  // The reply to this write lets the client send to the paused server without a reservation.
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  for (const ServerId id : {1, 2}) get_server(id).batches.clear();
   size_t sent_bytes = 0;
   network.add_send_observer([&](const simulation::FrameEvent& event) {
     if (&event.destination == &get_server(1).node)
@@ -72,6 +76,7 @@ TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
   auto sync = start_task(handle->sync());
   simulator.run_for(500ms);
   EXPECT_FALSE(write.is_ready());
+  EXPECT_GT(sent_bytes, 0);
   EXPECT_LE(sent_bytes, kMiB + kStripeUnit);
 
   get_server(1).node.set_paused(false);
@@ -82,7 +87,7 @@ TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
     for (const Extent& extent : batch.extents) stamps.insert(extent.stamp);
   }
   EXPECT_EQ(stamps.size(), 1);
-  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 1);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 2);
   EXPECT_TRUE(load_contents() == bytes);
 }
 
@@ -99,6 +104,25 @@ TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
   ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
   simulator.run_for(500ms);
   EXPECT_EQ(sent_count, 1);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
+}
+
+TEST_F(WriteTest, ReservationsAtASlowServerAreLimitedByItsCreditAndDelayNoOther) {
+  get_server(1).credit_bytes = kMiB;
+  get_server(1).requires_reservations = true;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  // The observer outlives this function, and the handle's destructor sends frames.
+  const auto sent_methods = std::make_shared<std::multiset<int>>();
+  network.add_send_observer([this, sent_methods](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node) sent_methods->insert(event.frame.method);
+  });
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
+  simulator.run_for(500ms);
+  EXPECT_EQ(sent_methods->count(pb::Reserve::ID), 1);
+  EXPECT_EQ(sent_methods->count(pb::Write::ID), 0);
   EXPECT_EQ(get_server(3).batches.size(), 8);
 }
 
