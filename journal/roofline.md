@@ -2,6 +2,8 @@
 
 ## Method
 
+The tag `baseline` is commit d7df6d7, the first on which the whole job was measured at full client count.
+
 An otherwise idle virtual machine with 32 AMD EPYC cores and one virtio disk (ext4 with `discard`), in
 three sessions of about ten minutes, each on a new machine. `leasefs bench checkpoint` used default
 settings and verified every byte. The limit is `measure_disk_limit` of `tools/benchmark_matrix.py`. All

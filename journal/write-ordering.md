@@ -65,6 +65,24 @@ All three changes together, 32 clients, three alternating runs at a load of 100 
 Not built: taking the interval to be zero when the metadata server runs on the same machine. It would
 improve only single-machine benchmarks.
 
+The code of those trials was not kept. The version in use takes the departure time just before the
+`send` call, subtracts the time that the probe spent on the server's machine, and probes up to three times
+in a row, but only after a probe that had to wake the server. On an idle machine with 8 cores and 4
+servers on tmpfs, grid pattern:
+
+| Version | Uncertainty of a probe | 2 clients, MiB/s | 8 clients, MiB/s |
+| --- | --- | --- | --- |
+| Timestamps, one probe | 38 to 180 us | 53, 60, 69 | 298, 232 |
+| Up to three in a row | 10 to 35 us for the third | 188 | 532, 527 |
+| Relaxed ordering | | | 1,315, 1,356 |
+
+Wrong guess: that timestamps would make repeated probes unnecessary. The first `send` after a sleep runs
+on cold caches, and that time lies between the two timestamps.
+
+Kernel timestamps are wall-clock times. Each is converted from both the previous and the current reading
+of the clocks, and the later result counts, which is safe under slew and under one step. A timerfd reports
+steps, and the timestamp is then ignored.
+
 ## How often to probe
 
 Drift widens the interval by 200 us per second. The first rule requested a probe whenever drift had
