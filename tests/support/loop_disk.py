@@ -51,6 +51,9 @@ class LoopDisk:
         """No process may have a file open."""
         wait_until(lambda: subprocess.run(["umount", self._path]).returncode == 0,
                    f"{self._path} is unmounted")
+        # While the loop device exists, mount would reuse the file system that was shut down.
+        wait_until(lambda: not subprocess.check_output(["losetup", "-j", self._image_path]),
+                   f"no loop device uses {self._image_path}")
         self._mount()
 
     def remove(self):
