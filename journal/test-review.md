@@ -29,6 +29,7 @@ if the old expectation was wrong and the new one rejects every defect that the o
 | The scripted data server answers RESERVE and exempts its whole credit from it | Accepted. The credit test failed because its paused server had never granted an exemption; its assertions are unchanged. But it now bypasses RESERVE | A second test requires the same credit limit and isolation of a server that demands reservations |
 | A full server is replaced by an avoided one: all other servers are full, and the check comes 2 s later | Accepted. The workload is stricter, and the test fails when the fix is disabled | |
 | `SEEK_END` race: two more observers, by path | Stricter | |
+| The power loss test waits for the loop device to detach before it remounts | Accepted. It changes only the emulated disk, after the power cut, and no assertion. The cause of the one `EIO` is inferred, not reproduced | |
 | The version 1 fixture is regenerated | Accepted only because no version has been released. The test is unchanged | |
 
 The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a
@@ -39,6 +40,16 @@ standby. Neither weakens an assertion.
 `recall --client` returned success for a client whose eviction fence was still in flight, because the
 client no longer had any layout. A data server then accepted a WRITE under its ticket 15 ms later, against
 P2. One of 1,500 seeds showed it. The recall now waits for that fence.
+
+Four long histories at once, on a real disk, found two defects that three earlier ones on tmpfs had not.
+Neither test was changed.
+
+- The checker reported a saved write as missing. The write was intact after its `fsync`; the checker had
+  inferred an earlier commit, because others had read two later writes of the same descriptor. The first
+  write had gone through FUSE, and the later ones through the preload library's own handle, in another
+  transaction. The checker is right to require one order of commits for a descriptor.
+- `open` on a mount returned `ESTALE`. Two renames replaced the name while a failover stretched the call
+  to 2 s.
 
 ## Checks that could not fail, or hardly
 
