@@ -73,10 +73,13 @@ the segmented write instead of 4.9, 5.0 and 4.5 s, at the same rate.
 | Change | Gain by itself |
 | --- | --- |
 | The ordering wait on the caller's thread, not the timer thread | Grid, 512 MiB: 8.4, 7.9 and 6.4 s of CPU instead of 13.8, 10.7 and 11.4 s |
-| A shared file is opened in the background, while writes continue through FUSE | The program no longer waits for two journal writes. Not timed. |
+| A shared file is opened in the background, while writes continue through FUSE | Not timed, and removed again; see below. |
 | A recall answers before it closes a committed handle | One journal write less in `close`. Not timed. |
 
-An only writer still opens in the foreground, because one more write through FUSE would take its status.
+A long history showed why the background open was wrong. A descriptor's first write was in the mount's
+transaction and its later ones in the process's. A read committed only the latter, and other clients saw
+them for 70 ms without the first. The mount now commits before it grants a delegation, and the program
+waits for the open, so that no write falls between the two.
 
 ## Stopped processes
 

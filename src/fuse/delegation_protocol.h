@@ -43,8 +43,6 @@ struct DelegationRequest {
   DelegationId id;
   pid_t process_id = 0;
   MountIdentity mount;  // Output.
-  // Output. True if writes through the mount would not cost the delegation an only-writer status.
-  bool has_other_writers = false;
 };
 
 // Two configurations with the same name reach the same cluster, so their file ids agree.

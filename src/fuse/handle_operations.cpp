@@ -143,12 +143,13 @@ Status delegate_file(const Request& request, Handle& handle, const void* input) 
     return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
   }
   RETURN_IF_ERROR(check_delegated_writes(handle));
+  // Otherwise the descriptor's later writes could be committed without its earlier ones.
+  if (handle.is_writable) RETURN_IF_ERROR(request.run_task(handle.file->flush()));
   // Lets the delegation become the file's only writer, which skips ordering waits and SYNCREAD.
   if (is_only_writer) RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
   if (handle.is_writable) handle.inode->may_be_resized = true;
   RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation)));
   message.mount = file_system.identity;
-  message.has_other_writers = handle.is_writable && !is_only_writer;
   fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
   return {};
 }

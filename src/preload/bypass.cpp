@@ -142,9 +142,7 @@ std::shared_ptr<DelegatedFile> acquire_if_busy(const Transfer& transfer, const F
   if (!traffic_counters.add_call(key.inode, transfer.byte_count, threshold)) return nullptr;
   if (!is_on_fuse(transfer.descriptor)) return nullptr;
   DelegationTable* table = find_or_start_table();
-  return table != nullptr
-             ? table->acquire_file(transfer.descriptor, key, /*may_open_later=*/threshold > 0)
-             : nullptr;
+  return table != nullptr ? table->acquire_file(transfer.descriptor, key) : nullptr;
 }
 
 }  // namespace

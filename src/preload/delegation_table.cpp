@@ -17,8 +17,7 @@ std::shared_ptr<DelegatedFile> DelegationTable::find_file(const FileKey& key) {
   return position == files_.end() ? nullptr : position->second;
 }
 
-std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, const FileKey& key,
-                                                             bool may_open_later) {
+std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, const FileKey& key) {
   fuse::DelegationRequest request{.process_id = getpid()};
   std::shared_ptr<DelegatedFile> file;
   {
@@ -35,17 +34,6 @@ std::shared_ptr<DelegatedFile> DelegationTable::acquire_file(int descriptor, con
     return nullptr;
   }
   connections_.create_context(request.mount);
-  if (may_open_later && request.has_other_writers) {
-    // A lease and a layout take two journal writes, during which the mount keeps the disks busy.
-    try {
-      start_background_thread("leasefs-open", [this, file, mount = request.mount, key] {
-        open_file(*file, mount, key);
-      }).detach();
-      return file;
-    } catch (const std::system_error& error) {
-      spdlog::info("cannot start a thread to open file {}: {}", key.inode.inode, error.what());
-    }
-  }
   open_file(*file, request.mount, key);
   return file;
 }

@@ -26,10 +26,8 @@ class DelegationTable {
  public:
   // Returns null if there is no delegation.
   std::shared_ptr<DelegatedFile> find_file(const FileKey& key);
-  // Asks the mount of `descriptor` for a delegation. Returns null if it is refused. With
-  // `may_open_later`, the file may get its handle in the background.
-  std::shared_ptr<DelegatedFile> acquire_file(int descriptor, const FileKey& key,
-                                              bool may_open_later);
+  // Asks the mount of `descriptor` for a delegation. Returns null if it is refused.
+  std::shared_ptr<DelegatedFile> acquire_file(int descriptor, const FileKey& key);
   // Returns the inode's I/O to the mount, which reports a failed commit when it next asks.
   void close_inode(InodeKey inode);
   // Commits and closes every file, and refuses new delegations. Fails if writes were lost; the

@@ -66,20 +66,21 @@ def test_busy_file_bypasses_the_mount(cluster):
     assert (mount.path / "file").read_bytes() == b"small" + bytes(4 << 20) + b"direct"
 
 
-def test_shared_file_is_opened_in_the_background(cluster):
+def test_bypassed_writes_are_not_visible_before_earlier_ones(cluster):
     mount = cluster.mount()
-    with open(mount.path / "file", "wb"), start_interpreter(mount.path / "file") as interpreter:
-        assert execute_line(interpreter, "os.write(descriptor, b'a' * (3 << 20))") == "ok"
-        with pause_process(cluster.get_pid(cluster.get_active_metadata_server())):
-            for letter in "bc":
-                assert execute_line(interpreter,
-                                    f"os.write(descriptor, b'{letter}' * (1 << 20))") == "ok"
-        # The size query waits for the open.
-        assert (mount.path / "file").stat().st_size == 5 << 20
+    other_path = cluster.mount().path / "file"
+    other_path.write_bytes(bytes(16 << 20))
+    with open(other_path, "r+b"), start_interpreter(mount.path / "file") as interpreter:
+        for call in ["os.pwrite(descriptor, b'first', 5 << 20)",
+                     "os.pwrite(descriptor, b'a' * (4 << 20), 0)", "os.fstat(descriptor)",
+                     "os.pwrite(descriptor, b'last', 8 << 20)",
+                     "os.pread(descriptor, 4, 8 << 20)"]:  # Commits what it overlaps.
+            assert execute_line(interpreter, call) == "ok"
         with pause_process(mount.process.pid):
             assert execute_line(interpreter, "os.pwrite(descriptor, b'direct', 0)") == "ok"
-    expected = b"direct".ljust(3 << 20, b"a") + b"b" * (1 << 20) + b"c" * (1 << 20)
-    assert (mount.path / "file").read_bytes() == expected
+        content = other_path.read_bytes()
+        assert content[8 << 20:].startswith(b"last")
+        assert content[5 << 20:].startswith(b"first")
 
 
 def test_personal_configuration_must_name_the_same_cluster(start_cluster):
