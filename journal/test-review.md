@@ -30,6 +30,7 @@ if the old expectation was wrong and the new one rejects every defect that the o
 | A full server is replaced by an avoided one: all other servers are full, and the check comes 2 s later | Accepted. The workload is stricter, and the test fails when the fix is disabled | |
 | `SEEK_END` race: two more observers, by path | Stricter | |
 | The power loss test waits for the loop device to detach before it remounts | Accepted. It changes only the emulated disk, after the power cut, and no assertion. The cause of the one `EIO` is inferred, not reproduced | |
+| The test of the preload library's background open is replaced by one of commit order | Accepted. The background open was the defect, and is gone. The new test did not check the write that reaches the threshold, which a commit at the grant alone would miss | It now does |
 | The version 1 fixture is regenerated | Accepted only because no version has been released. The test is unchanged | |
 
 The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a

@@ -81,6 +81,7 @@ def test_bypassed_writes_are_not_visible_before_earlier_ones(cluster):
         content = other_path.read_bytes()
         assert content[8 << 20:].startswith(b"last")
         assert content[5 << 20:].startswith(b"first")
+        assert content.count(b"a", 6, 4 << 20) == (4 << 20) - 6  # It reached the threshold.
 
 
 def test_personal_configuration_must_name_the_same_cluster(start_cluster):
