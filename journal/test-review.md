@@ -48,9 +48,10 @@ Neither test was changed.
 - The checker reported a saved write as missing. The write was intact after its `fsync`; the checker had
   inferred an earlier commit, because others had read two later writes of the same descriptor. The first
   write had gone through FUSE, and the later ones through the preload library's own handle, in another
-  transaction. The checker is right to require one order of commits for a descriptor.
+  transaction. The checker is right to require one order of commits for a descriptor. A history on
+  thirteen machines showed the same defect three times. After the fix, both kinds of history passed.
 - `open` on a mount returned `ESTALE`. Two renames replaced the name while a failover stretched the call
-  to 2 s.
+  to 2 s. It is not fixed; the next run did not meet the race.
 
 ## Checks that could not fail, or hardly
 
