@@ -47,6 +47,18 @@ cache, each path component costs LOOKUP and GETATTR. Directories therefore cache
 second (the lookup refreshes them anyway), and a file's GETATTR reuses the lookup that the same
 thread has just made. `stat` is one round trip per component, and a write is none.
 
+## A name that is replaced during `open`
+
+A history found `ESTALE` from `open`: other machines had renamed over the name between LOOKUP and OPEN,
+in both of the kernel's attempts. An analysis job that opens `latest` would see the same.
+
+| Option | Verdict |
+| --- | --- |
+| OPEN resolves the name again | The kernel's inode would then stand for two files |
+| Every lookup keeps its file until FORGET | A journal record for each `stat`, and cached dentries would keep deleted checkpoints |
+| The server delays every deletion | Costs the next checkpoint; see [space-reclamation.md](space-reclamation.md) |
+| Only the lookups of a thread that has just received `ESTALE` keep their file | Chosen: ordinary calls send no further request |
+
 ## Not done
 
 Opening `O_RDWR` with a read layout first would not help MPI's lock-test files: their cost is the

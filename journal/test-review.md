@@ -51,7 +51,7 @@ Neither test was changed.
   transaction. The checker is right to require one order of commits for a descriptor. A history on
   thirteen machines showed the same defect three times. After the fix, both kinds of history passed.
 - `open` on a mount returned `ESTALE`. Two renames replaced the name while a failover stretched the call
-  to 2 s. It is not fixed; the next run did not meet the race.
+  to 2 s. [fuse-mount.md](fuse-mount.md) has the fix.
 
 ## Checks that could not fail, or hardly
 

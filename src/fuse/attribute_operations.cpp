@@ -36,6 +36,10 @@ Status reply_attributes(const Request& request, const pb::Attributes& attributes
 
 Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* /*info*/) {
   ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode));
+  // This request follows the last lookup of a system call, for the permission check.
+  if (S_ISREG(attributes.mode())) {
+    request.get_file_system().stale_retries.end_resolution(request.get_thread_id());
+  }
   return reply_attributes(request, attributes);
 }
 

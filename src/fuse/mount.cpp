@@ -97,6 +97,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);
   }
+  file_system.stale_retries.release_files();
   const Status disconnect_status = context.run_task(session->disconnect());
   context.release(session);
   return status ? disconnect_status : status;

@@ -12,8 +12,25 @@ Status reply_entry(const Request& request, const pb::Attributes& attributes) {
   return {};
 }
 
+// If `location` names a regular file, keeps it open and returns the location of its inode.
+pb::Location hold_regular_file(const Request& request, const pb::Location& location) {
+  FileSystem& file_system = request.get_file_system();
+  pb::Open::Request message;  // Without read or write access, so it needs no permission.
+  request.fill_credentials(*message.mutable_context());
+  *message.mutable_location() = location;
+  auto file = request.run_task(file_system.session.open(std::move(message)));
+  if (!file) return location;
+  const FileId file_id = (*file)->get_file_id();
+  file_system.stale_retries.hold_file(request.get_thread_id(), std::move(*file));
+  return make_location(file_id);
+}
+
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(parent, name)));
+  pb::Location location = make_location(parent, name);
+  if (request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
+    location = hold_regular_file(request, location);
+  }
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, location));
   if (!S_ISDIR(attributes.mode())) {
     request.get_file_system().lookup_cache.store_attributes(request.get_thread_id(), attributes);
   }

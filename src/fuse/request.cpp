@@ -45,6 +45,7 @@ void Request::reply_error(const Error& error) const {
   const bool is_fault = error_number == EIO || error_number == ENOSPC || error_number == ETIMEDOUT;
   spdlog::log(is_fault ? spdlog::level::warn : spdlog::level::debug,
               "request of thread {} failed: {}", get_thread_id(), error.message);
+  if (error_number == ESTALE) file_system_.stale_retries.begin_retry(get_thread_id());
   fuse_reply_err(raw_, error_number);
 }
 

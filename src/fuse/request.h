@@ -10,6 +10,7 @@
 #include "fuse/lookup_cache.h"
 #include "fuse/open_files.h"
 #include "fuse/request_loop.h"
+#include "fuse/stale_retries.h"
 
 namespace leasefs::fuse {
 
@@ -21,6 +22,7 @@ struct FileSystem {
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
   LookupCache lookup_cache;
+  StaleRetries stale_retries{context.get_runtime()};
 };
 
 class Request {

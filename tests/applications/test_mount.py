@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -41,6 +42,32 @@ def test_termination_commits_open_files(cluster):
         os.close(descriptor)
     assert not os.path.ismount(mount.path)
     assert (cluster.mount().path / "file").read_bytes() == b"data"
+
+
+def test_open_succeeds_while_other_machines_replace_the_name(cluster):
+    reader, *writers = [cluster.mount().path for _ in range(5)]
+    (reader / "latest").write_bytes(b"content")
+    sources = {writer: [writer / f"{writer_index}-{index}" for index in range(200)]
+               for writer_index, writer in enumerate(writers)}
+
+    def create_sources(writer):
+        for source in sources[writer]:
+            source.write_bytes(b"content")
+
+    def rename_sources(writer):
+        for source in sources[writer]:
+            source.rename(writer / "latest")
+
+    inode_numbers = set()
+    with ThreadPoolExecutor(len(writers)) as executor:
+        list(executor.map(create_sources, writers))
+        renames = [executor.submit(rename_sources, writer) for writer in writers]
+        while not all(rename.done() for rename in renames):
+            assert (reader / "latest").read_bytes() == b"content"
+            inode_numbers.add((reader / "latest").stat().st_ino)
+        for rename in renames:
+            rename.result()
+    assert len(inode_numbers) > 1
 
 
 def test_locks_survive_failover(cluster):

@@ -1,0 +1,42 @@
+// The kernel resolves a name and then uses the inode in separate requests. If another machine
+// removes the inode in between, the reply is ESTALE, and the kernel repeats the system call only
+// once. During that retry, a lookup therefore keeps its file open, so that it cannot be deleted.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "client/context.h"
+
+namespace leasefs::fuse {
+
+// Thread-safe. Call release_files() before the Session is released.
+class StaleRetries {
+ public:
+  explicit StaleRetries(RealRuntime& runtime) : runtime_(runtime) {}
+
+  void begin_retry(pid_t thread_id);
+  // True from begin_retry() until end_resolution() or a timeout.
+  [[nodiscard]] bool is_resolving(pid_t thread_id);
+  // Closes `file` at the thread's next begin_retry() or hold_file(), or after a timeout.
+  void hold_file(pid_t thread_id, std::shared_ptr<client::File> file);
+  void end_resolution(pid_t thread_id);
+  void release_files();
+
+ private:
+  struct Retry {
+    bool is_resolving = true;
+    std::shared_ptr<client::File> file;
+    Timer expiry;
+  };
+
+  // Call it on the runtime.
+  void remove_retry(pid_t thread_id);
+
+  RealRuntime& runtime_;
+  std::map<pid_t, Retry> retries_;
+  std::atomic<bool> has_retries_ = false;  // Saves ordinary requests the runtime's lock.
+  TaskScope closes_;
+};
+
+}  // namespace leasefs::fuse
