@@ -70,3 +70,32 @@ is freed, which fio's limit does not include. With 4,000 clients, `baseline` spe
 on 16 GiB, against 130 to 140 s afterwards.
 
 Not explained: reads by 4,000 clients usually reached 1,270 to 2,780 MiB/s, but once 720 and once 290.
+
+## Commit 362d323 against `baseline`
+
+A quiet machine of the same kind, three alternating rounds. Each cell has three checkpoints of 4 GiB in a
+row, with 32 clients and 8 servers.
+
+| | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Limit | 1,982 | 1,379 | 1,219 |
+| Segmented, `baseline` | 1,644, 1,234, 1,265 | 1,213, 991, 1,038 | 1,139, 718, 653 |
+| Segmented, 362d323 | 1,825, 1,368, 1,246 | 1,208, 851, 867 | 1,015, 676, 707 |
+| Strided, `baseline` | 1,363, 1,104, 1,187 | 1,023, 814, 857 | 968, 716, 704 |
+| Strided, 362d323 | 1,472, 1,116, 1,137 | 1,153, 795, 825 | 1,037, 743, 758 |
+| Grid, 362d323 | 1,227, 1,016, 1,006 | 1,033, 775, 782 | 934, 678, 675 |
+
+So nothing was gained at 32 clients. The fixed cost of 4,000 clients fell from 2.0 to 2.4 s to 0.69 to
+0.93 s. A killed data server added 1.3, 3.8 and 0.3 s, a paused one 7.0 to 7.6 s, and small reads had a
+p99 of 95 to 110 ms.
+
+## Tried: smaller socket buffers
+
+In a profile of a checkpoint through FUSE on tmpfs, 18% of the samples were in the kernel's page allocator,
+for socket buffers. Smaller buffers gained nothing beyond the noise. MiB/s for 4 GiB, alternating:
+
+| | Library | FUSE |
+| --- | --- | --- |
+| Defaults (kept) | 2,282, 3,640, 4,100 | 3,231, 4,028, 3,890 |
+| `TCP_NOTSENT_LOWAT` of 128 KiB | 3,780, 4,195, 4,477 | 3,839, 3,760, 3,745 |
+| Also `SO_RCVBUF` of 200 kB | 4,260, 3,351, 4,162 | 3,766, 3,523, 4,086 |
