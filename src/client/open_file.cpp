@@ -246,6 +246,16 @@ Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::R
     request.set_iomode(request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ);
   }
   CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
+  if (!opened.handle) {
+    const FileId file_id = opened.attributes.file_id();
+    auto reopened = co_await session.open_handle(make_reopen_request(request, file_id), options);
+    if (!reopened) {
+      co_return make_error(ErrorCode::kIo,
+                           "file {} was created or truncated, but cannot be reopened: {}", file_id,
+                           reopened.error().message);
+    }
+    opened = std::move(*reopened);
+  }
   co_return std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
 }
 

@@ -48,6 +48,11 @@ Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
   if (!caller.outcome) {
     CO_ASSIGN_OR_RETURN(layout_id, co_await open_layout(caller, request));
   } else if (term_.state.find_layout(layout_id) == nullptr) {
+    if (caller.outcome_file_id != 0) {
+      pb::Open::Reply reply;
+      reply.mutable_attributes()->set_file_id(caller.outcome_file_id);
+      co_return reply;
+    }
     // kExpired would tell the client that the request had no effect.
     co_return make_error(ErrorCode::kBadStateid, "layout {} ended before its OPEN was answered",
                          layout_id);
@@ -144,7 +149,8 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
     set_segment(*layout.add_segments(), kWholeFile, grant.iomode);
   }
   layout.set_is_only_writer(grant.is_only_writer);
-  sessions_.write_outcome(caller, std::move(record), layout_id);
+  const bool is_repeatable = !request.truncate() && !request.must_create();
+  sessions_.write_outcome(caller, std::move(record), layout_id, is_repeatable ? 0 : grant.file_id);
   return layout_id;
 }
 

@@ -32,8 +32,9 @@ Status Sessions::start_request(Caller& caller, const pb::RequestContext& context
       std::max({session.completed_below, context.completed_below(), client.completed_below});
   session.attempts.erase(session.attempts.begin(),
                          session.attempts.lower_bound(session.completed_below));
-  if (const uint64_t* subject_id = find_value(client.outcomes, caller.request_id)) {
-    caller.outcome = *subject_id;
+  if (const RequestOutcome* outcome = find_value(client.outcomes, caller.request_id)) {
+    caller.outcome = outcome->subject_id;
+    caller.outcome_file_id = outcome->file_id;
     return {};
   }
   RETURN_IF_ERROR(check_caller(caller));
@@ -94,13 +95,15 @@ Status Sessions::check_caller(const Caller& caller) const {
   return {};
 }
 
-void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id) {
+void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id,
+                             FileId file_id) {
   if (caller.request_id != 0) {
     stored::Outcome& outcome = *record.add_mutations()->mutable_add_outcome();
     outcome.set_client_id(caller.client_id);
     outcome.set_request_id(caller.request_id);
     outcome.set_completed_below(sessions_.at(caller.client_id).completed_below);
     outcome.set_subject_id(subject_id);
+    outcome.set_file_id(file_id);
   }
   if (!record.mutations().empty()) term_.write_record(std::move(record));
 }

@@ -14,6 +14,7 @@ struct Caller {
   uint64_t request_id = 0;  // 0 for a request that may be executed more than once.
   // Set if an earlier attempt succeeded. The handler then only builds the reply from this subject.
   std::optional<uint64_t> outcome;
+  FileId outcome_file_id = 0;
 };
 
 // Fails with kNotPermitted if the peer's key may not act as the user in `context`.
@@ -45,7 +46,8 @@ class Sessions {
   // Checks that the request may still take effect. Required after every suspension.
   [[nodiscard]] Status check_caller(const Caller& caller) const;
   // Writes `record` together with the request's outcome.
-  void write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id = 0);
+  void write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id = 0,
+                     FileId file_id = 0);
   // Returns the layout if it belongs to the caller; else fails with kBadStateid.
   [[nodiscard]] Result<const Layout*> get_own_layout(const Caller& caller,
                                                      LayoutId layout_id) const;

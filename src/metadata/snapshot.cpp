@@ -116,12 +116,13 @@ void write_clients(const State& state, SnapshotWriter& writer) {
   for (ClientId client_id : state.get_sorted_client_ids()) {
     const Client& client = state.clients.at(client_id);
     *writer.add_mutation().mutable_add_client() = client.identity;
-    for (const auto& [request_id, subject_id] : client.outcomes) {
+    for (const auto& [request_id, ids] : client.outcomes) {
       stored::Outcome& outcome = *writer.add_mutation().mutable_add_outcome();
       outcome.set_client_id(client_id);
       outcome.set_request_id(request_id);
       outcome.set_completed_below(client.completed_below);
-      outcome.set_subject_id(subject_id);
+      outcome.set_subject_id(ids.subject_id);
+      outcome.set_file_id(ids.file_id);
     }
     for (LayoutId layout_id : client.layout_ids) {
       encode_layout(state, state.layouts.at(layout_id),

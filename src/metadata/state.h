@@ -114,13 +114,19 @@ struct Layout {
   bool has_been_writable = false;
 };
 
+// As stored::Outcome.
+struct RequestOutcome {
+  uint64_t subject_id = 0;
+  FileId file_id = 0;
+};
+
 struct Client {
   stored::Client identity;
   absl::btree_set<LayoutId> layout_ids;
   absl::btree_map<FileId, size_t> lock_counts;
   size_t lock_count = 0;
   uint64_t completed_below = 0;
-  absl::btree_map<uint64_t, uint64_t> outcomes;  // Request id to Outcome::subject_id.
+  absl::btree_map<uint64_t, RequestOutcome> outcomes;  // By request id.
 };
 
 struct State {

@@ -34,8 +34,40 @@ TEST_F(CommitScenario, TruncatingOpenWithALostReplyIsNotRepeatedAfterExpiry) {
   ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
 
   set_blocked_from_metadata_servers(truncator.machine, false);
-  EXPECT_THAT(run_task(std::move(open)), fails_with(ErrorCode::kIo));
-  EXPECT_EQ(read_file(), "data");
+  ASSERT_THAT(run_task(std::move(open)), is_ok());
+  ASSERT_THAT(run_task(truncator.write_text(4, "base")), is_ok());
+  ASSERT_THAT(run_task(truncator.file->close_file()), is_ok());
+  EXPECT_EQ(read_file(), "database");
+}
+
+Task<Status> create_exclusively(client::Session& session, std::string path, std::string text) {
+  pb::Open::Request request = make_open_request(path, true);
+  request.set_must_create(true);
+  CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(request));
+  const std::array pieces{client::WritePiece{0, text}};
+  CO_RETURN_IF_ERROR(co_await file->write(pieces));
+  co_return co_await file->close();
+}
+
+TEST_F(CommitScenario, ExclusiveCreateWithALostReplyOpensItsFileAfterExpiryRenameAndFailover) {
+  const Client& creator = connect_client();
+  client::Session& other = *connect_client().machine.get_session();
+  hold_frames<pb::Open>(creator, FrameKind::kReply);
+  auto creation = start_task(create_exclusively(*creator.machine.get_session(), "/new", "data"));
+  stop_holding_frames();
+  set_blocked_from_metadata_servers(creator.machine, true);
+  cluster.get_network().break_connections(creator.machine.get_node());
+  simulator.run_for(kLease + 2s);
+  pb::Rename::Request rename;
+  *rename.mutable_source() = client::make_location("/new");
+  *rename.mutable_target() = client::make_location("/renamed");
+  ASSERT_THAT(run_task(other.call(rename)), is_ok());
+  fail_over();
+
+  set_blocked_from_metadata_servers(creator.machine, false);
+  ASSERT_THAT(run_task(std::move(creation)), is_ok());
+  const auto file = run_task(other.open(make_open_request("/renamed", false))).value();
+  EXPECT_EQ(file->get_attributes().size(), 4);
 }
 
 TEST_F(CommitScenario, EvictedOnlyWriterSeesALaterCommitBeyondItsSize) {

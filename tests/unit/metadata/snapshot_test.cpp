@@ -67,7 +67,9 @@ constexpr char kRecordText[] = R"pb(
       segment { range { offset: 90 end: 100 } }
     }
   }
-  mutations { add_outcome { client_id: 3 request_id: 8 completed_below: 8 subject_id: 6 } }
+  mutations {
+    add_outcome { client_id: 3 request_id: 8 completed_below: 8 subject_id: 6 file_id: 5 }
+  }
   mutations {
     set_lock {
       file_id: 5
@@ -111,7 +113,8 @@ TEST(SnapshotTest, RestoresEveryPartOfState) {
   EXPECT_EQ(file.released.exclusive, (ByteRange{90, 100}));
   EXPECT_EQ(file.released_expiry, 900);
   EXPECT_EQ(state.layouts.at(6).last_transaction, 1);
-  EXPECT_EQ(state.clients.at(3).outcomes.at(8), 6);
+  EXPECT_EQ(state.clients.at(3).outcomes.at(8).subject_id, 6);
+  EXPECT_EQ(state.clients.at(3).outcomes.at(8).file_id, 5);
   EXPECT_EQ(state.clients.at(3).lock_count, 1);
   EXPECT_EQ(state.fences.size(), 1);
 }
