@@ -7,6 +7,7 @@ namespace leasefs::data {
 namespace {
 
 constexpr Duration kCallTimeout = 20s;
+constexpr Duration kDeferralDelay = 200ms;
 constexpr size_t kPipelineDepth = 6;
 constexpr uint64_t kMinTransferSize = 16 * kKiB;
 // Under a rate limit transfers shrink, so that sessions take turns long before they expire.
@@ -64,19 +65,26 @@ uint64_t CopySession::get_transfer_size() const {
   return std::clamp(limit / kMinTransfersPerSecond, kMinTransferSize, kTransferSize);
 }
 
-Task<Result<Semaphore::Permit>> CopySession::start_transfer(uint64_t byte_count) {
+Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt) {
   co_await target_.server.write_load.pace_copy(byte_count, [this] {
     return target_.replica.is_copy_urgent() || target_.store.get_log().is_closed();
   });
-  CO_RETURN_IF_ERROR(target_.store.get_log().get_status());
-  co_return co_await target_.transfer_budget.acquire(byte_count);
+  while (true) {
+    CO_RETURN_IF_ERROR(target_.store.get_log().get_status());
+    Semaphore::Permit permit = co_await target_.transfer_budget.acquire(byte_count);
+    Status status = co_await attempt();
+    if (!has_error(status, ErrorCode::kRetryLater)) co_return status;
+    permit = {};
+    co_await sleep_for(target_.server.runtime, kDeferralDelay);
+  }
 }
 
 Task<Status> CopySession::copy_batches() {
   CO_ASSIGN_OR_RETURN(auto transfers, co_await plan_batch_transfers());
   Pipeline pipeline(target_.server.runtime, kPipelineDepth);
-  for (BatchTransfer& transfer : transfers) {
-    co_await pipeline.start_task(transfer_batches(std::move(transfer)));
+  for (const BatchTransfer& transfer : transfers) {
+    const auto attempt = [this, &transfer] { return transfer_batches(transfer); };
+    co_await pipeline.start_task(run_transfer(transfer.byte_count, attempt));
   }
   co_return co_await pipeline.finish();
 }
@@ -102,9 +110,9 @@ Task<Result<std::vector<CopySession::BatchTransfer>>> CopySession::plan_batch_tr
   }
 }
 
-Task<Status> CopySession::transfer_batches(BatchTransfer transfer) {
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await start_transfer(transfer.byte_count));
+Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
   pb::FetchBatches::Request request;
+  request.set_is_background(!target_.replica.is_copy_urgent());
   std::vector<uint32_t> sizes;
   uint64_t byte_count = 0;
   for (const auto& [index, entry] : transfer.batches) {
@@ -191,8 +199,9 @@ Task<Status> CopySession::assemble_index(const ExtentIndex& local, ExtentIndex& 
 Task<Status> CopySession::fetch_extents(const StoredExtents& extents, ExtentIndex& fetched) {
   Pipeline pipeline(target_.server.runtime, kPipelineDepth);
   for (ExtentCursor cursor(extents); cursor.has_extents() && !pipeline.has_failed();) {
-    co_await pipeline.start_task(
-        transfer_extents(cursor.take_extents(get_transfer_size()), fetched));
+    const StoredExtents taken = cursor.take_extents(get_transfer_size());
+    const auto attempt = [this, taken, &fetched] { return transfer_extents(taken, fetched); };
+    co_await pipeline.start_task(run_transfer(get_total_length(taken), attempt));
   }
   co_return co_await pipeline.finish();
 }
@@ -202,6 +211,7 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
   while (true) {
     pb::FetchExtents::Request request;
     *request.mutable_extents() = encode_extents(extents);
+    request.set_is_background(!target_.replica.is_copy_urgent());
     CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchExtents>(request));
     CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
     if (parts.empty()) co_return response;
@@ -221,7 +231,6 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
 }
 
 Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& fetched) {
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await start_transfer(get_total_length(extents)));
   CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_available_extents(extents, fetched));
   if (extents.empty()) co_return Status();
   const uint64_t byte_count = get_total_length(extents);

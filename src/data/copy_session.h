@@ -42,10 +42,10 @@ class CopySession {
   template <typename M>
   Future<Result<rpc::Response<M>>> call_source(typename M::Request request);
   [[nodiscard]] uint64_t get_transfer_size() const;
-  // Waits for the rate limit and for memory.
-  Task<Result<Semaphore::Permit>> start_transfer(uint64_t byte_count);
+  // Waits for the rate limit and for memory, and repeats `attempt` while the source defers it.
+  Task<Status> run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt);
   Task<Result<std::vector<BatchTransfer>>> plan_batch_transfers();
-  Task<Status> transfer_batches(BatchTransfer transfer);
+  Task<Status> transfer_batches(const BatchTransfer& transfer);
   Task<Status> store_batch(pb::Batch batch, Buffer payload);
   // Returns every stored extent that might be visible at a later version.
   Task<ExtentIndex> collect_local_extents(const ExtentIndex& staged);

@@ -108,6 +108,12 @@ Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {
   return &found->second;
 }
 
+Status CopySource::admit_transfer(const ReadPlan& plan, bool is_background) {
+  if (!is_background || server_.write_load.try_admit_copy_read(plan.get_size())) return {};
+  return make_error(ErrorCode::kRetryLater, "{} is at its limit for background copies",
+                    server_.options.name);
+}
+
 Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, ReadPlan plan) {
   if (plan.get_size() > kMaxTransferSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -148,6 +154,7 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     *reply.add_batches() = session->batches[index]->encode();
     plan.add_payload(session->batches[index]->payload);
   }
+  CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
   CO_ASSIGN_OR_RETURN(ChecksummedData data,
                       co_await read_transfer(session->store, std::move(plan)));
   co_return rpc::Response<pb::FetchBatches>(std::move(reply), std::move(data.buffers));
@@ -176,6 +183,7 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
     const StorePointer store = session->store;
     ReadPlan plan;
     plan.add_extents(present);
+    CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
     Result<ChecksummedData> data = co_await read_transfer(store, std::move(plan));
     if (data) {
       reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),

@@ -32,6 +32,8 @@ class CopySource {
   uint64_t add_session(StorePointer store, const ReplicaImage& image);
   // Postpones the session's expiry. The pointer is valid until the next suspension.
   Result<Session*> use_session(uint64_t session_id);
+  // Each target limits its own rate, but a draining server is the source for many of them.
+  Status admit_transfer(const ReadPlan& plan, bool is_background);
   static Task<Result<ChecksummedData>> read_transfer(StorePointer store, ReadPlan plan);
 
   ServerContext& server_;

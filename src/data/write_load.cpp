@@ -92,6 +92,10 @@ Task<> WriteLoad::pace_maintenance(uint64_t byte_count) {
   return wait_for_tokens(maintenance_bucket_, byte_count, [] { return false; });
 }
 
+bool WriteLoad::try_admit_copy_read(uint64_t byte_count) {
+  return take_tokens(copy_read_bucket_, byte_count) == 0s;
+}
+
 Task<> WriteLoad::pace_scrub(uint64_t byte_count) {
   co_await wait_for_tokens(scrub_bucket_, byte_count, [] { return false; });
   co_await pace_maintenance(byte_count);
@@ -101,19 +105,24 @@ Task<> WriteLoad::pace_copy(uint64_t byte_count, std::function<bool()> is_urgent
   return wait_for_tokens(copy_bucket_, byte_count, std::move(is_urgent));
 }
 
+Duration WriteLoad::take_tokens(TokenBucket& bucket, uint64_t byte_count) {
+  const double rate = get_background_rate(bucket.rate_limit);
+  const LocalTime now = runtime_.get_time();
+  bucket.byte_count -= rate * convert_to_seconds(now - std::exchange(bucket.time, now));
+  if (rate == 0 || bucket.byte_count <= 0) {
+    bucket.byte_count = rate == 0 ? 0 : byte_count;
+    return 0s;
+  }
+  const std::chrono::duration<double> delay(bucket.byte_count / rate);
+  return delay < kMaxPacingSleep ? std::chrono::ceil<Duration>(delay) + 1us : kMaxPacingSleep;
+}
+
 Task<> WriteLoad::wait_for_tokens(TokenBucket& bucket, uint64_t byte_count,
                                   std::function<bool()> is_urgent) {
   while (!is_urgent()) {
-    const double rate = get_background_rate(bucket.rate_limit);
-    const LocalTime now = runtime_.get_time();
-    bucket.byte_count -= rate * convert_to_seconds(now - std::exchange(bucket.time, now));
-    if (rate == 0 || bucket.byte_count <= 0) {
-      bucket.byte_count = rate == 0 ? 0 : byte_count;
-      co_return;
-    }
-    const std::chrono::duration<double> delay(bucket.byte_count / rate);
-    co_await sleep_for(runtime_, delay < kMaxPacingSleep ? std::chrono::ceil<Duration>(delay) + 1us
-                                                         : kMaxPacingSleep);
+    const Duration delay = take_tokens(bucket, byte_count);
+    if (delay == 0s) co_return;
+    co_await sleep_for(runtime_, delay);
   }
 }
 

@@ -37,6 +37,8 @@ class WriteLoad {
   Task<> pace_scrub(uint64_t byte_count);
   // Also applies the copy limit. Returns as soon as `is_urgent` does.
   Task<> pace_copy(uint64_t byte_count, std::function<bool()> is_urgent);
+  // The same share for the source of a copy. Returns false instead of waiting.
+  bool try_admit_copy_read(uint64_t byte_count);
 
  private:
   struct Window {
@@ -57,6 +59,8 @@ class WriteLoad {
   [[nodiscard]] uint64_t get_channel_count() const;
   void advance_time();
   void update_throughput();
+  // Admits `byte_count` bytes and returns 0, or returns the delay before the next attempt.
+  Duration take_tokens(TokenBucket& bucket, uint64_t byte_count);
   Task<> wait_for_tokens(TokenBucket& bucket, uint64_t byte_count, std::function<bool()> is_urgent);
   // 0 for no limit.
   [[nodiscard]] double get_background_rate(double limit) const;
@@ -70,6 +74,7 @@ class WriteLoad {
   LocalTime window_start_time_;
   LocalTime last_event_time_;
   TokenBucket copy_bucket_;
+  TokenBucket copy_read_bucket_;
   TokenBucket scrub_bucket_;
   TokenBucket maintenance_bucket_;
 };

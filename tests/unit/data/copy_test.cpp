@@ -163,6 +163,32 @@ TEST_F(CopyTest, RateLimitedCopyResumesFromAnotherPeer) {
   expect_complete_copy(2, 1);
 }
 
+TEST_F(CopyTest, SourceThatClientsWriteToDefersACopyUntilItIsUrgent) {
+  for (int index = 0; index < 6; ++index) commit_bytes(index * 8 * kMiB, 8 * kMiB);
+  trim_records();
+  hosts_[1].node.set_paused(true);
+  uint32_t batch_count = 0;
+  const auto write_to_source = [&](Duration duration) {
+    for (Duration time = 0s; time < duration; time += 50ms) {
+      get_value(write_batch(0, TestBatch({1, 1, batch_count++}, 5, "abc", 1000)));
+      simulator_.run_for(50ms);
+    }
+  };
+  write_to_source(50ms);
+  place_replica(2, pb::REPLICA_SYNCING);
+  write_to_source(1s);
+  EXPECT_GE(get_state(2).heartbeat.copied_bytes(), 4 * kMiB);
+  EXPECT_LE(get_state(2).heartbeat.copied_bytes(), 16 * kMiB);
+
+  pb::Confirm::Request request;
+  request.set_ticket(sign_ticket(make_ticket(), hosts_[2].options.ticket_key));
+  request.set_transaction(1);
+  request.set_batch_count(batch_count);
+  const auto confirmation = start_call<pb::Confirm>(2, request);
+  write_to_source(600ms);
+  EXPECT_GE(get_state(2).heartbeat.copied_bytes(), 48 * kMiB);
+}
+
 TEST_F(CopyTest, ReplicasRepairDifferentChunksFromEachOther) {
   commit_bytes(0, kMiB);
   trim_records();
