@@ -47,6 +47,7 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
   add_node_option(up, "lease", metadata, parse_duration, "Lease of a client");
   add_node_option(up, "failure_timeout", metadata, parse_duration, "See metadata-server");
   add_node_option(up, "repair_delay", metadata, parse_duration, "See metadata-server");
+  add_node_option(up, "move_delay", metadata, parse_duration, "See metadata-server");
   add_node_option(up, "mirrors", metadata, parse_size, "See metadata-server");
   add_node_option(up, "stripe_unit", metadata, parse_size, "See metadata-server");
   add_node_option(up, "snapshot_entries", metadata, parse_size, "See metadata-server");

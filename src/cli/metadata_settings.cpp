@@ -22,6 +22,8 @@ void MetadataSettings::add_to(Settings& settings) {
                        "Silence after which a data server is down");
   settings.add_setting("repair_delay", options.repair_delay,
                        "Downtime of a data server after which idle files are repaired");
+  settings.add_setting("move_delay", options.move_delay,
+                       "Time that a drain or rebalance waits for the writers of a file to close");
   settings.add_setting("snapshot_entries", options.journal.snapshot_entry_count,
                        "Journal entries between two snapshots");
 }

@@ -134,6 +134,7 @@ ClusterTime DataServers::record_heartbeat(ServerId id, const pb::Heartbeat::Requ
   const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
   const bool is_stalled = stall >= term_.options.failure_timeout / 2;
   if (request.is_ready()) {
+    server.last_heartbeat_time = term_.runtime.get_time();
     server.last_progress_time =
         std::max(server.last_progress_time, term_.runtime.get_time() - stall);
     if (server.health == Health::kConnecting || !is_stalled) set_health(server, Health::kUp);
@@ -189,6 +190,7 @@ Task<> DataServers::run_failure_detector() {
     const Duration lateness = std::max<Duration>(now - due_time, 0s);
     for (DataServer& server : servers_) {
       server.connect_deadline += lateness;
+      server.last_heartbeat_time = std::min(now, server.last_heartbeat_time + lateness);
       server.last_progress_time = std::min(now, server.last_progress_time + lateness);
     }
     detect_failures();
@@ -197,19 +199,26 @@ Task<> DataServers::run_failure_detector() {
 
 void DataServers::detect_failures() {
   const LocalTime now = term_.runtime.get_time();
-  Duration timeout = term_.options.failure_timeout;
-  const size_t slow_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
-    return server.is_up() && now - server.last_progress_time > timeout / 2;
-  });
-  const bool is_overloaded = slow_count > std::max<size_t>(1, count_servers(Health::kUp) / 4);
-  if (is_overloaded) timeout *= kOverloadTimeoutFactor;
+  // Stalled disks do not explain a silent server, so silence has its own count of slow servers.
+  const auto get_timeout = [&](LocalTime DataServer::* last_time) {
+    const Duration timeout = term_.options.failure_timeout;
+    const size_t slow_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
+      return server.is_up() && now - server.*last_time > timeout / 2;
+    });
+    const bool is_overloaded = slow_count > std::max<size_t>(1, count_servers(Health::kUp) / 4);
+    return is_overloaded ? timeout * kOverloadTimeoutFactor : timeout;
+  };
+  const Duration heartbeat_timeout = get_timeout(&DataServer::last_heartbeat_time);
+  const Duration progress_timeout = get_timeout(&DataServer::last_progress_time);
 
   for (DataServer& server : servers_) {
+    const Duration silence = now - server.last_heartbeat_time;
     if (server.health == Health::kConnecting && now >= server.connect_deadline) {
       set_health(server, Health::kDown,
                  server.is_connected() ? "it is starting" : "it is not connected");
-    } else if (server.is_up() && now - server.last_progress_time > timeout) {
-      const bool is_silent = now - server.channel->get_last_receive_time() > timeout / 2;
+    } else if (server.is_up() && (silence > heartbeat_timeout ||
+                                  now - server.last_progress_time > progress_timeout)) {
+      const bool is_silent = silence > heartbeat_timeout / 2;
       set_health(server, Health::kDown,
                  is_silent ? "it sends no heartbeats" : "its disk operations do not complete");
     }

@@ -25,10 +25,11 @@ struct DataServer {
   rpc::ChannelPointer channel;
   Health health = Health::kConnecting;
   LocalTime health_change_time;
-  LocalTime connect_deadline;    // While kConnecting.
-  LocalTime last_progress_time;  // The last heartbeat, less its disk stall.
-  LocalTime suspected_until;     // A client could not reach it.
-  LocalTime slow_until;          // Its disk was far slower than the others.
+  LocalTime connect_deadline;     // While kConnecting.
+  LocalTime last_heartbeat_time;  // Of a server that is ready.
+  LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
+  LocalTime suspected_until;      // A client could not reach it.
+  LocalTime slow_until;           // Its disk was far slower than the others.
   WriteActivity activity;
   std::string down_reason;
   ClusterTime serve_until = 0;    // The latest that any term has granted.

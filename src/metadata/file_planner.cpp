@@ -106,7 +106,7 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
 
   // The first choice is the target of a rebalance, or a retired replica, which lacks little.
   for (const bool is_first_choice : {true, false}) {
-    const Candidate* target =
+    Candidate* target =
         select_target(term_.runtime, get_candidates(), [&](const Candidate& candidate) {
           const ReplicaPlacement* replica = find_replica(placement, candidate.server_id);
           const bool is_preferred =
@@ -117,7 +117,10 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
                  std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
                  get_fitness(stripe, candidate.server_id) == Fitness::kHealthy;
         });
-    if (target != nullptr) return target->server_id;
+    if (target == nullptr) continue;
+    // Writers wait for the copy, which loads the target as much as the new writes do.
+    if (!file_.writer_ids.empty()) ++target->replica_count;
+    return target->server_id;
   }
   return std::nullopt;
 }

@@ -25,6 +25,8 @@ struct MetadataServerOptions {
   Duration failure_timeout = 1500ms;
   // Files that nobody writes are repaired once a data server has been down this long.
   Duration repair_delay = 30s;
+  // A drain or rebalance waits this long for the writers of a file to close it.
+  Duration move_delay = 60s;
   journal::JournalOptions journal;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 // A server with less than this share of the mean free space gets no stripes of new files.
 constexpr double kMinFreeSpaceShare = 0.05;
+// Limits the bandwidth that a file leaves unused to 2%.
+constexpr size_t kServersPerSpare = 50;
 
 // Unlike std::shuffle, gives the same order for one seed with every standard library.
 template <typename T>
@@ -28,6 +30,11 @@ std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates) 
   return sizes;
 }
 
+size_t count_domains(std::span<const Candidate> candidates) {
+  const std::vector<uint32_t> sizes = count_domain_sizes(candidates);
+  return sizes.size() - std::ranges::count(sizes, 0U);
+}
+
 // Drops suspected and nearly full servers, unless too few failure domains would remain.
 void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_count) {
   double total_free_bytes = 0;
@@ -37,9 +44,28 @@ void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_co
   std::erase_if(preferred, [&](const Candidate& candidate) {
     return candidate.is_suspected || static_cast<double>(candidate.free_bytes) < min_free_bytes;
   });
-  const std::vector<uint32_t> sizes = count_domain_sizes(preferred);
-  if (sizes.size() - std::ranges::count(sizes, 0U) >= mirror_count) {
-    candidates = std::move(preferred);
+  if (count_domains(preferred) >= mirror_count) candidates = std::move(preferred);
+}
+
+// Returns by how much the default stripe count is below the number of candidates. Without spare
+// bandwidth, a server that takes over a failed replica has three to write where all others have
+// two, and the checkpoint waits for it. See journal/failure-stall.md.
+size_t count_spares(std::span<const Candidate> candidates, uint32_t mirror_count) {
+  if (mirror_count == 1 || candidates.size() < kServersPerSpare) return 0;
+  // With no further domain, all replicas of a failed server would need the same spare.
+  if (count_domains(candidates) <= mirror_count) return 0;
+  return candidates.size() < kServersPerSpare * mirror_count ? 1 : mirror_count;
+}
+
+// Takes each spare from the largest domain, so that the other servers still form a ring.
+void drop_spares(Runtime& runtime, std::vector<Candidate>& candidates, size_t spare_count) {
+  shuffle_elements(runtime, candidates);
+  std::vector<uint32_t> sizes = count_domain_sizes(candidates);
+  for (; spare_count > 0; --spare_count) {
+    const auto spare = std::ranges::max_element(
+        candidates, {}, [&](const Candidate& candidate) { return sizes[candidate.domain_index]; });
+    --sizes[spare->domain_index];
+    candidates.erase(spare);
   }
 }
 
@@ -71,19 +97,21 @@ std::vector<ServerId> make_ring(Runtime& runtime, std::vector<Candidate> candida
 }
 
 // Puts the mirrors of each stripe at one distance on the ring, which no domain spans.
-// Each round of stripes loads every server equally.
+// Each round of stripes loads every server equally. It has its own distance, so that the replicas
+// of a failed server are copied from different peers.
 void place_on_ring(Runtime& runtime, std::vector<Candidate> candidates, uint32_t mirror_count,
                    std::span<const uint32_t> domain_sizes, Placement& placement) {
   const std::vector<ServerId> ring = make_ring(runtime, std::move(candidates), domain_sizes);
   const size_t min_distance = std::ranges::max(domain_sizes);
-  const size_t max_distance = ring.size() / mirror_count;
-  const size_t distance =
-      min_distance + runtime.generate_random() % (max_distance - min_distance + 1);
+  const size_t distance_count = ring.size() / mirror_count - min_distance + 1;
+  const size_t first_distance_index = runtime.generate_random() % distance_count;
 
   std::vector<uint32_t> positions(ring.size());
   std::iota(positions.begin(), positions.end(), 0);
   shuffle_elements(runtime, positions);
   for (size_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
+    const size_t distance =
+        min_distance + (first_distance_index + stripe / ring.size()) % distance_count;
     for (uint32_t mirror = 0; mirror < mirror_count; ++mirror) {
       const size_t position = positions[stripe % ring.size()] + mirror * distance;
       placement.stripes[stripe].replicas.push_back({ring[position % ring.size()]});
@@ -125,8 +153,8 @@ Status check_striping(const pb::StripingOptions& striping) {
   return {};
 }
 
-const Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
-                               absl::FunctionRef<bool(const Candidate&)> is_eligible) {
+Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
+                         absl::FunctionRef<bool(const Candidate&)> is_eligible) {
   const auto get_rank = [](const Candidate& candidate) {
     return std::tuple(candidate.is_suspected, candidate.replica_count);
   };
@@ -149,10 +177,17 @@ Placement select_placement(Runtime& runtime, std::vector<Candidate> candidates,
   const uint32_t mirror_count = striping.mirror_count();
   drop_poor_candidates(candidates, mirror_count);
   Placement placement{.epoch = 1, .stripe_unit = striping.stripe_unit()};
-  placement.stripes.resize(choose_stripe_count(striping, candidates.size()), {.changed_epoch = 1});
+  const size_t spare_count = count_spares(candidates, mirror_count);
+  const size_t full_width = candidates.size() - spare_count;
+  placement.stripes.resize(choose_stripe_count(striping, full_width), {.changed_epoch = 1});
+  // Each replica of a failed server needs its own target. One spare stripe leaves `mirror_count`
+  // servers a replica short; idle servers also have the bandwidth to copy what was written.
+  if (placement.stripes.size() == full_width && spare_count == mirror_count) {
+    drop_spares(runtime, candidates, spare_count);
+  }
 
   const std::vector<uint32_t> domain_sizes = count_domain_sizes(candidates);
-  if (placement.stripes.size() >= candidates.size() &&
+  if (placement.stripes.size() >= full_width &&
       std::ranges::max(domain_sizes) * mirror_count <= candidates.size()) {
     place_on_ring(runtime, std::move(candidates), mirror_count, domain_sizes, placement);
   } else {

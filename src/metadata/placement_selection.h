@@ -29,8 +29,8 @@ Status check_striping(const pb::StripingOptions& striping);
 
 // Chooses among the eligible candidates with the fewest replicas, at random in proportion to their
 // free space, and counts the new replica. Returns null if none is eligible.
-const Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
-                               absl::FunctionRef<bool(const Candidate&)> is_eligible);
+Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
+                         absl::FunctionRef<bool(const Candidate&)> is_eligible);
 
 // Returns the placement of a new file. `candidates` must not be empty, and `striping` must have a
 // stripe_unit and a mirror_count. With too few failure domains, stripes have fewer replicas.

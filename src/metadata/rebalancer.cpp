@@ -172,11 +172,15 @@ Task<> Rebalancer::plan_moves() {
 }
 
 void Rebalancer::start_queued_moves() {
-  while (!queued_moves_.empty() && repair_.can_start_copy()) {
+  for (size_t count = queued_moves_.size(); count > 0 && repair_.can_start_copy(); --count) {
     FileMoves entry = std::move(queued_moves_.front());
     queued_moves_.pop_front();
     const File* file = term_.state.find_file(entry.file_id);
     if (file == nullptr) continue;
+    if (!repair_.admit_moves(*file)) {
+      queued_moves_.push_back(std::move(entry));
+      continue;
+    }
     repair_.start_moves(*file, std::move(entry.moves));
     if (count_syncing_replicas(*file) > 0) running_moves_.push_back(std::move(entry));
   }

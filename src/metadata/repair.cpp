@@ -114,6 +114,12 @@ void Repair::handle_drain_change() {
   request_planning();
 }
 
+bool Repair::admit_moves(const File& file) {
+  if (file.writer_ids.empty()) return true;
+  const LocalTime now = term_.runtime.get_time();
+  return now >= move_deadlines_.try_emplace(file.id, now + term_.options.move_delay).first->second;
+}
+
 void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves) {
   hints_[file.id].moves = std::move(moves);
   plan_background_file(file);
@@ -151,7 +157,7 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
 
 void Repair::plan_background_file(const File& file) {
   const size_t previous_count = count_syncing_replicas(file);
-  plan_file(file, {.is_written = !file.writer_ids.empty(), .may_start_moves = true});
+  plan_file(file, {.is_written = !file.writer_ids.empty(), .may_start_moves = admit_moves(file)});
   const size_t count = count_syncing_replicas(file);
   if (count <= previous_count) return;
   copy_count_ += count - previous_count;
@@ -198,6 +204,9 @@ Task<> Repair::plan_backlog() {
     co_await sleep_for(term_.runtime, kBacklogInterval);
     update_copying_files();
     remove_expired_rejections();
+    std::erase_if(move_deadlines_, [this](const auto& entry) {
+      return !term_.state.written_file_ids.contains(entry.first);
+    });
     reports_.remove_expired_reports(term_.runtime.get_time());
     if (backlog_.empty()) co_await refill_backlog();
     size_t stripe_count = 0;

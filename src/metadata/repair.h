@@ -22,6 +22,9 @@ class Repair {
   // Starts or stops moving replicas after a change of Server::is_draining.
   void handle_drain_change();
 
+  // True if `file` has no writers, or has had them for move_delay since the first call.
+  // A move would add a replica to every write, and each commit would wait for its copy.
+  bool admit_moves(const File& file);
   // Starts rebalance moves, by stripe.
   void start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves);
   [[nodiscard]] bool can_start_copy() const;
@@ -62,6 +65,7 @@ class Repair {
   std::map<ServerId, uint64_t> stuck_passes_;    // The last pass in which a server was stuck.
   std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
   size_t copy_count_ = 0;
+  std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.
 
   std::map<FileId, PlacementHints> hints_;
   // The servers that each client has reported as unreachable, and until when that counts.

@@ -29,7 +29,8 @@ def fetch_metrics(cluster, node):
     return totals
 
 
-def test_drain_during_a_checkpoint(cluster):
+def test_drain_during_a_checkpoint(start_cluster):
+    cluster = start_cluster(move_delay="1s")
     files = ExpectedFiles(cluster).write_files()
     with Checkpoint(files):
         cluster.run_command("drain", "ds1", "--wait")

@@ -30,7 +30,7 @@ class Recording:
 
     def __init__(self, start_cluster, lease, may_evict):
         self.cluster = start_cluster(data_servers=SERVER_COUNT, lease=f"{lease}s",
-                                     is_partitionable=True)
+                                     move_delay="100ms", is_partitionable=True)
         self.clients = {}
         self._output = self.cluster.directory / "history"
         self._output.mkdir()

@@ -25,6 +25,7 @@ ClusterOptions draw_cluster_options(Random& random, RunKind kind) {
   metadata.stripe_unit = kind.has_large_files ? random.draw_value({64 * kKiB, kMiB})
                                               : random.draw_value({64, 256, 4096});
   metadata.repair_delay = random.draw_value<Duration>({500ms, 3s, 30s});
+  metadata.move_delay = metadata.repair_delay / 10;  // Most drains of a run outlast it.
   metadata.journal.snapshot_entry_count = random.draw_value({10, 100, 20'000});
   options.metadata_server_count = random.draw_integer(1, 3);
   options.data_server_count =

@@ -1,78 +1,20 @@
 // Checkpoints and reads while one data server is slow or cut off from the clients.
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/checkpoint_fixture.h"
 
 namespace leasefs::simulation {
 namespace {
 
-constexpr uint64_t kDiskBytesPerSecond = 16 * kMiB;
 constexpr size_t kServerCount = 6;
-constexpr size_t kWriterCount = 2;
-constexpr size_t kWriteSize = 256 * kKiB;
 constexpr uint64_t kFileSize = 96 * kMiB;
-// With two mirrors, as limited by healthy disks.
-constexpr Duration kHealthyStall = 2s * kFileSize / (kServerCount * kDiskBytesPerSecond);
+constexpr CheckpointShape kShape{.server_count = kServerCount,
+                                 .writer_count = 2,
+                                 .disk_bytes_per_second = 16 * kMiB,
+                                 .file_size = kFileSize};
+constexpr Duration kHealthyStall = kShape.get_healthy_stall();
 
-ClusterOptions make_options() {
-  ClusterOptions options{.data_server_count = kServerCount};
-  options.metadata.stripe_unit = 64 * kKiB;
-  options.session.write_buffer_bytes = 8 * kMiB;
-  return options;
-}
-
-class DegradedServerTest : public testing::Test {
+class DegradedServerTest : public CheckpointFixture {
  protected:
-  void SetUp() override {
-    for (size_t index = 0; index < kServerCount; ++index) set_slowdown(index, 1);
-    ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
-    for (size_t index = 0; index < kWriterCount; ++index) {
-      ClientMachine& machine = cluster.add_client();
-      ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
-    }
-  }
-  void TearDown() override {
-    EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
-  }
-
-  void set_slowdown(size_t server_index, double factor) {
-    cluster.get_data_machines()[server_index]->get_disk().get_options().bytes_per_second =
-        static_cast<uint64_t>(kDiskBytesPerSecond / factor);
-  }
-
-  Task<Status> write_segment(size_t rank) {
-    client::Session& session = *cluster.get_client_machines()[rank]->get_session();
-    CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(make_open_request("/file", true)));
-    const std::string bytes(kWriteSize, 'x');
-    constexpr uint64_t kSegmentSize = kFileSize / kWriterCount;
-    for (uint64_t offset = 0; offset < kSegmentSize; offset += kWriteSize) {
-      const std::array pieces{client::WritePiece{rank * kSegmentSize + offset, bytes}};
-      CO_RETURN_IF_ERROR(co_await file->write(pieces));
-    }
-    co_return co_await file->close();
-  }
-
-  // Returns the time from the first open to the last close.
-  Duration run_checkpoint() {
-    const SimulatedTime start_time = simulator.get_time();
-    std::vector<Task<Status>> tasks;
-    tasks.reserve(kWriterCount);
-    for (size_t rank = 0; rank < kWriterCount; ++rank) tasks.push_back(write_segment(rank));
-    EXPECT_THAT(simulator.run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks))),
-                is_ok());
-    const Duration stall = simulator.get_time() - start_time;
-    RecordProperty("stall_seconds", fmt::format("{:.2f}", convert_to_seconds(stall)));
-    return stall;
-  }
-
-  uint64_t get_epoch() {
-    pb::DescribeLayout::Request request;
-    *request.mutable_location() = client::make_location("/file");
-    return simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request))
-        ->placement()
-        .epoch();
-  }
-
-  Simulator simulator{1};
-  Cluster cluster{simulator, make_options()};
+  DegradedServerTest() : CheckpointFixture(kShape) {}
 };
 
 TEST_F(DegradedServerTest, SaturatedServersOfSimilarSpeedKeepTheirStripes) {

@@ -17,12 +17,23 @@ class PlacementTest : public testing::Test {
     return candidates;
   }
   Placement place_file(const std::vector<Candidate>& candidates, uint32_t mirror_count,
-                       uint64_t size_hint = 0) {
+                       uint64_t size_hint = 0, uint32_t stripe_count = 0) {
     pb::StripingOptions striping;
     striping.set_stripe_unit(kMiB);
     striping.set_mirror_count(mirror_count);
     striping.set_size_hint(size_hint);
+    striping.set_stripe_count(stripe_count);
     return select_placement(runtime_, candidates, striping);
+  }
+  // Returns the number of servers for each replica count above 0.
+  static std::map<int, int> count_servers_by_load(const Placement& placement) {
+    std::map<ServerId, int> loads;
+    for (const StripePlacement& stripe : placement.stripes) {
+      for (const ReplicaPlacement& replica : stripe.replicas) ++loads[replica.server_id];
+    }
+    std::map<int, int> server_counts;
+    for (const auto& [server_id, load] : loads) ++server_counts[load];
+    return server_counts;
   }
 
   simulation::Simulator simulator_{1};
@@ -35,7 +46,8 @@ TEST_F(PlacementTest, LoadsEveryServerEquallyWithMirrorsInDifferentDomains) {
          {std::pair(3U, 3U), {7, 7}, {9, 3}, {11, 4}, {200, 10}, {200, 200}}) {
       const Placement placement =
           place_file(make_candidates(server_count, domain_count), mirror_count);
-      ASSERT_EQ(placement.stripes.size(), server_count);
+      const bool has_spares = server_count == 200 && mirror_count > 1;
+      ASSERT_EQ(placement.stripes.size(), server_count - (has_spares ? mirror_count : 0));
       std::map<ServerId, uint32_t> loads;
       for (const StripePlacement& stripe : placement.stripes) {
         std::set<uint32_t> domains;
@@ -48,6 +60,27 @@ TEST_F(PlacementTest, LoadsEveryServerEquallyWithMirrorsInDifferentDomains) {
       for (const auto& [server_id, load] : loads) EXPECT_EQ(load, mirror_count);
     }
   }
+}
+
+TEST_F(PlacementTest, LargeClustersKeepSpareBandwidth) {
+  using Counts = std::map<int, int>;
+  const auto count_servers = [&](uint32_t server_count, uint32_t domain_count) {
+    return count_servers_by_load(place_file(make_candidates(server_count, domain_count), 2));
+  };
+  EXPECT_EQ(count_servers(49, 49), (Counts{{2, 49}}));
+  EXPECT_EQ(count_servers(50, 50), (Counts{{1, 2}, {2, 48}}));
+  EXPECT_EQ(count_servers(100, 3), (Counts{{2, 98}}));
+  EXPECT_EQ(count_servers(100, 2), (Counts{{2, 100}}));
+}
+
+TEST_F(PlacementTest, ServerWithSeveralStripesHasADifferentPeerForEach) {
+  const Placement placement = place_file(make_candidates(101, 101), 2, 0, 404);
+  std::set<std::pair<ServerId, ServerId>> pairs;
+  for (const StripePlacement& stripe : placement.stripes) {
+    pairs.insert(std::minmax(stripe.replicas[0].server_id, stripe.replicas[1].server_id));
+  }
+  EXPECT_EQ(pairs.size(), 404);
+  EXPECT_EQ(count_servers_by_load(placement), (std::map<int, int>{{8, 101}}));
 }
 
 TEST_F(PlacementTest, VariesPairsBetweenFiles) {

@@ -164,6 +164,26 @@ TEST_F(RepairTest, OneStalledDiskIsFailureAndManyAreLoad) {
   EXPECT_THAT(get_server_status(victim_).problem(), HasSubstr("disk"));
 }
 
+TEST_F(RepairTest, StalledDisksDoNotDelayTheDetectionOfASilentServer) {
+  for (FakeDataServer& server : data_servers_) server.stall_start_time = server.node.get_time();
+  victim_.node.set_paused(true);
+  simulator_.run_for(options_.failure_timeout + 200ms);
+  EXPECT_THAT(get_server_status(victim_).problem(), HasSubstr("no heartbeats"));
+  EXPECT_EQ(get_server_status(data_servers_[1]).state(), "up");
+}
+
+TEST_F(RepairTest, ReplicasOfAWrittenFileAreCopiedToDifferentServers) {
+  client_.open_file("/file");
+  FakeDataServer& spare = add_data_server();
+  spare.start_process();
+  wait_for_data_servers();
+  set_copies_finishing(false);
+  victim_.kill_process();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_status().syncing_replica_count(), 2);
+  EXPECT_EQ(count_replicas("/file", spare, pb::REPLICA_SYNCING), 1);
+}
+
 TEST_F(RepairTest, FailoverChangesNoPlacementAndMakesNoNarrowOne) {
   client_.open_file("/file");
   const Placement placement = get_placement("/file");
@@ -247,6 +267,37 @@ TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
   simulator_.run_for(10s);
   EXPECT_EQ(get_server_status(victim_).state(), "drained");
   EXPECT_THAT(victim_.files, testing::IsEmpty());
+}
+
+TEST_F(RepairTest, DrainMovesAWrittenFileAfterItsCloseOrMoveDelay) {
+  const pb::Layout layout = client_.open_file("/closed");
+  client_.open_file("/open");
+  set_draining(victim_);
+  simulator_.run_for(options_.move_delay - 5s);
+  EXPECT_THAT(client_.changes, testing::IsEmpty());
+  client_.close_layout(layout);
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_in_sync("/closed", victim_), 0);
+  EXPECT_EQ(count_in_sync("/open", victim_), 2);
+  simulator_.run_for(6s);
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+}
+
+TEST_F(RepairTest, RebalanceMovesAWrittenFileAfterMoveDelay) {
+  for (int index = 0; index < 4; ++index) {
+    write_file(fmt::format("/{}", index), 60 * kMiB);
+    client_.open_file(fmt::format("/{}", index));
+  }
+  FakeDataServer& added_server = add_data_server();
+  added_server.start_process();
+  wait_for_data_servers();
+  get_value(operator_->call<pb::Rebalance>());
+  simulator_.run_for(options_.move_delay - 1s);
+  EXPECT_EQ(get_server_status(added_server).replica_count(), 0);
+  EXPECT_TRUE(get_status().is_rebalancing());
+  simulator_.run_for(10s);
+  EXPECT_GT(get_server_status(added_server).replica_count(), 0);
+  EXPECT_FALSE(get_status().is_rebalancing());
 }
 
 TEST_F(RepairTest, DrainWithoutRoomSaysSoUntilThereIsRoom) {

@@ -132,13 +132,14 @@ TEST_P(ScaleTest, CommitsOfEveryStripeReachEveryReplica) {
       ASSERT_TRUE(get_value(operator_->finish_call(std::move(call))).is_applied());
     simulator_.run_for(500ms);
   });
+  int replica_count = 0;
   for (FakeDataServer& server : data_servers_) {
-    const auto& replicas = server.files[opens[0].layout().file_id()];
-    ASSERT_EQ(replicas.size(), 2);
-    for (const auto& [stripe, replica] : replicas) {
+    for (const auto& [stripe, replica] : server.files[opens[0].layout().file_id()]) {
       ASSERT_EQ(replica.record_kinds.size(), writers_.size());
+      ++replica_count;
     }
   }
+  EXPECT_EQ(replica_count, 2 * get_placement("/file").stripes.size());
 }
 
 TEST_P(ScaleTest, ReadersGetDisjointExclusiveRanges) {

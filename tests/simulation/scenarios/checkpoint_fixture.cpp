@@ -1,0 +1,77 @@
+#include "simulation/scenarios/checkpoint_fixture.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr const char* kPath = "/file";
+constexpr size_t kWriteSize = 256 * kKiB;
+
+ClusterOptions make_options(size_t server_count) {
+  ClusterOptions options{.data_server_count = server_count};
+  options.metadata.stripe_unit = 64 * kKiB;
+  options.session.write_buffer_bytes = 8 * kMiB;
+  return options;
+}
+
+}  // namespace
+
+CheckpointFixture::CheckpointFixture(CheckpointShape shape)
+    : cluster(simulator, make_options(shape.server_count)), shape_(shape) {}
+
+void CheckpointFixture::SetUp() {
+  for (size_t index = 0; index < shape_.server_count; ++index) set_slowdown(index, 1);
+  ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+  for (size_t index = 0; index < shape_.writer_count; ++index) {
+    ClientMachine& machine = cluster.add_client();
+    ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+  }
+}
+
+void CheckpointFixture::TearDown() {
+  EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+}
+
+void CheckpointFixture::set_slowdown(size_t server_index, double factor) {
+  cluster.get_data_machines()[server_index]->get_disk().get_options().bytes_per_second =
+      static_cast<uint64_t>(static_cast<double>(shape_.disk_bytes_per_second) / factor);
+}
+
+Task<Status> CheckpointFixture::write_segment(size_t rank, std::string path,
+                                              uint64_t segment_size) {
+  client::Session& session = *cluster.get_client_machines()[rank]->get_session();
+  CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(make_open_request(path, true)));
+  const std::string bytes(kWriteSize, 'x');
+  for (uint64_t offset = 0; offset < segment_size; offset += kWriteSize) {
+    const std::array pieces{client::WritePiece{rank * segment_size + offset, bytes}};
+    CO_RETURN_IF_ERROR(co_await file->write(pieces));
+  }
+  co_return co_await file->close();
+}
+
+Duration CheckpointFixture::write_file(const std::string& path, uint64_t size) {
+  const SimulatedTime start_time = simulator.get_time();
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(shape_.writer_count);
+  for (size_t rank = 0; rank < shape_.writer_count; ++rank) {
+    tasks.push_back(write_segment(rank, path, size / shape_.writer_count));
+  }
+  EXPECT_THAT(simulator.run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks))),
+              is_ok());
+  return simulator.get_time() - start_time;
+}
+
+Duration CheckpointFixture::run_checkpoint() {
+  const Duration stall = write_file(kPath, shape_.file_size);
+  RecordProperty("stall_seconds", fmt::format("{:.2f}", convert_to_seconds(stall)));
+  return stall;
+}
+
+uint64_t CheckpointFixture::get_epoch() {
+  pb::DescribeLayout::Request request;
+  *request.mutable_location() = client::make_location(kPath);
+  return simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request))
+      ->placement()
+      .epoch();
+}
+
+}  // namespace leasefs::simulation
