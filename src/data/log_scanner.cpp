@@ -10,6 +10,9 @@ constexpr uint64_t kMaxSmallGroupSize = 32 * kKiB;
 constexpr size_t kSmallGroupReadahead = 256 * kKiB;
 constexpr size_t kLargeGroupReadahead = 8 * kKiB;
 constexpr size_t kSearchReadahead = 2 * kMiB;
+// A group of another log marks the part of a recycled file that was never overwritten. Closer than
+// this to a damaged group header, it could instead be a client's payload in that group.
+constexpr uint64_t kMinStaleGroupDistance = 32 * kMiB;
 
 size_t count_gaps(const ScannedLog& log, uint64_t start_position) {
   size_t gap_count = 0;
@@ -61,12 +64,15 @@ Task<Result<Group>> LogScanner::read_group(LogIdentity identity, uint64_t positi
   co_return decode_group(*header, bytes.get_view());
 }
 
-Task<Result<uint64_t>> LogScanner::find_group(LogIdentity identity, uint64_t position) {
+Task<Result<uint64_t>> LogScanner::find_group(LogIdentity identity, uint64_t position,
+                                              uint64_t durable_size) {
+  const uint64_t min_stale_position = std::max(position + kMinStaleGroupDistance, durable_size);
   while (position < file_.size) {
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_bytes(position, kSearchReadahead, 0));
     for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
       const auto header = decode_group_header(bytes.get_view().substr(offset), position + offset);
       if (header && header->identity == identity) co_return position + offset;
+      if (header && position + offset >= min_stale_position) co_return file_.size;
     }
     position += kSearchReadahead;
   }
@@ -80,7 +86,8 @@ Task<Result<ScannedLog>> LogScanner::scan_groups(LogHeader header) {
   for (uint64_t position = header.replay_position; position < file_.size;) {
     Result<Group> group = co_await read_group(header.identity, position, readahead_size);
     if (has_error(group, ErrorCode::kCorrupt)) {
-      CO_ASSIGN_OR_RETURN(position, co_await find_group(header.identity, position + kBlockSize));
+      CO_ASSIGN_OR_RETURN(
+          position, co_await find_group(header.identity, position + kBlockSize, durable_size));
       continue;
     }
     if (!group) co_return tl::unexpected(group.error());

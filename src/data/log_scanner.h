@@ -36,7 +36,8 @@ class LogScanner {
   Task<Result<Buffer>> read_bytes(uint64_t position, size_t length, size_t readahead_size);
   Task<Result<Group>> read_group(LogIdentity identity, uint64_t position, size_t readahead_size);
   // Returns the first position from `position` on that has a group header, or the file's size.
-  Task<Result<uint64_t>> find_group(LogIdentity identity, uint64_t position);
+  // Beyond `durable_size`, the search ends at the stale groups of a recycled file.
+  Task<Result<uint64_t>> find_group(LogIdentity identity, uint64_t position, uint64_t durable_size);
   // Returns the blocks of `group`. Fails with kCorrupt on a checksum mismatch in a payload.
   Task<Result<Buffer>> read_verified_group(const Group& group);
   Task<Status> remove_torn_tail(ScannedLog& log, uint64_t durable_size);

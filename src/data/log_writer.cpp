@@ -77,11 +77,13 @@ Task<> LogWriter::dispatch_groups() {
 }
 
 Task<Status> LogWriter::create_file() {
+  const bool is_recycled = co_await storage_.get_recycler().claim_spare(log_.name);
   CO_ASSIGN_OR_RETURN(OpenedFile opened,
                       co_await storage_.await_operation(storage_.get_disk().open_file(
                           log_.name, Disk::OpenMode::kCreateIfMissing)));
   log_.file = std::move(opened.file);
-  if (opened.size == 0) co_return Status();
+  if (is_recycled) allocated_size_ = opened.size;
+  if (is_recycled || opened.size == 0) co_return Status();
   // The remains of a log whose removal failed.
   CO_RETURN_IF_ERROR(co_await storage_.await_operation(log_.file->truncate(0)));
   co_return co_await storage_.await_operation(log_.file->sync());

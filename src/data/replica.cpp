@@ -115,14 +115,21 @@ Task<> Replica::remove() {
   needs_copy_round_ = false;
   last_round_ = {};
   unrepairable_since_.reset();
-  const StorePointer store_at_call = store_;
+  StorePointer store_at_call = store_;
   release_store();
   const auto permit = co_await file_mutex_.acquire();
-  const StorePointer store = store_ ? store_ : store_at_call;
+  const StorePointer store = store_ ? store_ : std::exchange(store_at_call, nullptr);
   release_store();
   if (store) co_await store->get_log().wait_until_stopped();
   if (has_log_ || store) {
-    const Status status = co_await context_.storage.remove_file(key_.get_log_name());
+    Storage& storage = context_.storage;
+    Status status;
+    if (store.use_count() > 1 || store_at_call) {
+      // Another task may still read the log.
+      status = co_await storage.remove_file(key_.get_log_name());
+    } else {
+      status = co_await storage.get_recycler().recycle_log(key_.get_log_name(), stored_bytes_);
+    }
     if (!status) spdlog::error("cannot remove {}: {}", key_.get_log_name(), status.error().message);
   }
   has_log_ = has_load_failed_ = false;

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/disk.h"
+#include "data/log_recycler.h"
 
 namespace leasefs::data {
 
@@ -14,6 +15,7 @@ class Storage {
 
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] Disk& get_disk() const { return disk_; }
+  [[nodiscard]] LogRecycler& get_recycler() { return recycler_; }
 
   // Awaits a disk operation and counts it for get_stall_duration().
   template <typename T>
@@ -64,6 +66,7 @@ class Storage {
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;
   TaskScope directory_sync_scope_;
+  LogRecycler recycler_{*this};
 };
 
 }  // namespace leasefs::data

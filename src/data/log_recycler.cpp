@@ -1,0 +1,87 @@
+#include "data/log_recycler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "data/log_format.h"
+#include "data/storage.h"
+
+namespace leasefs::data {
+namespace {
+
+// Freeing a smaller log costs no more than the syncs that prepare a spare.
+constexpr uint64_t kMinSpareBytes = 8 * kMiB;
+// Bounds the truncation that seals a small log in a large spare.
+constexpr uint64_t kMaxSpareBytes = 16 * kGiB;
+constexpr size_t kMaxSpareCount = 128;
+// With less free space, the disk could fill up before a spare expires.
+constexpr uint64_t kMinFreeBytes = 16 * kGiB;
+// A spare expires after one such interval in which no spare was claimed.
+constexpr Duration kRetentionInterval = 5s;
+
+std::string get_spare_name(uint64_t id) {
+  return fmt::format("{}{}{}", LogRecycler::kSparePrefix, id, kTemporarySuffix);
+}
+
+}  // namespace
+
+Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size) {
+  if (size >= kMinSpareBytes && size <= kMaxSpareBytes && spares_.size() < kMaxSpareCount &&
+      storage_.get_free_bytes() >= kMinFreeBytes) {
+    const uint64_t id = next_id_++;
+    const Promise<Status> erasure(storage_.get_runtime());
+    spares_.emplace(id, erasure.get_future());
+    const Status status = co_await storage_.get_disk().rename_file(name, get_spare_name(id));
+    if (status) {
+      scope_.spawn(retain_spare(id, erasure));
+      co_return status;
+    }
+    erasure.set_value(status);
+    if (spares_.erase(id) > 0) co_await remove_spare(id);
+  }
+  co_return co_await storage_.remove_file(std::move(name));
+}
+
+Task<bool> LogRecycler::claim_spare(std::string name) {
+  if (spares_.empty()) co_return false;
+  ++claim_count_;
+  const auto spare = spares_.extract(spares_.begin());
+  Status status = co_await spare.mapped();
+  if (status) {
+    status = co_await storage_.await_operation(
+        storage_.get_disk().rename_file(get_spare_name(spare.key()), std::move(name)));
+  }
+  if (!status) co_await remove_spare(spare.key());
+  co_return status.has_value();
+}
+
+Task<> LogRecycler::retain_spare(uint64_t id, Promise<Status> erasure) {
+  erasure.set_value(co_await erase_identity(id));
+  uint64_t previous_claim_count = 0;
+  do {
+    previous_claim_count = claim_count_;
+    co_await sleep_for(storage_.get_runtime(), kRetentionInterval);
+  } while (spares_.contains(id) && claim_count_ != previous_claim_count);
+  if (spares_.erase(id) > 0) co_await remove_spare(id);
+}
+
+Task<Status> LogRecycler::erase_identity(uint64_t id) {
+  // Otherwise a crash could leave a partly erased log under its old name.
+  CO_RETURN_IF_ERROR(co_await storage_.sync_directory());
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await storage_.await_operation(storage_.get_disk().open_file(
+                          get_spare_name(id), Disk::OpenMode::kExisting)));
+  const Buffer zeros = Buffer::allocate(kFirstGroupPosition + kBlockSize);
+  std::memset(zeros.data(), 0, zeros.size());
+  CO_RETURN_IF_ERROR(co_await storage_.await_operation(opened.file->write(0, {zeros})));
+  co_return co_await storage_.await_operation(opened.file->sync());
+}
+
+Task<> LogRecycler::remove_spare(uint64_t id) {
+  if (const Status status = co_await storage_.remove_file(get_spare_name(id)); !status) {
+    spdlog::error("cannot remove {}: {}", get_spare_name(id), status.error().message);
+  }
+}
+
+}  // namespace leasefs::data

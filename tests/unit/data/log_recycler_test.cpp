@@ -1,0 +1,153 @@
+// New logs in the files of removed ones.
+#include "data/log_recycler.h"
+
+#include "server_fixture.h"
+#include "store_fixture.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr const char* kSpareName = "spare-0.tmp";
+
+// The new log has the key of the removed one, so only the salt distinguishes their groups.
+class RecyclerFixture : public StoreFixture {
+ public:
+  using StoreFixture::StoreFixture;
+
+  void fill_log(uint64_t size = 8 * kMiB) {
+    while (content.size() < size) commit_append(kMiB);
+  }
+  Task<Status> recycle_log() {
+    const uint64_t size = get_log_size();
+    content.clear();
+    store.emplace(*storage, RecoveredReplica{.log = LogFile::make_empty(node, kKey)});
+    return storage->get_recycler().recycle_log(kKey.get_log_name(), size);
+  }
+  void remove_log() { get_value(simulator.run_task(recycle_log())); }
+  Task<> replace_log(std::string bytes, Status& status) {
+    status = co_await recycle_log();
+    if (status) status = co_await start_write(1, 0, bytes);
+  }
+};
+
+class LogRecyclerTest : public testing::Test, public RecyclerFixture {};
+
+TEST_F(LogRecyclerTest, NewLogTakesSpareAndSealReleasesExcess) {
+  fill_log();
+  const uint64_t used_bytes = disk.get_used_bytes();
+  remove_log();
+  commit_append(kMiB);
+  EXPECT_EQ(disk.take_snapshot().size(), 1);
+  EXPECT_EQ(disk.get_used_bytes(), used_bytes);
+  simulator.run_task(store->seal());
+  EXPECT_EQ(disk.get_used_bytes(), get_log_size());
+  EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST_F(LogRecyclerTest, UnclaimedSpareExpires) {
+  fill_log();
+  remove_log();
+  simulator.run_for(4s);
+  EXPECT_TRUE(disk.take_snapshot().contains(kSpareName));
+  simulator.run_for(2s);
+  EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(LogRecyclerTest, NearlyFullDiskFreesLogAtOnce) {
+  fill_log();
+  disk.get_options().capacity_bytes = 8 * kGiB;
+  simulator.run_task(storage->refresh_space());
+  remove_log();
+  EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(LogRecyclerTest, RecoveryIgnoresStaleGroupsWithoutReadingAll) {
+  fill_log(48 * kMiB);
+  remove_log();
+  commit_append(kMiB);
+  disk.get_options().unreadable_offset = 40 * kMiB;
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_version(), 1);
+  EXPECT_EQ(disk.get_used_bytes(), get_log_size());
+  content += std::string(kMiB, 0);
+  EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST_F(LogRecyclerTest, GroupHeadersInPayloadDoNotEndRecovery) {
+  std::string bytes;
+  // The payload follows the log header and the descriptor's block.
+  const uint64_t payload_position = kFirstGroupPosition + kBlockSize;
+  while (bytes.size() < kMiB) {
+    Group group{.header = {.identity = {kKey, 1}, .position = payload_position + bytes.size()}};
+    bytes += concatenate_buffers(encode_group(group, {})).get_view();
+  }
+  get_value(simulator.run_task(start_write(1, 0, bytes)));
+  get_value(simulator.run_task(start_write(2, 0, "later")));
+  const Buffer block =
+      disk.take_snapshot().at(kKey.get_log_name()).read_range(payload_position, kBlockSize);
+  ASSERT_TRUE(decode_group_header(block.get_view(), payload_position));
+  flip_bit(kFirstGroupPosition);
+  restart_after_power_loss();
+  EXPECT_TRUE(store->has_batch({1, 2, 0}));
+}
+
+TEST(LogRecyclerCrashTest, PowerLossLeavesOldLogOrNewLog) {
+  RecyclerFixture original;
+  original.fill_log();
+  const std::string bytes = generate_bytes(kMiB, 100);
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    RecyclerFixture fixture(seed + 2);
+    fixture.kill_process();
+    fixture.disk.restore_snapshot(original.disk.take_snapshot());
+    fixture.open_store();
+    fixture.disk.get_options().error_probability = seed % 2 == 0 ? 0 : 0.1;
+    Status status;
+    std::optional<TaskScope> scope(std::in_place);
+    scope->spawn(fixture.replace_log(bytes, status));
+    fixture.simulator.run_for(static_cast<int64_t>(seed) * 20us);
+    const bool is_acknowledged = scope->get_task_count() == 0 && status;
+    scope.reset();
+    fixture.disk.get_options().error_probability = 0;
+    fixture.restart_after_power_loss();
+
+    if (fixture.store->get_version() > 0) {
+      EXPECT_FALSE(is_acknowledged);
+      EXPECT_TRUE(has_bytes(fixture.read_bytes(0, original.content.size()), original.content));
+    } else if (fixture.apply_commit(1)) {
+      EXPECT_TRUE(has_bytes(fixture.read_bytes(0, kMiB), bytes));
+      EXPECT_FALSE(fixture.store->has_batch({1, 2, 0}));
+    } else {
+      EXPECT_FALSE(is_acknowledged);
+    }
+  }
+}
+
+class ServerRecyclingTest : public ServerFixture {
+ protected:
+  ServerRecyclingTest() {
+    commit_bytes(0, 8 * kMiB);
+    trim_records();
+  }
+  bool has_spare() { return hosts_[0].disk.take_snapshot().contains(kSpareName); }
+};
+
+TEST_F(ServerRecyclingTest, StartupRemovesSpares) {
+  place_replica(0, std::nullopt);
+  simulator_.run_for(1s);
+  cut_power(0);
+  EXPECT_TRUE(has_spare());
+  get_value(start_server(0));
+  EXPECT_FALSE(has_spare());
+}
+
+TEST_F(ServerRecyclingTest, LogWithRunningReadIsNotRecycled) {
+  hosts_[0].disk.get_options().bytes_per_second = 8 * kMiB;
+  const Timer removal(metadata_node_, 100ms, [this] { place_replica(0, std::nullopt); });
+  std::ignore = read_content(0);
+  EXPECT_FALSE(hosts_[0].disk.take_snapshot().contains(kLogName));
+  EXPECT_FALSE(has_spare());
+}
+
+}  // namespace
+}  // namespace leasefs::data

@@ -1,0 +1,69 @@
+// One replica's store on a simulated disk.
+#pragma once
+
+#include "data/replica_store.h"
+#include "simulation/disk.h"
+#include "test_data.h"
+
+namespace leasefs::data {
+
+inline constexpr ReplicaKey kKey{7, 3};
+
+// Transaction n of layout 1 is one batch.
+class StoreFixture {
+ public:
+  explicit StoreFixture(uint64_t seed = 1) : simulator(seed) { open_store(); }
+
+  void open_store() {
+    storage.emplace(node, disk, 0);
+    simulator.run_task(storage->refresh_space());
+    store.emplace(*storage, get_value(simulator.run_task(recover_replica(*storage, kKey))));
+  }
+  void kill_process() {
+    store.reset();
+    storage.reset();
+    node.crash();
+    disk.kill_process();
+  }
+  void restart_after_power_loss() {
+    kill_process();
+    disk.lose_power();
+    open_store();
+  }
+
+  Future<Status> start_write(uint64_t transaction, uint64_t offset, const std::string& bytes) {
+    const TestBatch batch({1, transaction, 0}, offset, bytes, transaction);
+    return store->append_batch(batch.message, batch.extents, batch.payload);
+  }
+  bool apply_commit(uint64_t transaction) {
+    return store->apply_record({pb::RECORD_COMMIT, 1, 1, transaction});
+  }
+  // Appends `size` bytes to `content` and to the file, and makes their commit durable.
+  void commit_append(size_t size) {
+    const uint64_t transaction = store->get_version() + 1;
+    const std::string bytes = generate_bytes(size, transaction);
+    get_value(simulator.run_task(start_write(transaction, content.size(), bytes)));
+    ASSERT_TRUE(apply_commit(transaction));
+    get_value(simulator.run_task(store->sync_records()));
+    content += bytes;
+  }
+  Result<std::string> read_bytes(uint64_t offset, uint64_t length) {
+    ReadPlan plan;
+    plan.add_range(*simulator.run_task(store->get_view()).index, {offset, offset + length});
+    ASSIGN_OR_RETURN(const auto data, simulator.run_task(store->read(std::move(plan))));
+    EXPECT_EQ(data.chunk_checksums, compute_chunk_checksums(data.buffers));
+    return std::string(concatenate_buffers(data.buffers).get_view());
+  }
+  Result<std::string> read_content() { return read_bytes(0, content.size()); }
+  uint64_t get_log_size() { return store->get_log().get_size(); }
+  void flip_bit(uint64_t position) { disk.flip_bit(kKey.get_log_name(), position); }
+
+  simulation::Simulator simulator;
+  simulation::Node& node = simulator.add_node("ds0");
+  simulation::SimulatedDisk disk{node};
+  std::optional<Storage> storage;
+  std::optional<ReplicaStore> store;
+  std::string content;
+};
+
+}  // namespace leasefs::data
