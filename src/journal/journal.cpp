@@ -12,6 +12,11 @@ namespace {
 constexpr Duration kTransientErrorDelay = 50ms;
 constexpr Duration kPermanentErrorDelay = 1s;
 constexpr Duration kLogInterval = 5s;
+// Reads are short, so that their lateness shows an election in etcd, which takes about a second.
+constexpr Duration kMaxReadWait = 250ms;
+constexpr Duration kMaxReadLateness = 300ms;  // Above the cost of one paused member.
+// The etcd client repeats an append every 250 ms, and one of two attempts reaches a live member.
+constexpr Duration kLeaderRetryTimeout = 600ms;
 
 }  // namespace
 
@@ -59,24 +64,33 @@ class Journal::Implementation {
   }
 
   // A failed read restarts the wait: the leader probably cannot reach the Store either, and should
-  // keep its term when the Store returns.
+  // keep its term when the Store returns. A read that outlasts an outage succeeds late instead. The
+  // leader then gets time to repeat its append, until it would have resigned.
   Task<Status> follow_until_lease_ends() {
     LocalTime silence_start = runtime_.get_time();
+    LocalTime retry_deadline = silence_start;
     while (true) {
-      Duration lease = replayer_.get_position().leader_lease;
-      LocalTime lease_end = silence_start + (lease > 0s ? lease + get_max_drift(lease) : 0s);
-      Result<size_t> entry_count = co_await replayer_.replay_entries(
-          std::max<Duration>(lease_end - runtime_.get_time(), 0s));
+      const Duration lease = replayer_.get_position().leader_lease;
+      const LocalTime lease_end = silence_start + (lease > 0s ? lease + get_max_drift(lease) : 0s);
+      const auto get_remaining_time = [&] {
+        return std::clamp(retry_deadline, lease_end, lease_end + options_.resign_timeout) -
+               runtime_.get_time();
+      };
+      const Duration wait = std::clamp<Duration>(get_remaining_time(), 0s, kMaxReadWait);
+      const LocalTime read_deadline = runtime_.get_time() + wait + kMaxReadLateness;
+      Result<size_t> entry_count = co_await replayer_.replay_entries(wait);
       if (!entry_count) {
         if (!is_transient(entry_count.error())) co_return tl::unexpected(entry_count.error());
         co_await back_off(entry_count.error());
       }
+      const LocalTime now = runtime_.get_time();
       if (entry_count != size_t{0}) {
-        silence_start = runtime_.get_time();
+        silence_start = now;
         if (entry_count) save_snapshot_if_due();
-      } else if (runtime_.get_time() >= lease_end) {
-        co_return {};
+        continue;
       }
+      if (now > read_deadline) retry_deadline = now + kLeaderRetryTimeout;
+      if (get_remaining_time() <= 0s) co_return {};
     }
   }
 

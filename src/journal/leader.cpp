@@ -1,5 +1,7 @@
 #include "journal/leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace leasefs::journal {
@@ -10,6 +12,8 @@ constexpr size_t kEntryOverhead = 128;
 constexpr size_t kFragmentOverhead = 4;
 
 constexpr Duration kAppendRetryDelay = 20ms;
+// The waiters of one entry may need longer than the leader lease, which appends renew meanwhile.
+constexpr Duration kMaxResumeDuration = 10ms;
 
 }  // namespace
 
@@ -110,6 +114,12 @@ Task<Status> Leader::append_entry(Entry entry) {
     co_return make_error(ErrorCode::kNotActive, "another server wrote entry {}", entry.index());
   }
 
+  const LocalTime now = runtime_.get_time();
+  if (position_.term == term_ && now - last_append_time_ > options_.leader_lease * 3 / 4) {
+    spdlog::warn("the leader lease of {} s was renewed after {:.3f} s; the append took {:.3f} s",
+                 convert_to_seconds(options_.leader_lease),
+                 convert_to_seconds(now - last_append_time_), convert_to_seconds(now - start_time));
+  }
   last_append_time_ = start_time;
   position_.advance_to(entry, bytes.size());
   stored_record_count_ += entry.fragments_size() - (entry.is_continued() ? 1 : 0);
@@ -140,10 +150,14 @@ bool Leader::is_satisfied(const Barrier& barrier) const {
 Task<> Leader::resume_waiters() {
   while (true) {
     co_await entry_stored_.wait();
+    LocalTime slice_start = runtime_.get_time();
     while (!barriers_.empty() && is_satisfied(barriers_.front())) {
       Callback callback = std::move(barriers_.front().on_satisfied);
       barriers_.pop_front();
       callback();
+      if (runtime_.get_time() - slice_start < kMaxResumeDuration) continue;
+      co_await sleep_for(runtime_, 0s);
+      slice_start = runtime_.get_time();
     }
   }
 }

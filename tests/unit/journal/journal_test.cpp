@@ -234,6 +234,60 @@ TEST(JournalTest, LeaderKeepsItsTermThroughAShortStoreOutage) {
   EXPECT_EQ(cluster.revealed_state, "a;");
 }
 
+// As during an election in etcd: the leader's append is lost, and the standbys' reads succeed late.
+TEST(JournalTest, LeaderKeepsItsTermWhenReadsOutlastAStoreOutage) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  cluster.commit_record(leader, "a");
+  cluster.simulator.run_for(10ms);
+  const simulation::StoreOptions normal_options = cluster.store.get_options();
+  cluster.store.get_options() = {.delay = {350ms, 350ms}, .timeout = 3s};
+  leader.get_node().set_paused(true);
+  cluster.simulator.run_for(1100ms);
+  cluster.store.get_options() = normal_options;
+  cluster.simulator.run_for(400ms);
+  leader.get_node().set_paused(false);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(leader.get_term(), 1);
+}
+
+TEST(JournalTest, StandbyTakesOverAlthoughEveryReadIsLate) {
+  Cluster cluster;
+  cluster.wait_for_leader().crash();
+  cluster.store.get_options() = {.delay = {250ms, 250ms}, .timeout = 3s};
+  EXPECT_EQ(cluster.wait_for_leader(2).get_term(), 2);
+}
+
+// A node whose clock advances within a callback.
+struct BusyNode : Node {
+  using Node::Node;
+  [[nodiscard]] LocalTime get_time() const override { return Node::get_time() + busy_time; }
+
+  Duration busy_time{};
+};
+
+TEST(JournalTest, SlowWaitersResumeInOrderWithoutBlockingOtherCallbacks) {
+  simulation::Simulator simulator(1);
+  simulation::SimulatedStore store(simulator);
+  BusyNode node(simulator, 0, "mds");
+  std::string revealed_state;
+  Server leader(node, store.attach_node(node), revealed_state);
+  leader.start({});
+  ASSERT_TRUE(simulator.run_until([&] { return leader.get_term() == 1; }));
+  leader.submit_request("a");
+  int resumed_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    leader.get_journal().run_when_durable([&, index] {
+      EXPECT_EQ(resumed_count++, index);
+      node.busy_time += 50ms;
+    });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return resumed_count > 0; }));
+  EXPECT_EQ(resumed_count, 1);
+  EXPECT_TRUE(simulator.run_until([&] { return resumed_count == 100; }));
+  leader.crash();
+}
+
 TEST(JournalTest, SnapshotsBoundTheLogAndATrimmedStandbyReloads) {
   Cluster cluster({.snapshot_entry_count = 10});
   Server& leader = cluster.wait_for_leader();
