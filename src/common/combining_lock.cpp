@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSliceDuration = 200us;
 // Further input stays in the socket buffers.
 constexpr size_t kMaxQueueLength = 256;
+// Bounded, so that these sections delay neither urgent nor normal ones for long.
+constexpr size_t kMaxPrioritySectionsInRow = 8;
 constexpr int kSpinCount = 200;
 
 void pause_processor() {
@@ -59,12 +61,16 @@ CombiningLock::CombiningLock(Callback finish_section)
 
 void CombiningLock::run_urgently(Callback section) {
   spin_while_locked();
-  if (acquire_or_enqueue(section, /*is_urgent=*/true)) run_as_holder(std::move(section));
+  if (acquire_or_enqueue(section, Priority::kUrgent)) run_as_holder(std::move(section));
 }
 
 void CombiningLock::submit(Callback section, bool should_spin) {
   if (should_spin) spin_while_locked();
-  if (acquire_or_enqueue(section, /*is_urgent=*/false)) run_as_holder(std::move(section));
+  if (acquire_or_enqueue(section, Priority::kNormal)) run_as_holder(std::move(section));
+}
+
+void CombiningLock::submit_with_priority(Callback section) {
+  if (acquire_or_enqueue(section, Priority::kHigh)) run_as_holder(std::move(section));
 }
 
 void CombiningLock::stop() {
@@ -91,22 +97,23 @@ void CombiningLock::spin_while_locked() const {
   }
 }
 
-bool CombiningLock::acquire_or_enqueue(Callback& section, bool is_urgent) {
+bool CombiningLock::acquire_or_enqueue(Callback& section, Priority priority) {
   std::unique_lock guard(queue_mutex_);
   if (!is_locked_.load(std::memory_order_relaxed)) {
     is_locked_.store(true, std::memory_order_relaxed);
     return true;
   }
-  if (!is_urgent && queue_.size() < kMaxQueueLength) {
-    queue_.push_back({std::move(section)});
+  if (priority != Priority::kNormal) has_overtaking_section_.store(true, std::memory_order_relaxed);
+  std::deque<QueuedSection>& queue = priority == Priority::kHigh ? priority_queue_ : queue_;
+  if (priority != Priority::kUrgent && queue.size() < kMaxQueueLength) {
+    queue.push_back({std::move(section)});
     return false;
   }
   ThreadSignal completion;
-  if (is_urgent) {
+  if (priority == Priority::kUrgent) {
     urgent_queue_.push_back({std::move(section), &completion});
-    has_urgent_section_.store(true, std::memory_order_relaxed);
   } else {
-    queue_.push_back({std::move(section), &completion});
+    queue.push_back({std::move(section), &completion});
   }
   guard.unlock();
   completion.wait();
@@ -126,18 +133,27 @@ void CombiningLock::run_section(QueuedSection queued) {
   if (queued.completion != nullptr) defer([signal = queued.completion] { signal->notify(); });
 }
 
+std::vector<CombiningLock::QueuedSection> CombiningLock::take_overtaking_sections() {
+  std::vector<QueuedSection> sections = std::exchange(urgent_queue_, {});
+  for (size_t count = 0; count < kMaxPrioritySectionsInRow && !priority_queue_.empty(); ++count) {
+    sections.push_back(std::move(priority_queue_.front()));
+    priority_queue_.pop_front();
+  }
+  has_overtaking_section_.store(!priority_queue_.empty(), std::memory_order_relaxed);
+  return sections;
+}
+
 bool CombiningLock::run_slice() {
   std::optional<std::chrono::steady_clock::time_point> deadline;
   std::vector<Callback> deferred;
   bool is_released = false;
   while (true) {
-    std::vector<QueuedSection> urgent_sections;
-    if (batch_.empty() || has_urgent_section_.load(std::memory_order_relaxed)) {
+    std::vector<QueuedSection> overtaking_sections;
+    if (batch_.empty() || has_overtaking_section_.load(std::memory_order_relaxed)) {
       const std::lock_guard guard(queue_mutex_);
-      urgent_sections.swap(urgent_queue_);
-      has_urgent_section_.store(false, std::memory_order_relaxed);
+      overtaking_sections = take_overtaking_sections();
       if (batch_.empty()) batch_.swap(queue_);
-      is_released = batch_.empty() && urgent_sections.empty();
+      is_released = batch_.empty() && overtaking_sections.empty();
       if (is_released) {
         deferred = take_deferred();
         is_locked_.store(false, std::memory_order_relaxed);
@@ -145,7 +161,7 @@ bool CombiningLock::run_slice() {
       }
     }
     if (!deadline) deadline = std::chrono::steady_clock::now() + kSliceDuration;
-    for (QueuedSection& queued : urgent_sections) run_section(std::move(queued));
+    for (QueuedSection& queued : overtaking_sections) run_section(std::move(queued));
     if (!batch_.empty()) {
       run_section(std::move(batch_.front()));
       batch_.pop_front();

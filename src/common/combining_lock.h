@@ -46,6 +46,8 @@ class CombiningLock {
   // May return before `section` has run; blocks while the queue is full. Sections run in the order
   // of submission. With `should_spin`, first waits a few microseconds for the lock.
   void submit(Callback section, bool should_spin = false);
+  // Like submit(), with a separate queue that is served several times as often.
+  void submit_with_priority(Callback section);
   // Called under the lock. Runs `callback` soon, after the lock is released unless sections are
   // queued. For wakeups and other system calls.
   void defer(Callback callback) { deferred_.push_back(std::move(callback)); }
@@ -67,6 +69,8 @@ class CombiningLock {
     pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
   };
 
+  enum class Priority : uint8_t { kNormal, kHigh, kUrgent };
+
   struct QueuedSection {
     Callback section;
     ThreadSignal* completion = nullptr;
@@ -76,9 +80,11 @@ class CombiningLock {
   void spin_while_locked() const;
   // Returns true if the caller has acquired the lock. Otherwise queues `section` and, if it is
   // urgent or the queue is full, waits until it has run.
-  bool acquire_or_enqueue(Callback& section, bool is_urgent);
+  bool acquire_or_enqueue(Callback& section, Priority priority);
   void run_as_holder(Callback section);
   void run_section(QueuedSection queued);
+  // Called under `queue_mutex_`. Returns the sections to run before the next one of `batch_`.
+  std::vector<QueuedSection> take_overtaking_sections();
   // Runs queued sections for one time slice. Returns true if it has released the lock.
   bool run_slice();
   void run_dedicated_thread();
@@ -91,11 +97,12 @@ class CombiningLock {
   uint64_t slice_number_ = 1;
   bool is_stopped_ = false;
 
-  alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next four members.
+  alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next five members.
   std::deque<QueuedSection> queue_;
+  std::deque<QueuedSection> priority_queue_;
   std::vector<QueuedSection> urgent_queue_;
   alignas(64) std::atomic<bool> is_locked_ = false;
-  std::atomic<bool> has_urgent_section_ = false;
+  std::atomic<bool> has_overtaking_section_ = false;
 
   ThreadSignal handover_;
   std::atomic<bool> should_exit_ = false;

@@ -70,11 +70,7 @@ class RealRuntime::Implementation {
       : timer_descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
     LEASEFS_CHECK(timer_descriptor_ >= 0 && io_thread_count > 0);
     for (size_t index = 0; index < io_thread_count; ++index) {
-      asio::io_context& context = io_contexts_.emplace_back(1);
-      threads_.push_back(start_background_thread("leasefs-io", [&context] {
-        const auto work_guard = asio::make_work_guard(context);
-        context.run();
-      }));
+      start_io_thread(io_contexts_.emplace_back(1));
     }
     threads_.push_back(start_background_thread("leasefs-timer", [this] { run_timer_thread(); }));
   }
@@ -96,6 +92,7 @@ class RealRuntime::Implementation {
       set_timer_descriptor(0ns);
     });
     for (asio::io_context& context : io_contexts_) context.stop();
+    for (asio::io_context& context : reserved_io_contexts_) context.stop();
     for (std::thread& thread : threads_) thread.join();
     threads_.clear();
     lock_.stop();
@@ -153,7 +150,20 @@ class RealRuntime::Implementation {
                         io_contexts_.size()];
   }
 
+  asio::io_context& start_reserved_io_thread() {
+    LEASEFS_CHECK(!is_stopping_);
+    start_io_thread(reserved_io_contexts_.emplace_back(1));
+    return reserved_io_contexts_.back();
+  }
+
  private:
+  void start_io_thread(asio::io_context& context) {
+    threads_.push_back(start_background_thread("leasefs-io", [&context] {
+      const auto work_guard = asio::make_work_guard(context);
+      context.run();
+    }));
+  }
+
   void finish_section() {
     while (!ready_.empty()) {
       Callback next = std::move(ready_.front());
@@ -239,6 +249,7 @@ class RealRuntime::Implementation {
 
   const int timer_descriptor_;
   std::deque<asio::io_context> io_contexts_;
+  std::deque<asio::io_context> reserved_io_contexts_;
   std::atomic<size_t> next_context_index_ = 0;
   std::vector<std::thread> threads_;
 };
@@ -282,6 +293,14 @@ void RealRuntime::run_locked(Callback callback) {
 
 void RealRuntime::submit_callback(Callback callback) {
   implementation_->get_lock().submit(std::move(callback));
+}
+
+void RealRuntime::submit_priority_callback(Callback callback) {
+  implementation_->get_lock().submit_with_priority(std::move(callback));
+}
+
+asio::io_context& RealRuntime::start_reserved_io_thread() {
+  return implementation_->start_reserved_io_thread();
 }
 
 void RealRuntime::post_to_io_thread(asio::io_context& context, Callback callback) {

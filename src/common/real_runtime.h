@@ -33,6 +33,8 @@ class RealRuntime final : public Runtime {
   // Runs `callback` on the thread of `context`, outside the mutex. The callbacks of one burst share
   // one wakeup.
   void post_to_io_thread(asio::io_context& context, Callback callback);
+  // Starts an I/O thread that select_io_context() never returns.
+  asio::io_context& start_reserved_io_thread();
 
   // The following methods are thread-safe and must not be called from a callback or task.
 
@@ -43,6 +45,8 @@ class RealRuntime final : public Runtime {
   // Returns at once if another thread holds the mutex and its queue has room. Callbacks run in the
   // order of submission.
   void submit_callback(Callback callback);
+  // Like submit_callback(), with a separate queue that is served several times as often.
+  void submit_priority_callback(Callback callback);
 
   // Runs `task` and blocks until it completes.
   template <typename T>

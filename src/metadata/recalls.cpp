@@ -177,7 +177,7 @@ Task<> Recalls::announce_change(std::vector<std::pair<ClientId, LayoutId>> holde
   for (const auto& [client_id, layout_id] : holders) {
     request.set_layout_id(layout_id);
     if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
-      std::ignore = channel->call<pb::LayoutChanged>(request, kCallbackTimeout);
+      channel->send_notification<pb::LayoutChanged>(request);
     }
   }
 }

@@ -101,7 +101,7 @@ Frame Channel::encode_error(uint64_t call_id, const Error& error) {
 
 void Channel::send_reply(Frame frame) {
   --running_request_count_;
-  if (is_open()) connection_->send(std::move(frame));
+  if (is_open() && frame.call_id != kNotificationCallId) connection_->send(std::move(frame));
 }
 
 void Channel::send_error(uint64_t call_id, const Error& error) {

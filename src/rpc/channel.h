@@ -118,6 +118,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
     return promise.get_future();
   }
 
+  // Sends `request` at once. The peer does not answer it, and no failure is reported.
+  template <typename M>
+  void send_notification(const typename M::Request& request) {
+    if (!is_open()) return;
+    connection_->send(
+        {FrameKind::kRequest, M::ID, kNotificationCallId, request.SerializeAsString()});
+  }
+
   // Fails pending calls with kDisconnected. Does not invoke the close callback.
   void close();
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
@@ -142,6 +150,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   friend class Dispatcher;
   friend struct PendingReply;
+  static constexpr uint64_t kNotificationCallId = 0;
   using ReplyCallback = absl::AnyInvocable<void(Result<Frame>)>;
   struct PendingCall {
     ReplyCallback on_reply;

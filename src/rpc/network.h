@@ -82,6 +82,9 @@ class Network {
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    AcceptCallback on_accept) = 0;
+  // Lets the frames of accepted peers with Role::kServer overtake a backlog of other peers' frames.
+  // Must be called at most once, before listen().
+  virtual void prioritize_servers() {}
 };
 
 }  // namespace leasefs::rpc

@@ -158,8 +158,12 @@ class TcpNetwork final : public Network {
     }
   }
 
+  void prioritize_servers() override {
+    environment_->priority_context = &environment_->runtime.start_reserved_io_thread();
+  }
+
  private:
-  std::shared_ptr<const TcpEnvironment> environment_;
+  std::shared_ptr<TcpEnvironment> environment_;
 };
 
 }  // namespace

@@ -86,6 +86,14 @@ void TcpStream::defer_to_io_thread() {
   });
 }
 
+void TcpStream::submit_callback(Callback callback) {
+  if (&io_context_ == environment_->priority_context) {
+    environment_->runtime.submit_priority_callback(std::move(callback));
+  } else {
+    environment_->runtime.submit_callback(std::move(callback));
+  }
+}
+
 void TcpStream::start_as_client(const std::string& address) {
   peer_ = {.role = Role::kServer, .address = address};
   post_to_io_thread([this] { connect_socket(); });
@@ -147,7 +155,33 @@ void TcpStream::accept_proof() {
   }
   peer_.role = peer->role;
   peer_.user_id = peer->user_id;
-  environment_->runtime.submit_callback(
+  if (peer_.role == Role::kServer && environment_->priority_context != nullptr) {
+    return move_to_priority_thread();
+  }
+  finish_accept();
+}
+
+// A stream is bound to one I/O thread, so a new one takes over the socket.
+void TcpStream::move_to_priority_thread() {
+  tcp::socket socket(*environment_->priority_context);
+  std::error_code error;
+  const tcp::endpoint endpoint = socket_.local_endpoint(error);
+  if (!error) {
+    const int descriptor = socket_.release();
+    if (socket.assign(endpoint.protocol(), descriptor, error)) close(descriptor);
+  }
+  close_socket();
+  if (error) {
+    return spdlog::warn("cannot accept the connection from {}: {}", peer_.address, error.message());
+  }
+  const auto stream = std::make_shared<TcpStream>(environment_, std::move(socket));
+  stream->peer_ = peer_;
+  stream->on_authenticated_ = std::move(on_authenticated_);
+  stream->post_to_io_thread([successor = stream.get()] { successor->finish_accept(); });
+}
+
+void TcpStream::finish_accept() {
+  submit_callback(
       [self = shared_from_this()] { std::exchange(self->on_authenticated_, nullptr)(self); });
   start_transfer();
 }
@@ -248,12 +282,11 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
   const Status status = decoder_.decode_frames(received_size, received_frames_);
   if (!received_frames_.empty()) {
     for (Frame& frame : received_frames_) frame.arrival_time = arrival_time;
-    environment_->runtime.submit_callback(
-        [self = shared_from_this(), frames = std::move(received_frames_)]() mutable {
-          for (Frame& frame : frames) {
-            if (!self->is_detached_) self->callbacks_.on_frame(std::move(frame));
-          }
-        });
+    submit_callback([self = shared_from_this(), frames = std::move(received_frames_)]() mutable {
+      for (Frame& frame : frames) {
+        if (!self->is_detached_) self->callbacks_.on_frame(std::move(frame));
+      }
+    });
     received_frames_.clear();
   }
   if (!status) {
@@ -338,7 +371,7 @@ void TcpStream::detach() {
 void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {
   close_socket();
   Error error{code, fmt::format("connection with {}: {}", peer_.address, cause)};
-  environment_->runtime.submit_callback([self = shared_from_this(), error = std::move(error)] {
+  submit_callback([self = shared_from_this(), error = std::move(error)] {
     if (!std::exchange(self->is_detached_, true) && self->callbacks_.on_close) {
       self->callbacks_.on_close(error);
     }

@@ -19,6 +19,8 @@ struct TcpEnvironment {
   std::optional<Authenticator> authenticator;  // Only with the server key.
   std::shared_ptr<ReceiveBudget> receive_budget;
   std::shared_ptr<WallClockMonitor> wall_clock = std::make_shared<WallClockMonitor>();
+  // If set, serves accepted peers with Role::kServer. Other I/O threads block on a full queue.
+  asio::io_context* priority_context = nullptr;
 };
 
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
@@ -54,12 +56,16 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Under the mutex: wakes the I/O thread later, once for all frames of a burst.
   template <void (TcpStream::*method)()>
   void defer_to_io_thread();
+  // Runs `callback` under the mutex, after this stream's earlier callbacks.
+  void submit_callback(Callback callback);
 
   void connect_socket();
   void send_hello();
   void send_proof();
   void send_challenge();
   void accept_proof();
+  void move_to_priority_thread();
+  void finish_accept();
   void set_option(int level, int name, int value);
   void configure_socket();
   void start_transfer();

@@ -92,6 +92,19 @@ TEST(CombiningLockTest, UrgentSectionOvertakesTheQueue) {
   EXPECT_EQ(finished_count, kQueuedCount);
 }
 
+TEST(CombiningLockTest, PrioritySectionsOvertakeTheQueueWithoutStarvingIt) {
+  std::string order;
+  CombiningLock lock([] {});
+  LockHolder holder(lock);
+  for (const char label : std::string_view("abc")) lock.submit([&, label] { order += label; });
+  for (const char label : std::string_view("0123456789")) {
+    lock.submit_with_priority([&, label] { order += label; });
+  }
+  holder.release();
+  lock.stop();
+  EXPECT_EQ(order, "01234567a89bc");
+}
+
 TEST(CombiningLockTest, SubmitBlocksWhileTheQueueIsFull) {
   constexpr int kSectionCount = 10'000;
   std::atomic<int> submitted_count = 0;

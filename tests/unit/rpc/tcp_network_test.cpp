@@ -17,9 +17,8 @@ class TcpNetworkTest : public testing::Test {
   void SetUp() override {
     runtime.run_locked([&] {
       dispatcher.add_handler<pb::Write>(Role::kClient, this, &TcpNetworkTest::echo_payload);
-      dispatcher.add_handler<pb::Ping>(
-          Role::kOperator,
-          [](Call<pb::Ping>) -> Task<Result<Response<pb::Ping>>> { co_return pb::Ping::Reply(); });
+      dispatcher.add_handler<pb::Ping>(Role::kOperator, this, &TcpNetworkTest::count_ping);
+      server_network->prioritize_servers();
       server.emplace(runtime, dispatcher);
       address = server->listen(*server_network, "127.0.0.1:0").value();
     });
@@ -32,6 +31,19 @@ class TcpNetworkTest : public testing::Test {
     co_await sleep_for(runtime, 1ms);
     held_bytes -= call.payload.size();
     co_return Response<pb::Write>({}, {call.payload});
+  }
+
+  Task<Result<Response<pb::Ping>>> count_ping(Call<pb::Ping> /*call*/) {
+    ++ping_count;
+    co_return pb::Ping::Reply();
+  }
+
+  Task<Status> notify_and_ping() {
+    const auto channel = Channel::create(runtime, server_network->connect(address), nullptr);
+    channel->send_notification<pb::Ping>({});
+    EXPECT_EQ(channel->get_pending_call_count(), 0);
+    CO_RETURN_IF_ERROR(co_await channel->call<pb::Ping>({}, 30s));
+    co_return {};
   }
 
   Task<Status> send_ping(Key key) {
@@ -52,8 +64,8 @@ class TcpNetworkTest : public testing::Test {
     co_return {};
   }
 
-  Task<Status> echo_concurrently() {
-    const auto network = create_tcp_network(runtime, derive_key(server_key, Role::kClient));
+  Task<Status> echo_concurrently(Key key) {
+    const auto network = create_tcp_network(runtime, key);
     std::vector<Task<Status>> tasks;
     for (int channel_index = 0; channel_index < 8; ++channel_index) {
       const auto channel = Channel::create(runtime, network->connect(address), nullptr);
@@ -72,14 +84,25 @@ class TcpNetworkTest : public testing::Test {
   Dispatcher dispatcher;
   std::optional<Server> server;
   std::string address;
+  int ping_count = 0;
   uint64_t held_bytes = 0;
   uint64_t max_held_bytes = 0;
 };
 
 TEST_F(TcpNetworkTest, TransfersPayloadsWithinTheReceiveBudget) {
-  EXPECT_TRUE(runtime.run_task(echo_concurrently()));
+  EXPECT_TRUE(runtime.run_task(echo_concurrently(derive_key(server_key, Role::kClient))));
   EXPECT_GE(max_held_bytes, kMiB);
   EXPECT_LE(max_held_bytes, kReceiveBudget);
+}
+
+TEST_F(TcpNetworkTest, PrioritizedServerKeepsItsRoleAndItsFirstFrames) {
+  EXPECT_TRUE(runtime.run_task(send_ping(server_key)));
+  EXPECT_TRUE(runtime.run_task(echo_concurrently(server_key)));
+}
+
+TEST_F(TcpNetworkTest, NotificationIsServedWithoutAPendingCall) {
+  EXPECT_TRUE(runtime.run_task(notify_and_ping()));
+  runtime.run_locked([&] { EXPECT_EQ(ping_count, 2); });
 }
 
 TEST_F(TcpNetworkTest, EnforcesTheRoleOfEachMethod) {
