@@ -9,6 +9,8 @@ namespace {
 
 // After this wait for a repair, the client is told the reason and retries.
 constexpr Duration kRedundancyTimeout = 2s;
+// After a takeover, every server comes up while thousands of commits wait. They share one check.
+constexpr Duration kRecheckDelay = 20ms;
 
 // False for a close without writes, and for a transaction that is already committed.
 bool has_new_transaction(const Layout& layout, const pb::LayoutCommit::Request& request) {
@@ -58,7 +60,13 @@ CommitService::CommitService(Term& term, Sessions& sessions, DataServers& server
       servers_(servers),
       encoder_(encoder),
       replicas_changed_(term.runtime) {
-  servers.add_observer([this] { replicas_changed_.notify_all(); });
+  servers.add_observer([this] {
+    if (recheck_timer_) return;
+    recheck_timer_.emplace(term_.runtime, kRecheckDelay, [this] {
+      replicas_changed_.notify_all();
+      recheck_timer_.reset();
+    });
+  });
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.changed_stripes) replicas_changed_.notify_key(change.file_id);
   });

@@ -33,6 +33,7 @@ class CommitService {
   const DataServers& servers_;
   LayoutEncoder& encoder_;
   KeyedCondition replicas_changed_;  // By file id.
+  std::optional<Timer> recheck_timer_;
 };
 
 }  // namespace leasefs::metadata

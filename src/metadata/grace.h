@@ -20,16 +20,18 @@ class Grace {
   [[nodiscard]] Duration get_duration() const { return duration_; }
   // False while a writer of the file may still stamp with the clock of an earlier term.
   [[nodiscard]] bool may_stamp(FileId file_id) const {
-    return !unreclaimed_writers_.contains(file_id);
+    return !unreclaimed_writer_counts_.contains(file_id);
   }
   Task<> wait_until_may_stamp(FileId file_id);
 
  private:
-  void release_layout(FileId file_id, LayoutId layout_id);
+  void release_writer(FileId file_id);
 
   Term& term_;
   absl::flat_hash_set<ClientId> unreclaimed_client_ids_;
-  absl::flat_hash_map<FileId, absl::flat_hash_set<LayoutId>> unreclaimed_writers_;
+  // The writable layouts of those clients. Until a client reclaims, its layouts can only be
+  // removed.
+  absl::flat_hash_map<FileId, size_t> unreclaimed_writer_counts_;
   Duration duration_ = 0s;
   KeyedCondition file_released_;
 };

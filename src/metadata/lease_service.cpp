@@ -16,17 +16,6 @@ constexpr size_t kMaxRemovalsPerInterval = 20'000;
 constexpr size_t kRemovalsPerClient = 16;
 constexpr size_t kMaxClientNameLength = 255;
 
-// A layout is three dependent cache misses away: its slot, its node and its segments. One pass per
-// step lets the misses of different layouts overlap.
-std::vector<const Layout*> prefetch_layouts(const State& state, const Client& client) {
-  for (LayoutId layout_id : client.layout_ids) state.layouts.prefetch(layout_id);
-  std::vector<const Layout*> layouts;
-  layouts.reserve(client.layout_ids.size());
-  for (LayoutId layout_id : client.layout_ids) layouts.push_back(&state.layouts.at(layout_id));
-  for (const Layout* layout : layouts) __builtin_prefetch(layout->segments.get_segments().data());
-  return layouts;
-}
-
 }  // namespace
 
 LeaseService::LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls& recalls,
@@ -124,7 +113,7 @@ void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
   lease.set_expiry(session.ticket_expiry);
   lease.set_duration_ns(term_.options.lease.count());
   lease.set_server_map_version(servers_.get_map_version());
-  for (const Layout* layout : prefetch_layouts(term_.state, client)) {
+  for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
     encoder_.append_state(*layout, lease);
   }
 }

@@ -124,9 +124,8 @@ void write_clients(const State& state, SnapshotWriter& writer) {
       outcome.set_subject_id(ids.subject_id);
       outcome.set_file_id(ids.file_id);
     }
-    for (LayoutId layout_id : client.layout_ids) {
-      encode_layout(state, state.layouts.at(layout_id),
-                    *writer.add_mutation().mutable_add_layout());
+    for (const Layout* layout : state.prefetch_layouts(client.layout_ids)) {
+      encode_layout(state, *layout, *writer.add_mutation().mutable_add_layout());
     }
   }
 }

@@ -14,6 +14,18 @@ State::State() {
   root.parent_id = kRootId;
 }
 
+// A layout is three dependent cache misses away: its slot, its node and its segments. One pass per
+// step lets the misses of different layouts overlap.
+std::vector<const Layout*> State::prefetch_layouts(
+    const absl::btree_set<LayoutId>& layout_ids) const {
+  for (LayoutId layout_id : layout_ids) layouts.prefetch(layout_id);
+  std::vector<const Layout*> result;
+  result.reserve(layout_ids.size());
+  for (LayoutId layout_id : layout_ids) result.push_back(&layouts.at(layout_id));
+  for (const Layout* layout : result) __builtin_prefetch(layout->segments.get_segments().data());
+  return result;
+}
+
 std::vector<ClientId> State::get_sorted_client_ids() const {
   std::vector<ClientId> client_ids;
   client_ids.reserve(clients.size());

@@ -112,6 +112,8 @@ struct Layout {
   bool may_write = false;
   bool is_privileged = false;  // Its commits keep the set-user-ID and set-group-ID bits.
   bool has_been_writable = false;
+
+  [[nodiscard]] bool is_writer() const { return segments.overlaps(kWholeFile, pb::IOMODE_WRITE); }
 };
 
 // As stored::Outcome.
@@ -140,6 +142,9 @@ struct State {
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
   [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
   [[nodiscard]] std::vector<ClientId> get_sorted_client_ids() const;
+  // Returns the layouts with these ids, faster than separate lookups.
+  [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
+      const absl::btree_set<LayoutId>& layout_ids) const;
 
   stored::Settings settings;
   // The source of file, client, layout and fence ids, and of incarnations.
@@ -160,6 +165,8 @@ struct Effects {
   struct RemovedLayout {
     LayoutId layout_id;
     FileId file_id;
+    ClientId client_id;
+    bool was_writer;
   };
   struct ChangedStripe {
     FileId file_id;

@@ -196,8 +196,9 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
           {file->id, stripe_index, file->placement.stripes[stripe_index]});
     }
     const auto kept_count = std::min<uint64_t>(stripe->version - version, stripe->records.size());
-    stripe->records = {stripe->records.end() - kept_count, stripe->records.end()};
-    stripe->records.shrink_to_fit();
+    stripe->records.erase(stripe->records.begin(), stripe->records.end() - kept_count);
+    // A stripe that keeps records is still being written, and would only grow again.
+    if (kept_count == 0) stripe->records.shrink_to_fit();
   }
   return {};
 }

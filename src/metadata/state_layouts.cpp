@@ -72,12 +72,12 @@ Status RecordApplier::remove_layout(LayoutId layout_id, bool is_abort, bool have
   File& file = state_.files.at(layout->file_id);
   if (is_abort && layout->has_been_writable) abort_transaction(file, layout_id);
   if (!have_tickets_expired) release_segments(file, *layout, kWholeFile);
+  effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer()});
   set_segments(file, *layout, {});
   if (layout->may_write) --file.open_transaction_count;
   file.layout_ids.erase(layout_id);
   state_.clients.at(layout->client_id).layout_ids.erase(layout_id);
   state_.layouts.erase(layout_id);
-  effects_.removed_layouts.push_back({layout_id, file.id});
   deletion_candidates_.push_back(file.id);
   return {};
 }
@@ -103,7 +103,7 @@ void RecordApplier::set_segments(File& file, Layout& layout, SegmentSet segments
     if (iomode != pb::IOMODE_EXCLUSIVE) continue;
     file.exclusive_segments.insert({range.end, range.offset, layout.id});
   }
-  const bool is_writer = layout.segments.overlaps(kWholeFile, pb::IOMODE_WRITE);
+  const bool is_writer = layout.is_writer();
   layout.has_been_writable |= is_writer;
   if (!is_writer && file.only_writer_id == layout.id) file.only_writer_id = 0;
   set_membership(file.writer_ids, layout.id, is_writer);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/file_scan.h"
+#include "metadata/serialized_field.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kRoundIntervalPerServer = 50us;
 constexpr size_t kChangesPerIntervalMultiple = 64;
 constexpr size_t kMaxIntervalMultiple = 4;
 constexpr size_t kMaxStripeIndexCount = 1024;
+constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kMaxFilesPerUpdate = 2048;
@@ -165,6 +167,7 @@ Task<> UpdateStream::distribute_changes() {
     const Duration interval =
         kMinRoundInterval + kRoundIntervalPerServer * static_cast<int>(streams_.size());
     co_await sleep_for(term_.runtime, interval * static_cast<int>(interval_multiple));
+    serialized_records_.clear();
   }
 }
 
@@ -271,10 +274,24 @@ size_t UpdateStream::encode_records(const File& file, ServerId server_id,
     progress.sent_version = stripe.version;
     if (is_syncing && !progress.sync_version) progress.sync_version = stripe.version;
   }
-  update.mutable_records()->set_first_version(sent_version + 1);
-  const auto records = std::span(stripe.records).last(stripe.version - sent_version);
-  append_stripe_records(records, *update.mutable_records());
-  return records.size();
+  add_serialized_field(update, pb::ReplicaUpdate::kRecordsFieldNumber) =
+      serialize_records(file, update.stripe(), sent_version);
+  return stripe.version - sent_version;
+}
+
+const std::string& UpdateStream::serialize_records(const File& file, uint32_t stripe_index,
+                                                   uint64_t sent_version) {
+  const Stripe& stripe = file.stripes[stripe_index];
+  if (serialized_records_.size() > kMaxSerializedRangeCount) serialized_records_.clear();
+  std::string& bytes = serialized_records_[{file.id, stripe_index, sent_version, stripe.version}];
+  if (bytes.empty()) {
+    records_message_.Clear();
+    records_message_.set_first_version(sent_version + 1);
+    append_stripe_records(std::span(stripe.records).last(stripe.version - sent_version),
+                          records_message_);
+    records_message_.SerializeToString(&bytes);
+  }
+  return bytes;
 }
 
 }  // namespace leasefs::metadata

@@ -45,6 +45,9 @@ class UpdateStream {
   // Each returns the number of stripe records that it has encoded.
   size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
   size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
+  // Returns the pb::StripeRecords after `sent_version`. The reference is valid until the next call.
+  const std::string& serialize_records(const File& file, uint32_t stripe_index,
+                                       uint64_t sent_version);
 
   Term& term_;
   const DataServers& servers_;
@@ -56,6 +59,10 @@ class UpdateStream {
   bool needs_distribution_ = false;
   size_t change_count_ = 0;  // Of stripe records, since the last round.
   absl::flat_hash_map<FileId, StripeIndex> stripe_indexes_;  // A cache.
+  // The mirrors of a stripe mostly get the same records in a round. By file, stripe and versions.
+  absl::flat_hash_map<std::tuple<FileId, uint32_t, uint64_t, uint64_t>, std::string>
+      serialized_records_;
+  pb::StripeRecords records_message_;  // Reused for its capacity.
   Condition listing_requested_;
   Condition distribution_requested_;
   TaskScope scope_;

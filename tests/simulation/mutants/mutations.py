@@ -52,7 +52,7 @@ MUTATIONS = {
     ),
     # Clients stamp in a new term while other writers may still use the old term's clock.
     "grace_stamp_rule": Mutation(
-        [Edit("src/metadata/grace.h", "!unreclaimed_writers_.contains(file_id)", "true")],
+        [Edit("src/metadata/grace.h", "!unreclaimed_writer_counts_.contains(file_id)", "true")],
         "GRACE_STAMP",
     ),
     # A fence counts as complete before the data servers have acknowledged it.

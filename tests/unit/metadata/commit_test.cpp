@@ -175,6 +175,21 @@ TEST_F(CommitTest, GraceWithholdsStampsOnlyOnFilesOfUnreclaimedWriters) {
   EXPECT_TRUE(get_value(commit(1, 100)).is_applied());
 }
 
+TEST_F(CommitTest, OnlyTheRemovalOfAnUnreclaimedWriterReleasesStamps) {
+  ScriptedClient& other = add_client();
+  const pb::Layout kept = other.open_file("/file");
+  const pb::Layout closed = other.open_file("/file");
+  network_.set_isolated(client_.node, true);
+  fail_over();
+  pb::LayoutCommit::Request request;
+  request.set_layout_id(closed.layout_id());
+  request.set_close(true);
+  get_value(other.call<pb::LayoutCommit>(request));
+  EXPECT_FALSE(other.refresh_layout(kept).may_stamp());
+  simulator_.run_for(options_.lease + 1s);
+  EXPECT_TRUE(other.refresh_layout(kept).may_stamp());
+}
+
 TEST_F(CommitTest, NewTermWithShorterLeaseHonorsEarlierTickets) {
   network_.set_isolated(client_.node, true);
   options_.lease = 3s;
