@@ -30,6 +30,30 @@ kernel's read-ahead.
 Cold buffered reads already match fio's direct reads (2,569 to 2,750). Direct reads gain about 6% cold
 and lose half of the warm rate.
 
+## Cold reads of strided and grid files
+
+Nothing below was kept. 2 GiB, three alternating runs, each session on a new machine; fio reads half of
+the same logs directly, in requests of 4 MiB.
+
+| Session | Variant | Grid | Disk requests | Strided | Disk requests |
+| --- | --- | --- | --- | --- | --- |
+| 1 | fio | 2,929, 3,037, 2,694 | | 2,769, 2,638, 2,655 | |
+| 1 | Buffered (chosen) | 2,055, 2,162, 1,874 | 42,000 | 2,322, 2,056, 2,211 | 16,000 |
+| 1 | Clients prefer a stripe's first replica | 2,088, 1,879, 1,782 | 43,000 | 2,250, 2,124, 2,140 | 17,500 |
+| 1 | Also, the second read in 512 KiB of a log prefetches them | 2,032, 1,930, 1,819 | 14,000 | 2,292, 2,103, 2,101 | 12,500 |
+| 2 | fio | 2,421, 2,666, 2,909 | | 2,386, 2,663, 2,712 | |
+| 2 | Buffered (chosen) | 1,859, 1,933, 1,887 | 42,000 | 2,132, 2,272, 2,236 | 16,000 |
+| 2 | Direct | 1,502, 1,544, 1,802 | 45,000 | 1,977, 1,907, 2,122 | 18,600 |
+| 2 | Buffered, second read | 4,301, 4,495, 4,586 | 0 | 4,392, 4,846, 5,183 | 3,400 |
+
+The device is the limit: it is busy throughout, with 200 to 245 requests queued, and reads only 3 to 6%
+more than the file. Segmented files reached 87, 80 and 104% of fio in session 2.
+
+Prefetching without the replica preference made both mirrors read everything (grid 584 against 864).
+Prefetching at the first read, with a strict preference, gave 1,356 against 1,001 in a single run on a
+slow disk, with 3,300 requests. It is the only lead, but it gives up load balancing between mirrors,
+and a reader of part of a file would read up to ten times its bytes.
+
 ## Stripe unit and batch size
 
 Both were changed together (`--stripe-unit`, and `BATCH` in the same commit).

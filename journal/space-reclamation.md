@@ -12,7 +12,7 @@ Commit d345dd1 keeps a removed log open until 200 ms pass without a large write,
 not when free space is low. MiB/s of three checkpoints in a row ([roofline.md](roofline.md) has the
 method):
 
-| Session | Free at once (chosen) | Free when idle |
+| Session | Free at once | Free when idle |
 | --- | --- | --- |
 | 2 | 1,404, 1,015, 1,005; 1,272, 935, 890 | 1,597, 1,524, 1,132; 1,337, 838, 1,296; 1,174, 947, 1,393 |
 | 3 | 1,428, 1,086, 1,140 | 1,794, 509, 733; 1,317, 582, 612 |
@@ -23,5 +23,63 @@ written data that is still allocated: fio allows 1,270 to 1,984 MiB/s for a chec
 8 GiB and 498 for 16 GiB. Delaying the discard doubles that amount. A physical disk may behave
 differently; none was measured.
 
-Reusing removed logs for new ones was not built. The first rotation has no log to reuse yet, and
-recovery would have to accept another replica's blocks in a log.
+## What the device does
+
+`/sys/block/*/stat`, sampled every 200 ms, shows about 700 discards for the 8 GiB of one checkpoint. They
+take about 1 s on an idle device, and halve the write rate for 2.4 s beside a checkpoint. This ext4 has
+no journal, so each discard is issued by the `close` that frees the blocks. Flushes, which etcd needs for
+an open, queue behind them.
+
+fio with 8 jobs of 1 GiB, in MiB/s of user data, three rounds. The rate is computed from fio's wall time,
+which includes about 0.35 s of startup; fio's own figure, in parentheses, omits the time in which
+`fallocate` waits for the discards.
+
+| Mode | New files | While 8 GiB are deleted | Overwriting |
+| --- | --- | --- | --- |
+| Buffered, `fdatasync` per 16 MiB | 1,058, 1,072, 1,089 (1,160, 1,172, 1,195) | 1,081, 894, 829 (1,697, 991, 889) | 1,613, 1,370, 1,398 (1,863, 1,531, 1,569) |
+| Direct, 4 MiB, depth 8 | 1,721, 1,237, 1,212 (2,059, 1,378, 1,347) | 1,388, 1,194, 962 (1,967, 1,584, 1,124) | 1,950, 1,743, 1,652 (2,329, 2,029, 1,898) |
+
+So deleting costs fio up to 24%, and overwriting is faster than writing new blocks.
+
+## Tried: paced truncation, and zeroing
+
+One run each, two checkpoints of 4 GiB:
+
+| Variant | MiB/s | Create and slowest open, s | Read of the second |
+| --- | --- | --- | --- |
+| Free at once | 1,264, 865 | 0.44 | 1,476 |
+| Truncate by 8 MiB every 10 ms | 1,211, 985 | 0.06 | 1,150 |
+| Reuse after `FALLOC_FL_ZERO_RANGE` | 1,206, 780 | 0.42 | 1,335 |
+
+Pacing shortens the opens but issues the same discards later, and would slow reclamation on disks that
+need none. Wrong guess: that `ZERO_RANGE` only marks extents as unwritten, which would have left recovery
+unchanged. On this kernel it discarded all 8 GiB.
+
+## Chosen: overwrite removed logs
+
+A removed log is renamed, its header and first group header are erased, and a new log takes the file.
+This was first dismissed because recovery would meet another log's blocks, but the salt already rejects
+them. Three checkpoints of 4 GiB, alternating, in two sessions on new machines:
+
+| Session | Free at once | Reuse |
+| --- | --- | --- |
+| 4 | 1,802, 1,458, 1,357 | 1,530, 1,728, 1,751 |
+| 4 | 1,312, 1,066, 1,001 | 1,158, 1,548, 1,392 |
+| 4 | 1,091, 762, 744 | 1,041, 1,436, 1,449 |
+| 5 | 1,489, 1,126, 976 | 1,470, 1,469, 1,661 |
+| 5 | 1,136, 812, 861 | 1,145, 1,427, 1,267 |
+| 5 | 1,051, 810, 794 | 1,076, 1,461, 1,297 |
+
+Create and the slowest open fell from 0.33, 1.06 and 0.86 s to at most 0.05 s. The first checkpoint, which
+reuses nothing, is now the worst. The fio rounds above ran between the two columns of session 5: against
+fio's own best figure for new files, the first checkpoint reaches 71, 83 and 80%, and the worse of the
+later ones 71, 92 and 96% (before: 47, 59 and 59%).
+
+- The order is rename, directory sync, erase, sync, rename. A crash thus leaves the intact old log, a
+  spare, or a file without an identity.
+- Recovery would read the whole stale tail in search of a later group. A group of another log proves that
+  the new log was never durable beyond it, so the search ends there. Within 32 MiB of the damage such a
+  header could be a client's data, and is ignored.
+- A log that a READ or a copy still holds is unlinked as before.
+- Reuse needs the deletion to come at most 5 s before the new logs. A later deletion is only deferred, by
+  5 to 10 s. That case was not measured; the longer deferral above lost.

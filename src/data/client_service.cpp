@@ -226,6 +226,8 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(request.ticket(), request.stripe()));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
+  server_.storage.get_write_throttle().record_read(byte_count,
+                                                   server_.write_load.get_bytes_per_second());
   const ReplicaPointer replica =
       server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
   CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, false));

@@ -95,17 +95,18 @@ LogWriter::GroupWrite LogWriter::form_group() {
                          .position = std::max(size_, kFirstGroupPosition),
                          .durable_size = log_.size}};
   UnsyncedGroup& unsynced = groups_.emplace_back();
-  uint64_t payload_bytes = 0;
-  while (!queue_.empty() && payload_bytes < kMaxGroupBytes &&
+  const uint64_t max_bytes =
+      std::min(kMaxGroupBytes, storage_.get_write_throttle().get_max_write_bytes());
+  while (!queue_.empty() && write.payload_bytes < max_bytes &&
          write.payloads.size() < kMaxGroupEntryCount) {
     QueuedEntry& queued = queue_.front();
-    payload_bytes += queued.payload.size();
+    write.payload_bytes += queued.payload.size();
     *group.descriptor.add_entries() = std::move(queued.entry);
     write.payloads.push_back(std::move(queued.payload));
     unsynced.callbacks.push_back(std::move(queued.on_durable));
     queue_.pop_front();
   }
-  queued_bytes_ -= payload_bytes;
+  queued_bytes_ -= write.payload_bytes;
   write.blocks = encode_group(group, write.payloads);
   if (size_ == 0) write.blocks.insert(write.blocks.begin(), encode_log_header(log_.header));
   size_ = group.header.position + group.header.size;
@@ -130,6 +131,7 @@ Task<> LogWriter::preallocate() {
 Task<> LogWriter::write_group(GroupWrite write) {
   const uint64_t end_position = write.position + get_total_size(write.blocks);
   ++running_write_count_;
+  const auto permit = co_await storage_.get_write_throttle().admit_write(write.payload_bytes);
   const Status status =
       co_await storage_.await_operation(log_.file->write(write.position, std::move(write.blocks)));
   --running_write_count_;

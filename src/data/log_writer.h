@@ -63,6 +63,7 @@ class LogWriter {
   };
   struct GroupWrite {
     uint64_t position = 0;
+    uint64_t payload_bytes = 0;
     BufferList blocks;
     // Held until the write completes, so that they count against the receive budget.
     std::vector<Buffer> payloads;

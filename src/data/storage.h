@@ -5,6 +5,7 @@
 
 #include "common/disk.h"
 #include "data/log_recycler.h"
+#include "data/write_throttle.h"
 
 namespace leasefs::data {
 
@@ -16,6 +17,7 @@ class Storage {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] Disk& get_disk() const { return disk_; }
   [[nodiscard]] LogRecycler& get_recycler() { return recycler_; }
+  [[nodiscard]] WriteThrottle& get_write_throttle() { return write_throttle_; }
 
   // Awaits a disk operation and counts it for get_stall_duration().
   template <typename T>
@@ -66,6 +68,7 @@ class Storage {
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;
   TaskScope directory_sync_scope_;
+  WriteThrottle write_throttle_{runtime_};
   LogRecycler recycler_{*this};
 };
 

@@ -20,6 +20,7 @@ class WriteLoad {
   // One connection's share of what may be sent without a reservation.
   [[nodiscard]] uint64_t get_unreserved_bytes() const;
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
+  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   // The total time during which there was a backlog.
   [[nodiscard]] Duration get_busy_time() const;
   // The mean latency of recent writes; 0 if there were none.
