@@ -82,4 +82,6 @@ later ones 71, 92 and 96% (before: 47, 59 and 59%).
   header could be a client's data, and is ignored.
 - A log that a READ or a copy still holds is unlinked as before.
 - Reuse needs the deletion to come at most 5 s before the new logs. A later deletion is only deferred, by
-  5 to 10 s. That case was not measured; the longer deferral above lost.
+  5 to 10 s. With one file of 2 GiB deleted 0.7 s after the next run started, the rates were 660, 845,
+  865 and 887, 989, 973, against 672, 610, 569 and 625, 445, 643 without reuse; the runs were close enough
+  to take each other's spares. Spares that expire during a long checkpoint were not measured.
