@@ -64,6 +64,7 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
       read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
   file_->handles.push_back(this);
   layout_.set_change_callback([this] { handle_layout_change(); });
+  layout_.set_idle_predicate([this] { return writer_.get_uncommitted_range().is_empty(); });
 }
 
 Handle::~Handle() {

@@ -104,7 +104,17 @@ Status Layout::adopt_placement(const pb::Layout& state) {
 void Layout::request_refresh(uint64_t epoch) {
   announced_epoch_ = std::max(announced_epoch_, epoch);
   is_refresh_requested_ = true;
-  if (refresh_scope_.get_task_count() == 0) refresh_scope_.spawn(refresh_in_background());
+  if (refresh_scope_.get_task_count() > 0) return;
+  if (epoch <= get_epoch() || !is_idle_ || !is_idle_()) {
+    refresh_scope_.spawn(refresh_in_background());
+  } else if (idle_refresh_scope_.get_task_count() == 0) {
+    idle_refresh_scope_.spawn(refresh_with_permit());
+  }
+}
+
+Task<> Layout::refresh_with_permit() {
+  const auto permit = co_await lease_->get_refresh_permits().acquire();
+  if (get_epoch() < announced_epoch_) co_await refresh_in_background();
 }
 
 Task<> Layout::refresh_in_background() {

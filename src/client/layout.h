@@ -60,10 +60,13 @@ class Layout {
   void mark_closed() { end({ErrorCode::kBadStateid, "the handle is closed"}); }
   // `callback` is invoked after the placement has changed or the layout has ended.
   void set_change_callback(Callback callback) { on_change_ = std::move(callback); }
+  // `predicate` returns true if no write waits for a new placement.
+  void set_idle_predicate(std::function<bool()> predicate) { is_idle_ = std::move(predicate); }
 
   // Adopts `state` unless a recall or a newer state has overtaken it. May modify `state`.
   void apply_state(pb::Layout& state);
-  // Fetches the state in the background, until its epoch is at least `epoch`.
+  // Fetches the state in the background, until its epoch is at least `epoch`. For a new epoch, an
+  // idle layout first waits for a permit of Lease::get_refresh_permits().
   void request_refresh(uint64_t epoch = 0);
   // Fetches the current state and view.
   Task<Status> refresh();
@@ -117,6 +120,7 @@ class Layout {
   [[nodiscard]] bool is_being_released(ByteRange range, pb::Iomode iomode) const;
   [[nodiscard]] bool needs_view(const pb::Layout& state, const SegmentSet& segments) const;
   Status adopt_placement(const pb::Layout& state);
+  Task<> refresh_with_permit();
   Task<> refresh_in_background();
   Task<> report_in_background(ServerId server_id, ServerFault fault);
 
@@ -144,8 +148,10 @@ class Layout {
   bool is_refresh_requested_ = false;
   std::set<ServerId> reported_servers_;
   Callback on_change_;
+  std::function<bool()> is_idle_;
   Condition changed_;
   TaskScope refresh_scope_;
+  TaskScope idle_refresh_scope_;
   TaskScope report_scope_;
 };
 

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kServerMapTimeout = 5s;
 constexpr Duration kMinLeaseDuration = 10ms;
+// One failed data server changes every open file. If all clients fetched all their layouts at once,
+// renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.
+constexpr uint64_t kMaxIdleRefreshCount = 4;
 
 }  // namespace
 
@@ -20,7 +23,8 @@ Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
       verifier_(runtime.generate_random()),
       link_(runtime, network,
             {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this)}),
-      clock_(runtime, link_) {}
+      clock_(runtime, link_),
+      refresh_permits_(runtime, kMaxIdleRefreshCount) {}
 
 void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const {
   if (!context.has_credentials()) *context.mutable_credentials() = options_.credentials;

@@ -31,6 +31,8 @@ class Lease {
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
   StampClock& get_clock() { return clock_; }
+  // Limits the concurrent LAYOUTGET calls of idle layouts.
+  Semaphore& get_refresh_permits() { return refresh_permits_; }
 
   // Fills in the request's context and sends it, with one request id, until it has an outcome.
   template <typename M>
@@ -76,6 +78,7 @@ class Lease {
   std::set<uint64_t> outstanding_ids_;
   rpc::MetadataLink link_;
   StampClock clock_;
+  Semaphore refresh_permits_;
   TaskScope server_map_scope_;
   TaskScope renewal_scope_;
 };

@@ -216,5 +216,21 @@ TEST_F(RecallTest, FlushCommitsOnlyIfWritesOverlap) {
   EXPECT_EQ(file.view.size(), 104);
 }
 
+TEST_F(ClientTest, LayoutWithWritesIsRefreshedAheadOfIdleLayouts) {
+  constexpr size_t kIdleCount = 20;
+  Session& session = connect_session();
+  for (size_t index = 0; index < kIdleCount; ++index) open_file(session, true);
+  const Handle writer = open_file(session, true);
+  ASSERT_THAT(run_task(write_bytes(writer, 0, "data")), is_ok());
+  const std::string old_ticket = writer->get_ticket();
+  const size_t initial_count = metadata.count_requests<pb::LayoutGet>();
+
+  replace_server(1, true);
+  ASSERT_TRUE(simulator.run_until([&] { return writer->get_ticket() != old_ticket; }));
+  EXPECT_LT(metadata.count_requests<pb::LayoutGet>() - initial_count, kIdleCount / 2);
+  simulator.run_for(1s);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutGet>() - initial_count, kIdleCount + 1);
+}
+
 }  // namespace
 }  // namespace leasefs::client
