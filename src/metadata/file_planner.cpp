@@ -83,8 +83,12 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
 std::vector<Candidate>& FilePlanner::get_candidates() {
   if (candidates_) return *candidates_;
   std::vector<uint32_t> replica_counts(servers_.get_servers().size() + 1);
-  for (const StripePlacement& stripe : file_.placement.stripes) {
-    for (const ReplicaPlacement& replica : stripe.replicas) ++replica_counts[replica.server_id];
+  for (uint32_t stripe = 0; stripe < file_.stripes.size(); ++stripe) {
+    // The source of a copy that writers wait for counts twice, like its target.
+    const uint32_t weight = file_.writer_ids.empty() || is_regular(stripe) ? 1 : 2;
+    for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+      replica_counts[replica.server_id] += weight;
+    }
   }
   candidates_ = servers_.get_candidates();
   for (Candidate& candidate : *candidates_) {

@@ -103,7 +103,9 @@ void place_on_ring(Runtime& runtime, std::vector<Candidate> candidates, uint32_t
                    std::span<const uint32_t> domain_sizes, Placement& placement) {
   const std::vector<ServerId> ring = make_ring(runtime, std::move(candidates), domain_sizes);
   const size_t min_distance = std::ranges::max(domain_sizes);
-  const size_t distance_count = ring.size() / mirror_count - min_distance + 1;
+  // At exactly ring.size() / mirror_count, all stripes of a server would have the same peers.
+  const size_t max_distance = std::max(min_distance, (ring.size() - 1) / mirror_count);
+  const size_t distance_count = max_distance - min_distance + 1;
   const size_t first_distance_index = runtime.generate_random() % distance_count;
 
   std::vector<uint32_t> positions(ring.size());

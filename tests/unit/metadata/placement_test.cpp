@@ -25,6 +25,13 @@ class PlacementTest : public testing::Test {
     striping.set_stripe_count(stripe_count);
     return select_placement(runtime_, candidates, striping);
   }
+  static size_t count_pairs(const Placement& placement) {
+    std::set<std::pair<ServerId, ServerId>> pairs;
+    for (const StripePlacement& stripe : placement.stripes) {
+      pairs.insert(std::minmax(stripe.replicas[0].server_id, stripe.replicas[1].server_id));
+    }
+    return pairs.size();
+  }
   // Returns the number of servers for each replica count above 0.
   static std::map<int, int> count_servers_by_load(const Placement& placement) {
     std::map<ServerId, int> loads;
@@ -75,12 +82,14 @@ TEST_F(PlacementTest, LargeClustersKeepSpareBandwidth) {
 
 TEST_F(PlacementTest, ServerWithSeveralStripesHasADifferentPeerForEach) {
   const Placement placement = place_file(make_candidates(101, 101), 2, 0, 404);
-  std::set<std::pair<ServerId, ServerId>> pairs;
-  for (const StripePlacement& stripe : placement.stripes) {
-    pairs.insert(std::minmax(stripe.replicas[0].server_id, stripe.replicas[1].server_id));
-  }
-  EXPECT_EQ(pairs.size(), 404);
+  EXPECT_EQ(count_pairs(placement), 404);
   EXPECT_EQ(count_servers_by_load(placement), (std::map<int, int>{{8, 101}}));
+}
+
+TEST_F(PlacementTest, NoTwoStripesShareAPairOfServers) {
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_EQ(count_pairs(place_file(make_candidates(8, 8), 2)), 8);
+  }
 }
 
 TEST_F(PlacementTest, VariesPairsBetweenFiles) {

@@ -184,6 +184,22 @@ TEST_F(RepairTest, ReplicasOfAWrittenFileAreCopiedToDifferentServers) {
   EXPECT_EQ(count_replicas("/file", spare, pb::REPLICA_SYNCING), 1);
 }
 
+TEST_F(RepairTest, NoServerIsBothSourceAndTargetForAWrittenFile) {
+  constexpr int kFileCount = 20;
+  for (int index = 0; index < kFileCount; ++index) client_.open_file(fmt::format("/{}", index));
+  set_copies_finishing(false);
+  victim_.kill_process();
+  simulator_.run_for(1s);
+  for (int index = 0; index < kFileCount; ++index) {
+    std::set<ServerId> server_ids;
+    for (const StripePlacement& stripe : get_placement(fmt::format("/{}", index)).stripes) {
+      if (stripe.replicas.size() == 2) continue;
+      for (const ReplicaPlacement& replica : stripe.replicas) server_ids.insert(replica.server_id);
+    }
+    EXPECT_EQ(server_ids.size(), 5);  // The killed server, two sources and two targets.
+  }
+}
+
 TEST_F(RepairTest, FailoverChangesNoPlacementAndMakesNoNarrowOne) {
   client_.open_file("/file");
   const Placement placement = get_placement("/file");

@@ -1,0 +1,98 @@
+# The stall that a failed or draining data server adds
+
+## Problem
+
+On separate machines a hung data server added about 6 s to a checkpoint on 50 servers and about 10 s on
+200, mostly as a tail before the commits. The target is 3 s, and 10% for a drain.
+
+## Method
+
+Servers that share one disk hide the cause, because a server with more work simply gets more of the disk.
+The figures below are therefore simulated: 50 servers with 5 MiB/s each, 100 clients, a stall of about 10 s,
+and batches, windows and transfer sizes at 1/16 of their real values. Reads and writes share a disk's
+bandwidth unless stated otherwise. With 1,000 clients the old code added the same 5 s. Nothing here has been
+confirmed on separate machines.
+
+## Cause
+
+No timeout is involved. The server hung at 5.0 s and was replaced at 6.5 s. 47 servers finished at 10.5 s;
+the two replacements stayed saturated until 15.4 s, and every commit waited for them. A file had one stripe
+per server, so these two had three replicas to write where the others had two. That adds half of the stall,
+whenever the fault occurs. A drain of a written file did the same.
+
+## Results
+
+Stall in seconds for three seeds:
+
+| Case | Before | After |
+| --- | --- | --- |
+| One file, no fault | 10.4, 10.5, 10.5 | 10.7, 10.6, 10.6 |
+| Hung at 2 s | 15.5, 15.5, 15.5 | 12.5, 12.5, 15.9 |
+| Hung at 5 s | 15.5, 15.5, 15.5 | 13.5, 13.6, 15.9 |
+| Hung at 9 s | 15.6, 15.6, 15.5 | 15.7, 15.7, 16.0 |
+| Killed at 5 s | 15.5, 15.5, 15.4 | 13.2, 13.2, 15.7 |
+| Drain from 3 s | 15.3, 15.3, 15.4 | 10.7, 10.7, 10.7 |
+| Four files, no fault | 10.5, 10.6, 10.6 | 10.8, 10.8, 10.8 |
+| Hung at 5 s | 13.0, 12.0, 13.2 | 12.2, 12.1, 12.6 |
+| Hung at 9 s | 13.1, 12.0, 12.8 | 13.2, 12.2, 13.0 |
+| Drain from 1 s, with 16 older files | 12.4, 12.4, 13.5 | 11.5, 11.5, 11.6 |
+
+With 200 servers and one file, in one run each, the stall without a fault rose from 10.7 to 10.8 s. With a
+hang at 5 s it fell from 15.9 to 13.5 s, or from 15.8 to 12.3 s if reads take no write bandwidth, as when the
+network is the limit.
+
+## Options for a failure
+
+One file, hung at 5 s, 10 MiB/s per server, one run each; 10.3 s without a fault:
+
+| Option | Stall, s | Verdict |
+| --- | --- | --- |
+| None | 15.4 | |
+| One stripe less than servers | 13.2 | Chosen from 50 servers on; costs 1/N of the bandwidth |
+| Two idle servers | 13.2; 12.0 with free reads | Chosen from 100 servers on; costs 2/N |
+| Two or four stripes per server | 12.9, 12.5 | Left to `--stripe-count`: it multiplies placements, commit records and logs, and shrinks strided batches, in every checkpoint. That cost was not measured |
+| 24 transfers in flight per copy instead of 6 | No change, on 10 servers with 64 MiB/s | Not kept |
+
+- Four stripes per server first gained less (13.4 s, against 12.7 s now, at 5 MiB/s). All stripes used one
+  distance on the ring, so two peers supplied every copy. Each round of stripes now has its own distance.
+- With one stripe less, the third seed got worse: 20.1 s for a hang at 9 s. Wrong guess: that its distance was
+  half of the ring, so that one peer supplied both copies. That distance is now excluded, but it was not the
+  cause. The times fit a failed server whose peer is one of the two with room, and became source and target.
+  Sources and targets of a written file now count twice when targets are chosen. About 2 in N failures are of
+  that kind, and cost as much as without spares.
+
+## Drain and rebalance
+
+Written files now move after their last close, or after `move_delay`. That alone removes the cost in the case
+with one file. With 32 older files it still left 18.9 s, against about 12.4 s without a drain: each target
+limited itself to 4%, but the draining server was the source for most of them. With the same limit at the
+source it was 12.8 s. The source refuses instead of queueing, so that a deferred transfer holds no memory
+on the target and can become urgent.
+
+## One machine
+
+8 servers on one disk, 32 clients, 4 GiB, the fault at 30%, alternating, before the last two rules for
+distances and sources. The differences are within the disk's noise.
+
+| Stall, s | No fault | Paused | Drain |
+| --- | --- | --- | --- |
+| Before | 6.0, 3.9, 6.0 | 7.4, 4.9, 5.6 | 5.2, 6.5, 5.9 |
+| After | 4.8, 4.6, 4.8 | 4.7, 6.2, 5.4 | 4.9, 5.2; the third run was cut off by the script's time limit |
+
+## Not explained
+
+A paused server once added 7.0 to 7.6 s in three runs with 32 clients and 8 servers on one machine. The same
+code on the same kernel release (6.18) added 0.2 to 1.5 s in nine runs, at three fault times, also after a
+kill and a drain. A pause before the clients connect adds about 5 s to the benchmark's run time and nothing
+to its stall. One mechanism that could give such a delay was removed, without evidence that it did: stalled
+disks on a quarter of the servers multiplied the timeout of a silent one by ten.
+
+Real servers behind per-port rate limits on loopback (50 servers, 1,000 clients) showed no clear difference:
+11.5 and 11.7 s before and 11.5 s twice after with a pause, 10.6 to 11.6 s without. Three replicas need 12.6 s
+at that rate, so the limits evidently missed the copies.
+
+## What remains
+
+A checkpoint in one file that loses a server late still waits for the copy of a whole replica, half of the
+stall. Below 50 servers, or with as many failure domains as mirrors, that holds at any fault time. Targets
+and sources of different files are chosen independently and may coincide.
