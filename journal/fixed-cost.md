@@ -1,0 +1,59 @@
+# The commit tail and the fixed cost of a checkpoint
+
+All runs had 4,000 clients and 200 data servers on one machine with 32 cores. "Before" is commit d5f4882.
+
+## Commits that list every stripe
+
+A strided checkpoint with records of 262 B makes every client write every stripe, but does not isolate the
+commits. Its 3.2 million batches kept the client processes, of 125 sessions each, in page faults until their
+leases expired, and the run failed. The MDS was almost idle. That failure is not fixed.
+
+A temporary program therefore sent only the 16,000 commits, each with every stripe and batch counts of 0.
+The logic thread was saturated, at 50 us per commit. About a quarter went into the stream of stripe records,
+12% into appending them to the stripes and 7% into the checks of I1.
+
+Records are now serialized at once from a reused message, the mirrors of a stripe share the bytes, and a
+trim keeps the capacity of a stripe that is still written. Three alternating runs of two bursts on a quiet
+machine, in seconds; the changes were not measured separately:
+
+| Before | After |
+| --- | --- |
+| 0.76, 0.68; 0.81, 0.86; 0.56, 0.66 | 0.82, 0.75; 0.55, 0.49; 0.57, 0.54 |
+
+The median falls by 23%, but the ranges overlap. The MDS's CPU time thus does not explain a tail of several
+seconds. A takeover can, and so can a slow etcd: a checkpoint ends with about six appends in sequence, and
+each took 0.4 to 0.6 s while 1,000 clients wrote records of 1,048 B to data servers on etcd's disk.
+
+Holding the stream back until a burst ends was not built, because readers would wait for it.
+
+## 4 KiB to each of 4 files
+
+The target of 0.5 s is missed, and nothing here moved it. Three alternating runs of three checkpoints:
+
+| Before | After |
+| --- | --- |
+| 0.92, 0.87, 0.87; 0.77, 0.96, 0.83; 0.84, 0.67, 0.75 | 0.90, 0.95, 0.88; 0.80, 0.81, 0.69; 0.72, 0.66, 0.80 |
+
+On a noisy host, both versions took 1.3 to 2.3 s.
+
+Wrong guess: that the MDS bounds it. Its logic thread is 60% busy. A checkpoint costs about 17 s of CPU time,
+which is 0.53 s of all 32 cores: 8 s in the clients, 4 s in the data servers, 2 s in the MDS and 1 s in etcd.
+The profiles are flat, apart from wakeups and loopback sends.
+
+Nine checkpoints per variant on a quiet machine, 18 for the first. None was kept.
+
+| Variant | Median, s | Range, s |
+| --- | --- | --- |
+| Unchanged | 0.84 | 0.70 to 0.94 |
+| A: a close sends the partial batches of all files | 0.78 | 0.72 to 0.92 |
+| Application threads do not spin for the lock | 0.82 | 0.76 to 0.84 |
+| B: with many blocked callers, calls run on an I/O thread | 0.86 | 0.80 to 0.90 |
+| C: B with one I/O thread | 0.81 | 0.68 to 0.90 |
+| D: `SCHED_BATCH` for the clients' I/O threads | 0.83 | 0.78 to 0.89 |
+| Each client process bound to four cores | 0.84 | 0.73 to 0.97 |
+| A, C and D | 0.76 | 0.67 to 0.89 |
+| E: one I/O thread per DS, `SCHED_BATCH` on servers, longer stream rounds | 0.79 | 0.71 to 0.94 |
+| A, C and E | 0.75 | 0.64 to 0.76 |
+| The cluster on tmpfs, for comparison | 0.72 | 0.64 to 0.80 |
+
+Huge pages for the heap gained nothing, and made the first checkpoint take 1.5 and 2.0 s.
