@@ -51,7 +51,8 @@ target is fixed.
 A WRITE gives its permit back after four mean latencies, and one server gets at most half of the window,
 so a hung server does not stop the rest. Each such timeout doubles the next; otherwise general congestion
 would add a batch per timeout. The write buffer takes sealed batches only up to twice the window, or
-16 MiB, because touching fresh memory cost a quarter of the client's CPU time.
+16 MiB, because touching fresh memory cost a quarter of the client's CPU time. That minimum is now 4 MiB
+([separate-machines.md](separate-machines.md)).
 
 The window alone did not survive 200 servers: see [write-reservations.md](write-reservations.md).
 

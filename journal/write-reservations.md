@@ -41,5 +41,5 @@ that clients are leaving would otherwise drain only at the rate of its timeouts.
 | 4,000 clients, 200 servers, 400 GiB | 49.8 s, at a steady 15 GiB/s for the first 22 s |
 
 The last run was on other machines, with 775 client machines in place of 198, so its lower peak says
-nothing about the cost of RESERVE. That cost has not been measured alone on separate machines. The replies
-of a slow server to 4,000 readers have no such limit yet.
+nothing about the cost of RESERVE. Measured alone, it is about 3% ([separate-machines.md](separate-machines.md)).
+The replies of a slow server to 4,000 readers have no such limit yet.

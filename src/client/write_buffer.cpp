@@ -10,7 +10,7 @@ constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
 // More sealed batches than this, or than twice the send window, would only occupy memory and leave
 // the processor's cache before they are sent.
-constexpr uint64_t kMinSealedBytesLimit = 16 * kMiB;
+constexpr uint64_t kMinSealedBytesLimit = 4 * kMiB;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ void WriteBuffer::Reservation::mark_sealed() {
 bool WriteBuffer::has_room() const {
   return used_bytes_ == 0 ||
          (used_bytes_ < capacity_ &&
-          used_bytes_ - partial_bytes_ < std::max(kMinSealedBytesLimit, 2 * window_.get_size()));
+          get_sealed_bytes() < std::max(kMinSealedBytesLimit, 2 * window_.get_size()));
 }
 
 void WriteBuffer::seal_excess_batches() {
@@ -64,7 +64,9 @@ void WriteBuffer::seal_aged_batches() {
   const LocalTime limit =
       runtime_.get_time() -
       (partial_bytes_ < kMinBytesToSendEarly ? kMaxPartialBatchAge : kAgeCheckInterval);
-  while (!partial_batches_.empty() && partial_batches_.front()->creation_time_ <= limit) {
+  // Behind a full send window a sealed batch would only wait, whereas a partial one can grow.
+  while (!partial_batches_.empty() && partial_batches_.front()->creation_time_ <= limit &&
+         get_sealed_bytes() < window_.get_size()) {
     seal_oldest_batch();
   }
   if (!partial_batches_.empty()) {

@@ -7,8 +7,9 @@
 
 namespace leasefs::client {
 
-// A partial batch is sealed when it has reached a short age, or when it is the oldest and partial
-// batches hold half of the budget. The other half is then in flight, so waiters make progress.
+// A partial batch is sealed when it has reached a short age and sealed batches do not fill the send
+// window, or when it is the oldest and partial batches hold half of the budget. The other half is
+// then in flight, so waiters make progress.
 class WriteBuffer {
  public:
   // The memory of one batch, which is partial until mark_sealed().
@@ -42,6 +43,7 @@ class WriteBuffer {
   void seal_excess_batches();
 
  private:
+  [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
   void seal_oldest_batch();
   void seal_aged_batches();
 

@@ -1,0 +1,74 @@
+# Checkpoints on separate machines
+
+## Method
+
+Virtual machines with 2 AMD EPYC cores and 8 GiB; one data server or 20 clients on each, with
+`--no-shared-connections`. The network is a user-space tunnel that runs on the same two cores, with a round
+trip of about 2 ms. Machines differ by a factor of two: in one run of `tools/network_limit.py` the senders
+reached 250 to 530 MiB/s. The slowest one decides both the limit and the stall. Every checkpoint was
+verified. Variants alternated on the same machines; figures from different tables are not comparable.
+
+## What RESERVE costs
+
+Stalls in seconds; 200 clients, 6 GiB. The suspicion was that RESERVE had halved the rate. It costs about
+3%, and stays as it is.
+
+| Servers | Pattern | With RESERVE | Without |
+| --- | --- | --- | --- |
+| 10 | segmented | 5.75, 5.78; as the first run after a start, 6.18, 6.76 | 5.67, 5.59, 6.08, 5.22 |
+| 10 | strided | 6.31, 6.38, 6.50 | 6.26 |
+| 200 on 10 machines, budgets divided by 20 | segmented | 7.99; first run 8.38 | 7.86 |
+| The same | strided | 21.5 | 20.9 |
+
+## The distance to the limit with 10 servers
+
+Plain TCP needed 5.73 and 5.83 s on the machines of the first two rows. At its peak it moved 370 MiB/s per
+machine, and leasefs 330. The processors are the bottleneck: of a data server machine's busy time, the
+tunnel took two thirds and leasefs 30%. In the last third of the stall only the slowest client machines
+still send, with plain TCP too. Placement is even, and the disks write 1,300 to 2,200 MiB/s.
+
+During the first two seconds the client machines were saturated, filling 20 write buffers with fresh memory.
+
+## Changes that were kept
+
+**A client buffers at least 4 MiB of sealed batches, not 16.** Segmented, 10 servers, 6 GiB; plain TCP
+needed 4.96, 5.55 and 5.61 s. The 16 MiB run always came first after a server start, when memory is most
+expensive to touch, so only the second checkpoints are a fair comparison: 3% less stall, which is within
+the noise, and 19% less client CPU.
+
+| Minimum | First checkpoint, s | Second, s | Client CPU of the second, s |
+| --- | --- | --- | --- |
+| 16 MiB | 6.06, 6.15, 6.56 | 6.27, 5.56, 5.73 | 14.6, 13.3, 14.0 |
+| 4 MiB | 5.99, 5.70, 5.98 | 5.88, 5.82, 5.29 | 11.7, 10.9, 11.2 |
+
+**An aged partial batch is not sealed while the send window is full.** With 100 stripes, each 47,008 B
+record became its own batch, which then waited for seconds in the client. With 100 servers on 10 machines
+and 12 GiB, this change alone cut the WRITEs from 573,000 to 287,000, and the stall from 33.6 (the first
+run after a start) to 22.1 s, in one run each.
+
+Both changes together, strided:
+
+| Servers, size | Before, s | After, s | WRITEs before | After |
+| --- | --- | --- | --- | --- |
+| 10, 6 GiB | 6.31, 6.47, 6.12 | 6.23, 5.78, 6.11 | 66,000 | 36,000 to 46,000 |
+| 100 on 10 machines, 9 GiB | 30.2, 28.2, 26.0 | 23.9, 26.6, 27.4 | 430,000 | 277,000 to 311,000 |
+
+The cost is memory: a strided writer that outruns the servers now fills partial batches up to half of
+`write_buffer`. With the 500 ms rule below also applied, ten clients alone were no slower (3.80, 4.11 and
+3.82 s against 3.59, 4.28 and 4.52 s), nor was a checkpoint with a paused server (7.49 against 7.71 s).
+
+## What gained nothing
+
+| Attempt | Stall, s | Without it, s |
+| --- | --- | --- |
+| Smallest window of 2 MiB | 6.14, 5.09 | 5.75, 5.78 |
+| Target latency of 30 ms | 6.41, 6.36 | the same |
+| Send buffers of 128 KiB | 5.53, 5.44; would limit a single stream | the same |
+| `SO_RCVLOWAT` of 256 KiB while a server receives a payload | 5.37, 6.56, 5.48 | 6.27, 5.56, 5.73 |
+| Smallest window of 256 KiB; strided, 100 servers | 12.3 | 12.3, 11.5 |
+| Every WRITE takes at least 256 KiB of the window; the same with 12 GiB | 24.3 | 22.1 |
+| Batches under 256 KiB wait for 500 ms; strided, 100 servers | 25.0, 25.0, 23.1 | 23.9, 26.6, 27.4 |
+| They wait for 2 s | 22.0, 25.0, 22.5; but with 10 servers 6.50, 6.87, 7.02 | the same; 6.23, 5.78, 6.11 |
+
+Two client machines with 8 cores sent only 1,000 MiB/s each, and data servers with one core reached 61
+and 67% of their limit, so the large run uses two cores for both.
