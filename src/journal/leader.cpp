@@ -12,6 +12,7 @@ constexpr size_t kEntryOverhead = 128;
 constexpr size_t kFragmentOverhead = 4;
 
 constexpr Duration kAppendRetryDelay = 20ms;
+constexpr Duration kWarningInterval = 5s;
 // The waiters of one entry may need longer than the leader lease, which appends renew meanwhile.
 constexpr Duration kMaxResumeDuration = 10ms;
 
@@ -114,18 +115,22 @@ Task<Status> Leader::append_entry(Entry entry) {
     co_return make_error(ErrorCode::kNotActive, "another server wrote entry {}", entry.index());
   }
 
-  const LocalTime now = runtime_.get_time();
-  if (position_.term == term_ && now - last_append_time_ > options_.leader_lease * 3 / 4) {
-    spdlog::warn("the leader lease of {} s was renewed after {:.3f} s; the append took {:.3f} s",
-                 convert_to_seconds(options_.leader_lease),
-                 convert_to_seconds(now - last_append_time_), convert_to_seconds(now - start_time));
-  }
+  if (position_.term == term_) warn_of_late_renewal(start_time);
   last_append_time_ = start_time;
   position_.advance_to(entry, bytes.size());
   stored_record_count_ += entry.fragments_size() - (entry.is_continued() ? 1 : 0);
   for (const std::string& fragment : entry.fragments()) pending_bytes_ -= fragment.size();
   entry_stored_.notify_all();
   co_return {};
+}
+
+void Leader::warn_of_late_renewal(LocalTime start_time) {
+  const LocalTime now = runtime_.get_time();
+  if (now - last_append_time_ < options_.leader_lease || now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("the leader lease of {} s was renewed after {:.3f} s; the append took {:.3f} s",
+               convert_to_seconds(options_.leader_lease),
+               convert_to_seconds(now - last_append_time_), convert_to_seconds(now - start_time));
 }
 
 Task<Result<bool>> Leader::retry_append(uint64_t index, const std::string& bytes,

@@ -42,6 +42,7 @@ class Leader {
 
   Entry build_entry();
   Task<Status> append_entry(Entry entry);
+  void warn_of_late_renewal(LocalTime start_time);
   Task<Result<bool>> retry_append(uint64_t index, const std::string& bytes, LocalTime deadline);
   [[nodiscard]] bool is_satisfied(const Barrier& barrier) const;
   Task<> resume_waiters();
@@ -55,6 +56,7 @@ class Leader {
   uint64_t term_;
   uint64_t writer_id_;
   LocalTime last_append_time_;  // When the last stored entry was first sent.
+  LocalTime next_warning_time_;
 
   std::deque<std::string> queue_;
   size_t front_offset_ = 0;  // The bytes of the first queued record that earlier entries hold.
