@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from applications.conftest import MOUNT_COUNT
+from applications.machines import Machines
 from applications.mpi_jobs import (CHECKPOINT_NAME, make_mpi_command, verify_checkpoint,
                                    write_checkpoint)
 from applications.system_calls import open_descriptor
@@ -55,9 +57,10 @@ def test_analysis_tools_read_the_checkpoint(machines, file_format):
 
 
 @pytest.mark.parametrize("file_format,library", [("pnetcdf", "romio321"), ("hdf5", "ompio")])
-def test_checkpoint_survives_faults(machines, file_format, library):
+def test_checkpoint_survives_faults(start_cluster, is_preloaded, file_format, library):
     """Kills a data server and the active metadata server, and drains, after the first step."""
-    cluster = machines.cluster
+    cluster = start_cluster(move_delay="100ms")  # The drain moves the file while it is written.
+    machines = Machines(cluster, MOUNT_COUNT, is_preloaded)
     cluster.start_node("ds4")
     shape = (12, 41, 67, 301)
     options = {"file_format": file_format, "library": library}

@@ -134,12 +134,15 @@ TEST_P(ScaleTest, CommitsOfEveryStripeReachEveryReplica) {
   });
   int replica_count = 0;
   for (FakeDataServer& server : data_servers_) {
-    for (const auto& [stripe, replica] : server.files[opens[0].layout().file_id()]) {
+    const auto& replicas = server.files[opens[0].layout().file_id()];
+    ASSERT_LE(replicas.size(), 2);
+    for (const auto& [stripe, replica] : replicas) {
       ASSERT_EQ(replica.record_kinds.size(), writers_.size());
       ++replica_count;
     }
   }
   EXPECT_EQ(replica_count, 2 * get_placement("/file").stripes.size());
+  EXPECT_GE(replica_count, 2 * (std::ssize(data_servers_) - 2));  // At most two spare servers.
 }
 
 TEST_P(ScaleTest, ReadersGetDisjointExclusiveRanges) {
