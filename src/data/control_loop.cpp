@@ -60,6 +60,7 @@ void ControlLoop::stop_serving() {
 Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   channel_ = channel;
   last_update_number_ = 0;
+  last_confirmed_file_id_ = 0;
   const DataServerOptions& options = server_.options;
   pb::Register::Request request;
   request.set_name(options.name);
@@ -169,6 +170,7 @@ Task<> ControlLoop::send_heartbeat(rpc::ChannelPointer channel) {
     for (const pb::ReplicaReport& report : request.reports()) {
       server_.replicas.get_context().unreported.insert({report.file_id(), report.stripe()});
     }
+    if (!request.unconfirmed_file_ids().empty()) last_confirmed_file_id_ = 0;
     co_return;
   }
   apply_heartbeat_reply(response->reply);
@@ -183,6 +185,7 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   pb::Heartbeat::Request request;
   add_reports(request);
   add_stored_files(request);
+  add_unconfirmed_files(request);
   request.set_is_ready(is_ready_ || (has_listing_ && server_.replicas.is_settled() &&
                                      server_.replicas.get_context().unreported.empty() &&
                                      unacknowledged_report_count_ == 0));
@@ -229,6 +232,15 @@ void ControlLoop::add_stored_files(pb::Heartbeat::Request& request) {
   const bool is_last_page = page.size() < page_size;
   last_listed_file_id_ = is_last_page ? 0 : page.back();
   if (is_last_page) is_first_listing_ = false;
+}
+
+void ControlLoop::add_unconfirmed_files(pb::Heartbeat::Request& request) {
+  if (!last_confirmed_file_id_) return;
+  const std::vector<FileId> page = server_.replicas.list_files(
+      *last_confirmed_file_id_, kFirstListingPageSize, ReplicaTable::FileFilter::kKnown);
+  request.mutable_unconfirmed_file_ids()->Add(page.begin(), page.end());
+  last_confirmed_file_id_.reset();
+  if (page.size() == kFirstListingPageSize) last_confirmed_file_id_ = page.back();
 }
 
 void ControlLoop::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {

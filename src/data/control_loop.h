@@ -33,6 +33,7 @@ class ControlLoop {
   pb::Heartbeat::Request make_heartbeat();
   void add_reports(pb::Heartbeat::Request& request);
   void add_stored_files(pb::Heartbeat::Request& request);
+  void add_unconfirmed_files(pb::Heartbeat::Request& request);
   void apply_heartbeat_reply(const pb::Heartbeat::Reply& reply);
   Task<> run_scrubs();
   void update_gauges();
@@ -55,6 +56,7 @@ class ControlLoop {
   FileId last_listed_file_id_ = 0;
   LocalTime next_listing_time_;
   bool is_first_listing_ = true;
+  std::optional<FileId> last_confirmed_file_id_;  // Unset once every file has been sent.
   uint64_t requested_scrub_id_;
   pb::ScrubProgress scrub_progress_;
   Condition scrub_requested_;

@@ -45,9 +45,15 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
     tracker_.process_report(server_id, report);
     if (report.has_failed()) repair_.schedule_file(report.file_id());
   }
+  // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
+  const auto is_issued = [this](FileId file_id) { return file_id < term_.state.next_id; };
   for (FileId file_id : request.stored_file_ids()) {
-    // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
-    if (file_id < term_.state.next_id) updates_.queue_file(server_id, file_id);
+    if (is_issued(file_id)) updates_.queue_file(server_id, file_id);
+  }
+  for (FileId file_id : request.unconfirmed_file_ids()) {
+    if (is_issued(file_id) && term_.state.find_file(file_id) == nullptr) {
+      updates_.queue_file(server_id, file_id);
+    }
   }
   pb::Heartbeat::Reply reply;
   reply.set_term(term_.number);
