@@ -72,3 +72,51 @@ The cost is memory: a strided writer that outruns the servers now fills partial 
 
 Two client machines with 8 cores sent only 1,000 MiB/s each, and data servers with one core reached 61
 and 67% of their limit, so the large run uses two cores for both.
+
+## Commit 60417ea with 10 and 40 servers
+
+One further machine with 4 cores ran one etcd member and one metadata server. Every client machine ran
+`leasefs bench checkpoint --series --no-shared-connections`, with 20 clients and 0.6 GiB per server. The 10
+servers and their clients were a subset of the 40. All these checkpoints were verified.
+
+| Servers | Workload | Stall, s | MiB/s of user data |
+| --- | --- | --- | --- |
+| 10 | Network limit, before and after | 5.55, 4.36 | 1,106, 1,408 |
+| 10 | Segmented, three in a row | 5.80, 5.88, 5.78 | 1,059, 1,046, 1,063 |
+| 40 | Network limit, before and after | 6.30, 4.98 | 3,898, 4,932 |
+| 40 | Segmented, three in a row | 8.78, 8.53, 6.96 | 2,800, 2,881, 3,530 |
+| 40 | Segmented, one server killed after 40% of its data | 7.00 | 3,513 |
+| 40 | Segmented, one server paused at that point | 7.77 | 3,163 |
+| 40 | Strided | 8.98 | 2,738 |
+| 40 | Grid, one row per call | 22.95 | 1,069 |
+| 40 | Segmented without RESERVE, then with it | 8.46, 6.73 | 2,905, 3,649 |
+
+The worst of three reaches 74 to 95% of the limit with 10 servers and 57 to 72% with 40, depending on which
+limit counts. Its rate per server with 40 is 67% of that with 10. The faults raised the median client's time
+from 4.7 to 6.2 and 6.3 s. A grid rank makes about 7,700 calls, and each waits for about one round trip; with
+64 rows per call, 10 servers had needed 6.0 to 6.5 s before these changes.
+
+## The run with 200 servers failed
+
+4,000 clients on 200 machines wrote 120 GiB to 200 servers, at the same commit. The tunnel of one client
+machine had broken links to most servers; plain TCP from it sent nothing in three attempts. The prepared
+script did not exclude a machine that had failed that test, and there were no resources for a second run.
+**There is no stall and no verification result with 200 servers**, nor a strided, grid or fault figure.
+
+The benchmark was ended after 170 s, in its third checkpoint. Each checkpoint waited for that machine. Its
+clients' reports named five healthy servers, one per 8 s, and at least two of them still received no writes
+90 s later. One other server was marked down for 0.1 s because its disk operations did not complete; the
+cause is unknown.
+
+The interface counters of the other 199 client machines, sampled each second, give an estimate. It leaves
+out create, open, commit and the slowest clients, so a stall would be longer.
+
+| Transfer | From 0.2% to 99.9% of the bytes, s | Best 3 s, MiB/s divided by two mirrors |
+| --- | --- | --- |
+| Plain TCP, with a slow connection setup | 12.9 | 24,500 |
+| Three checkpoints | 10.1, 10.5, 9.9 | 20,400, 21,200, 21,900 |
+| Plain TCP, afterwards | 7.5 | 31,300 |
+
+That is 71 to 76% of the second limit, and at most about 60 MiB/s per server, against 105 with 10 servers. So
+the targets of 85% of the limit and of 90% of the rate per server are not met on these machines. The
+servers' processors were 85% busy at the full rate, and TCP memory stayed below 90 MiB on each.
