@@ -1,5 +1,6 @@
 """Full servers, and the return of space."""
 
+import concurrent.futures
 import errno
 import itertools
 import json
@@ -101,3 +102,25 @@ def test_write_and_delete_cycles_leave_disk_memory_and_etcd_flat(start_cluster, 
     assert keys["count"] < 200
     old_read = cluster.run_etcdctl("get", "any", f"--rev={keys['header']['revision'] // 2}")
     assert "compacted" in old_read.stderr
+
+
+def test_removals_that_a_failover_interrupts_leave_no_orphans(start_cluster):
+    """The periodic listing of a data server would need a minute to cover this many files."""
+    cluster = start_cluster(data_servers=2, is_partitionable=True)
+    clients = [cluster.start_client() for _ in range(16)]
+    paths = [f"/file{index}" for index in range(800)]
+
+    def write_files(rank):
+        for path in paths[rank::len(clients)]:
+            clients[rank].write_file(path, b"data")
+
+    with concurrent.futures.ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(write_files, range(len(clients))))
+    active_server = cluster.get_active_metadata_server()
+    with cluster.firewall.partition([active_server], ["ds0"]):
+        for path in paths[::100]:
+            clients[0].remove_file(path)
+        cluster.kill_nodes(active_server)
+        cluster.wait_until_healthy()
+        cluster.wait_for_server_state("ds0", "up")
+        cluster.run_command("fsck")
