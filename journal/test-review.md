@@ -32,6 +32,13 @@ if the old expectation was wrong and the new one rejects every defect that the o
 | The power loss test waits for the loop device to detach before it remounts | Accepted. It changes only the emulated disk, after the power cut, and no assertion. The cause of the one `EIO` is inferred, not reproduced | |
 | The test of the preload library's background open is replaced by one of commit order | Accepted. The background open was the defect, and is gone. The new test did not check the write that reaches the threshold, which a commit at the grant alone would miss | It now does |
 | The version 1 fixture is regenerated | Accepted only because no version has been released. The test is unchanged | |
+| Commits of every stripe: a total of two replicas per stripe, in place of two on each server | **Loosened.** Spare servers made the old assertion wrong, but the new one took the stripe count from the placement under test | At most two on each server, and at most two servers unused |
+| `move_delay` of 60 s, with the MPI fault test unchanged | **Loosened** by the new default: its drain would wait until the job had closed the file | The test sets 100 ms |
+| The histories, the drain test and the random simulations shorten `move_delay` | Accepted. It keeps moves under writers in those tests. The history on separate machines uses the default | |
+| A truncating open with a lost reply succeeds, in place of `EIO` | Accepted. It still requires that the other client's bytes survive, and now also that the handle works | |
+| Placement: fewer stripes than servers, at 200 servers | Accepted. The count is still exact, and the loads still equal | |
+| The TCP tests prioritize servers | Accepted. No assertion changed, and the copies between data servers in the cluster tests use the other path | |
+| The store and checkpoint fixtures move to their own files | Accepted. The sizes, rates, seed and limits are the same | |
 
 The sanitizer builds run 15 seeds per core in place of 125, and the journal's snapshot test waits for a
 standby. Neither weakens an assertion.
@@ -53,6 +60,15 @@ Neither test was changed.
 - `open` on a mount returned `ESTALE`. Two renames replaced the name while a failover stretched the call
   to 2 s. [fuse-mount.md](fuse-mount.md) has the fix.
 
+A later history with 80 metadata server faults violated no rule, but its final `fsck` found two replicas of
+a deleted file, 20 s after the last fault. Deletions that a metadata server has yet to send are not
+journaled, so a failover loses them. A data server listed its files at full speed only when it started, and
+afterwards 128 per 10 s: two hours for 100,000 files. The history shows this only if one of its last
+failovers hits a deletion. `test_space.py` now forces that case, and found 8 orphans after 8 removals. A
+data server now sends all its file ids after each registration. Both tests then passed, the history unchanged.
+The fix covers deleted files only. By the code, a lost deletion of a moved replica still waits for the slow
+listing; that case was not reproduced.
+
 ## Checks that could not fail, or hardly
 
 | Check | Fault |
@@ -62,6 +78,7 @@ Neither test was changed.
 | Checkpoints under concurrent faults | Only the last 1,000 characters of the output were searched, and a list of mismatches follows the flag |
 | A write larger than the buffer sends at most one buffer to a paused server | With RESERVE, the client sent it 0 bytes. The test now obtains an exemption first and requires more than 0 |
 | A retired server holds up neither memory nor the commit | With RESERVE, timing decided which reply the batches waited for. The test now runs once for RESERVE and once for WRITE, and asserts which |
+| Power loss on every data server, as a check of log reuse | Its disks have 1 GiB, and reuse needs 16 GiB free. `test_log_reuse.py` uses sparse images of 20 GiB, and counts a round only if new logs have the inode and generation of removed ones: 40 of 46 rounds. With 4 GiB it detects no reuse |
 
 No history checked renames, removals, that a handle stays failed, that a truncate commits and discards
 uncommitted writes, or that `fstat` refreshes a descriptor. Each now has a rule.
