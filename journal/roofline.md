@@ -99,3 +99,26 @@ for socket buffers. Smaller buffers gained nothing beyond the noise. MiB/s for 4
 | Defaults (kept) | 2,282, 3,640, 4,100 | 3,231, 4,028, 3,890 |
 | `TCP_NOTSENT_LOWAT` of 128 KiB | 3,780, 4,195, 4,477 | 3,839, 3,760, 3,745 |
 | Also `SO_RCVBUF` of 200 kB | 4,260, 3,351, 4,162 | 3,766, 3,523, 4,086 |
+
+## Commit 722e98a against `baseline`
+
+Alternating on one machine, `baseline` first; [performance.md](../docs/performance.md) has the other side.
+
+| `baseline` | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Limit | 2,107 | 1,350 | 1,242 |
+| Segmented | 1,840, 1,366, 1,245 | 1,153, 845, 923 | 1,028, 732, 786 |
+| Strided | 1,343, 1,099, 1,163 | 1,003, 838, 949 | 1,020, 827, 872 |
+| Grid | 339, 320, 330 | 339, 329, 332 | 354, 331, 319 |
+| Segmented with readers | 1,486, 1,014 | 1,273, 850 | 1,170, 837 |
+| Readers' median and p99, ms | 35, 173 | 35, 212 | 44, 181 |
+
+The worst segmented checkpoint rose from 59, 63 and 59% of its limit to 81, 85 and 85%, and the grid about
+fourfold. One case became worse: the first checkpoint with readers ran at 970, 399 and 388, with a p99 of
+240 to 303 ms. It follows the deletion of 4 GiB and the creation of the readers' file of 1 GiB. My guess is
+that this file takes the spares of [space-reclamation.md](space-reclamation.md), so that the checkpoint
+allocates new blocks while the old ones are still allocated, which is this disk's slow state. That was not
+confirmed. Releasing a reused log's excess at its first commit would be the next thing to try.
+
+A first drain measurement kept 4 GiB beside the checkpoint and met the same slow state: 9.7, 9.9 and 8.6 s
+without a drain, then 7.0, 6.1 and 2.9 s with one. It says nothing about the drain.
