@@ -32,10 +32,10 @@ and lose half of the warm rate.
 
 ## Cold reads of strided and grid files
 
-Nothing below was kept. 2 GiB, three alternating runs, each session on a new machine; fio reads half of
+Nothing below was kept. 2 GiB, three alternating runs, each series on a new machine; fio reads half of
 the same logs directly, in requests of 4 MiB.
 
-| Session | Variant | Grid | Disk requests | Strided | Disk requests |
+| Series | Variant | Grid | Disk requests | Strided | Disk requests |
 | --- | --- | --- | --- | --- | --- |
 | 1 | fio | 2,929, 3,037, 2,694 | | 2,769, 2,638, 2,655 | |
 | 1 | Buffered (chosen) | 2,055, 2,162, 1,874 | 42,000 | 2,322, 2,056, 2,211 | 16,000 |
@@ -47,7 +47,7 @@ the same logs directly, in requests of 4 MiB.
 | 2 | Buffered, second read | 4,301, 4,495, 4,586 | 0 | 4,392, 4,846, 5,183 | 3,400 |
 
 The device is the limit: it is busy throughout, with 200 to 245 requests queued, and reads only 3 to 6%
-more than the file. Segmented files reached 87, 80 and 104% of fio in session 2.
+more than the file. Segmented files reached 87, 80 and 104% of fio in series 2.
 
 Prefetching without the replica preference made both mirrors read everything (grid 584 against 864).
 Prefetching at the first read, with a strict preference, gave 1,356 against 1,001 in a single run on a

@@ -1,7 +1,7 @@
 # Group commit: when to write, when to sync, and into how many logs
 
 Method and hardware are in [roofline.md](roofline.md). Rates are MiB/s of user data. The disk slows
-down during a session, so only neighbouring runs compare, and most cells have one or two runs. The
+down during a series, so only neighbouring runs compare, and most cells have one or two runs. The
 switches named here are performance-only prototypes in commit ad8b777.
 
 ## Problem
@@ -11,7 +11,7 @@ switches named here are performance-only prototypes in commit ad8b777.
 There were two causes. A log started a write whenever no write was running, even during a sync. And
 the send window shrank whenever the latency passed 100 ms, which left fewer writes to share a sync.
 
-| Session | Variant | Strided | Requests | Segmented | Requests |
+| Series | Variant | Strided | Requests | Segmented | Requests |
 | --- | --- | --- | --- | --- | --- |
 | 1 | Before | 259 | 903,000 | 414 | 217,000 |
 | 1 | Target latency 500 ms | | | 518 | 166,000 |

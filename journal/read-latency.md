@@ -15,10 +15,10 @@ server, against 155 ms. It also needs a capability.
 
 ## Chosen: bound the running writes while small reads arrive
 
-Three checkpoints of 2 GiB, three alternating runs, each session on a new machine. The rate, in MiB/s, is
+Three checkpoints of 2 GiB, three alternating runs, each series on a new machine. The rate, in MiB/s, is
 that of the worst checkpoint. A group is at most half of the limit.
 
-| Session | Limit per server | Median, ms | p99, ms | Rate |
+| Series | Limit per server | Median, ms | p99, ms | Rate |
 | --- | --- | --- | --- | --- |
 | 1 | None | 36, 31, 36 | 127, 138, 105 | 1,355, 1,245, 1,095 |
 | 1 | None, a sync per 16 MiB | 33, 30, 30 | 122, 97, 125 | 1,315, 1,121, 974 |

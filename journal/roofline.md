@@ -5,13 +5,13 @@
 The tag `baseline` is commit d7df6d7, the first on which the whole job was measured at full client count.
 
 An otherwise idle virtual machine with 32 AMD EPYC cores and one virtio disk (ext4 with `discard`), in
-three sessions of about ten minutes, each on a new machine. `leasefs bench checkpoint` used default
+three series of about ten minutes, each on a new machine. `leasefs bench checkpoint` used default
 settings and verified every byte. The limit is `measure_disk_limit` of `tools/benchmark_matrix.py`. All
 rates are MiB/s of user data; the disk writes twice as much.
 
 ## The disk
 
-| Session | Checkpoint, fio jobs | Buffered | Buffered, `fdatasync` per 16 MiB | Direct | Direct read |
+| Series | Checkpoint, fio jobs | Buffered | Buffered, `fdatasync` per 16 MiB | Direct | Direct read |
 | --- | --- | --- | --- | --- | --- |
 | 1, start | 4 GiB, 8 | 754 | 1,917 | 1,435 | 2,569 (32 jobs) |
 | 1, after 3 minutes | 4 GiB, 32 | 1,490 | 1,368 | 972 | |
@@ -22,7 +22,7 @@ rates are MiB/s of user data; the disk writes twice as much.
 | 3, after 5 minutes | 16 GiB, 8 | | 498 | | |
 
 The limit falls with time and with the size, so it must be measured at the same size, next to the run.
-Session 2 has no fio figures. With 8 servers the device performed about 500 flushes per 8 GiB written,
+Series 2 has no fio figures. With 8 servers the device performed about 500 flushes per 8 GiB written,
 because the kernel merges concurrent ones; its highest flush rate was not measured. With 200 servers
 each further disk request cost about 18 us ([group-commit.md](group-commit.md)).
 
@@ -47,7 +47,7 @@ On the disk, clients take about 2.1 s/GiB for writing and servers 4.4 s/GiB for 
 
 ## `baseline` beside the limit
 
-Session 3, one run each. The last column has the send window and the changes of
+Series 3, one run each. The last column has the send window and the changes of
 [group-commit.md](group-commit.md), and precedes RESERVE.
 
 | Workload | Limit | `baseline` | After |

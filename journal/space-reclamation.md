@@ -12,12 +12,12 @@ Commit d345dd1 keeps a removed log open until 200 ms pass without a large write,
 not when free space is low. MiB/s of three checkpoints in a row ([roofline.md](roofline.md) has the
 method):
 
-| Session | Free at once | Free when idle |
+| Series | Free at once | Free when idle |
 | --- | --- | --- |
 | 2 | 1,404, 1,015, 1,005; 1,272, 935, 890 | 1,597, 1,524, 1,132; 1,337, 838, 1,296; 1,174, 947, 1,393 |
 | 3 | 1,428, 1,086, 1,140 | 1,794, 509, 733; 1,317, 582, 612 |
 
-The opens became fast (at most 0.06 s), and the first session looked like a gain. The second halved the
+The opens became fast (at most 0.06 s), and the first series looked like a gain. The second halved the
 rate, and the worst checkpoint is what counts. This virtual disk slows down with the amount of recently
 written data that is still allocated: fio allows 1,270 to 1,984 MiB/s for a checkpoint of 4 GiB, 858 for
 8 GiB and 498 for 16 GiB. Delaying the discard doubles that amount. A physical disk may behave
@@ -59,9 +59,9 @@ unchanged. On this kernel it discarded all 8 GiB.
 
 A removed log is renamed, its header and first group header are erased, and a new log takes the file.
 This was first dismissed because recovery would meet another log's blocks, but the salt already rejects
-them. Three checkpoints of 4 GiB, alternating, in two sessions on new machines:
+them. Three checkpoints of 4 GiB, alternating, in two series on new machines:
 
-| Session | Free at once | Reuse |
+| Series | Free at once | Reuse |
 | --- | --- | --- |
 | 4 | 1,802, 1,458, 1,357 | 1,530, 1,728, 1,751 |
 | 4 | 1,312, 1,066, 1,001 | 1,158, 1,548, 1,392 |
@@ -71,7 +71,7 @@ them. Three checkpoints of 4 GiB, alternating, in two sessions on new machines:
 | 5 | 1,051, 810, 794 | 1,076, 1,461, 1,297 |
 
 Create and the slowest open fell from 0.33, 1.06 and 0.86 s to at most 0.05 s. The first checkpoint, which
-reuses nothing, is now the worst. The fio rounds above ran between the two columns of session 5: against
+reuses nothing, is now the worst. The fio rounds above ran between the two columns of series 5: against
 fio's own best figure for new files, the first checkpoint reaches 71, 83 and 80%, and the worse of the
 later ones 71, 92 and 96% (before: 47, 59 and 59%).
 
