@@ -11,6 +11,7 @@
 #include <asio/thread_pool.hpp>
 #include <climits>
 
+#include "common/io_vectors.h"
 #include "data/io_ring.h"
 
 namespace leasefs::data {
@@ -111,15 +112,9 @@ class WriteOperation final : public FileOperation<void> {
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "write");
     offset_ += result;
-    size_t size = result;
-    for (; !remaining_.empty() && size >= remaining_.front().iov_len;
-         remaining_ = remaining_.subspan(1)) {
-      size -= remaining_.front().iov_len;
-    }
+    remaining_ = remaining_.subspan(advance_vectors(remaining_, result));
     if (remaining_.empty()) return complete_with({});
     if (result == 0) return fail_with(EIO, "write");
-    remaining_.front() = {static_cast<char*>(remaining_.front().iov_base) + size,
-                          remaining_.front().iov_len - size};
     return false;
   }
 

@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "common/buffer_pool.h"
+#include "common/io_vectors.h"
 
 namespace leasefs::rpc {
 namespace {
@@ -104,21 +105,10 @@ Result<bool> FrameWriter::write_frames(int socket) {
                                             : send_vectors(socket, vectors, has_more);
     if (result == -EAGAIN) return false;
     if (result < 0) return make_system_error(static_cast<int>(-result), "cannot send");
-    consume_bytes(result);
+    vector_index_ += advance_vectors(vectors, result);
   }
   frames_.clear();
   return true;
-}
-
-void FrameWriter::consume_bytes(size_t size) {
-  for (; size > 0; ++vector_index_) {
-    iovec& vector = vectors_[vector_index_];
-    if (size < vector.iov_len) {
-      vector = {static_cast<char*>(vector.iov_base) + size, vector.iov_len - size};
-      return;
-    }
-    size -= vector.iov_len;
-  }
 }
 
 }  // namespace leasefs::rpc

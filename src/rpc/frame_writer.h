@@ -37,7 +37,6 @@ class FrameWriter {
   };
 
   void add_vector(void* data, size_t size, bool is_spliced);
-  void consume_bytes(size_t size);
 
   std::vector<Frame> frames_;
   std::vector<FrameHeader> headers_;
