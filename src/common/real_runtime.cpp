@@ -299,6 +299,12 @@ void RealRuntime::post(Callback callback) {
   implementation_->post(std::move(callback));
 }
 
+void RealRuntime::post_from_any_thread(Callback callback) {
+  asio::post(select_io_context(), [this, callback = std::move(callback)]() mutable {
+    submit_callback(std::move(callback));
+  });
+}
+
 void RealRuntime::post_parallel(Callback work, Callback on_done) {
   implementation_->post_parallel({std::move(work), std::move(on_done)});
 }

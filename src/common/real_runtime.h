@@ -27,6 +27,7 @@ class RealRuntime final : public Runtime {
   [[nodiscard]] int64_t get_wall_time_ns() const override;
   uint64_t generate_random() override;
   void post(Callback callback) override;
+  void post_from_any_thread(Callback callback) override;
   void post_parallel(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback, TimerPriority priority) override;
   void cancel_timer(TimerId id) override;

@@ -31,6 +31,9 @@ class Runtime {
 
   // Runs `callback` after the current one, in FIFO order.
   virtual void post(Callback callback) = 0;
+  // Like post(), in no particular order. The only method that any thread may call, inside or
+  // outside a callback.
+  virtual void post_from_any_thread(Callback callback) = 0;
   // Runs `work` in parallel with other callbacks, then posts `on_done`. See run_in_parallel().
   virtual void post_parallel(Callback work, Callback on_done) = 0;
   // Prefer Timer. Cancelling a timer that has fired has no effect.

@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 namespace leasefs::data {
 namespace {
 
-constexpr Duration kMinPollInterval = 1ms;
-constexpr Duration kMaxPollInterval = 250ms;
+constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -20,6 +21,33 @@ struct ReadBudget::ChannelShare {
   rpc::ChannelPointer channel;
   Semaphore bytes;
 };
+
+// A network thread may release a payload after the budget is destroyed.
+struct ReadBudget::ReleaseTarget : std::enable_shared_from_this<ReleaseTarget> {
+  explicit ReleaseTarget(ReadBudget& owner) : budget(&owner) {}
+
+  // Thread-safe.
+  void release_reply(uint64_t reply_id) {
+    const std::lock_guard lock(mutex);
+    if (budget == nullptr) return;
+    budget->runtime_.post_from_any_thread([self = shared_from_this(), reply_id] {
+      if (self->budget != nullptr) self->budget->unsent_replies_.erase(reply_id);
+    });
+  }
+
+  std::mutex mutex;
+  ReadBudget* budget;  // Callbacks of the runtime may read it without `mutex`.
+};
+
+ReadBudget::ReadBudget(Runtime& runtime)
+    : runtime_(runtime),
+      total_(runtime, kTotalBytes),
+      release_target_(std::make_shared<ReleaseTarget>(*this)) {}
+
+ReadBudget::~ReadBudget() {
+  const std::lock_guard lock(release_target_->mutex);
+  release_target_->budget = nullptr;
+}
 
 Task<Result<ReadBudget::Permit>> ReadBudget::acquire_permit(rpc::ChannelPointer channel,
                                                             uint64_t byte_count) {
@@ -36,23 +64,28 @@ Task<Result<ReadBudget::Permit>> ReadBudget::acquire_permit(rpc::ChannelPointer 
 
 void ReadBudget::attach_permit(Permit permit, BufferList& payload) {
   if (payload.empty()) return;
-  const auto owner = std::make_shared<Buffer>(std::move(payload.back()));
-  payload.back() = {std::shared_ptr<char>(owner, owner->data()), owner->size(), owner->size()};
-  scope_.spawn(hold_permit(std::move(permit), owner));
+  const uint64_t reply_id = next_reply_id_++;
+  unsent_replies_.emplace(reply_id, UnsentReply{std::move(permit), runtime_.get_time()});
+  Buffer& buffer = payload.back();
+  auto release = [target = release_target_, reply_id, buffer](char* /*memory*/) {
+    target->release_reply(reply_id);
+  };
+  buffer = {std::shared_ptr<char>(buffer.data(), std::move(release)), buffer.size(), buffer.size()};
+  if (scope_.get_task_count() == 0) scope_.spawn(close_stalled_channels());
 }
 
-// Polls, because a network thread releases the payload, possibly after the server is destroyed.
-Task<> ReadBudget::hold_permit(Permit permit, std::weak_ptr<Buffer> payload) {
-  rpc::Channel& channel = *permit.share->channel;
-  const LocalTime start_time = runtime_.get_time();
-  while (!payload.expired()) {
-    const Duration age = runtime_.get_time() - start_time;
-    if (age >= kSendTimeout && total_.get_waiter_count() > 0 && channel.is_open()) {
+Task<> ReadBudget::close_stalled_channels() {
+  while (!unsent_replies_.empty()) {
+    co_await sleep_for(runtime_, kStallCheckInterval);
+    for (const auto& [reply_id, reply] : unsent_replies_) {
+      const Duration age = runtime_.get_time() - reply.start_time;
+      if (age < kSendTimeout || total_.get_waiter_count() == 0) break;
+      rpc::Channel& channel = *reply.permit.share->channel;
+      if (!channel.is_open()) continue;
       spdlog::warn("closing the connection with {}: a READ reply is unsent after {:.0f} s",
                    channel.get_peer().address, convert_to_seconds(age));
       channel.close();
     }
-    co_await sleep_for(runtime_, std::clamp(age / 4, kMinPollInterval, kMaxPollInterval));
   }
 }
 

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "rpc/channel.h"
 
 namespace leasefs::data {
@@ -23,7 +25,9 @@ class ReadBudget {
     Semaphore::Permit total_permit;
   };
 
-  explicit ReadBudget(Runtime& runtime) : runtime_(runtime), total_(runtime, kTotalBytes) {}
+  explicit ReadBudget(Runtime& runtime);
+  ReadBudget(const ReadBudget&) = delete;
+  ~ReadBudget();
 
   // Fails with kDisconnected if `channel` has closed in the meantime.
   Task<Result<Permit>> acquire_permit(rpc::ChannelPointer channel, uint64_t byte_count);
@@ -31,11 +35,20 @@ class ReadBudget {
   void attach_permit(Permit permit, BufferList& payload);
 
  private:
-  Task<> hold_permit(Permit permit, std::weak_ptr<Buffer> payload);
+  struct ReleaseTarget;
+  struct UnsentReply {
+    Permit permit;
+    LocalTime start_time;
+  };
+
+  Task<> close_stalled_channels();
 
   Runtime& runtime_;
   Semaphore total_;
   absl::flat_hash_map<const rpc::Channel*, std::weak_ptr<ChannelShare>> shares_;
+  std::map<uint64_t, UnsentReply> unsent_replies_;  // By id, so the oldest is first.
+  uint64_t next_reply_id_ = 0;
+  std::shared_ptr<ReleaseTarget> release_target_;
   TaskScope scope_;
 };
 
