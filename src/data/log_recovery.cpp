@@ -13,9 +13,10 @@ Task<Result<OpenedFile>> open_log(Storage& storage, ReplicaKey key) {
       storage.get_disk().open_file(key.get_log_name(), Disk::OpenMode::kCreateIfMissing));
 }
 
-// Loads the last intact snapshot into `replica`. Returns false if there is none.
-Task<Result<bool>> load_snapshot(Storage& storage, LogScanner& scanner, const ScannedLog& log,
-                                 RecoveredReplica& replica) {
+// Loads the last intact snapshot into `replica`. Returns false if there is none. Sets `read_status`
+// if it skips an unreadable one.
+Task<bool> load_snapshot(Storage& storage, LogScanner& scanner, const ScannedLog& log,
+                         RecoveredReplica& replica, Status& read_status) {
   for (size_t group_index = log.groups.size(); group_index-- > 0;) {
     const Group& group = log.groups[group_index];
     for (int i = group.descriptor.entries_size(); i-- > 0;) {
@@ -23,7 +24,7 @@ Task<Result<bool>> load_snapshot(Storage& storage, LogScanner& scanner, const Sc
       if (!entry.has_snapshot()) continue;
       const Result<Buffer> bytes = co_await scanner.read_payload(group, i);
       if (!bytes && bytes.error().code != ErrorCode::kCorrupt) {
-        co_return tl::unexpected(bytes.error());
+        read_status = tl::unexpected(bytes.error());
       }
       auto image = std::make_shared<Result<ReplicaImage>>();
       co_await storage.run_computation(entry.payload_size(),
@@ -78,13 +79,18 @@ void replay_groups(const std::vector<Group>& groups, RecoveredReplica& replica) 
 // Returns ScannedLog::has_torn_groups.
 Task<Result<bool>> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica& replica) {
   LogHeader header = replica.log.header;
+  Status snapshot_read_status;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ScannedLog log, co_await scanner.scan_groups(header));
     replica.corrupt_region_count = log.corrupt_region_count;
-    CO_ASSIGN_OR_RETURN(const bool has_snapshot,
-                        co_await load_snapshot(storage, scanner, log, replica));
+    const bool has_snapshot =
+        co_await load_snapshot(storage, scanner, log, replica, snapshot_read_status);
     if (has_snapshot || header.replay_position == kFirstGroupPosition) {
       replay_groups(log.groups, replica);
+      // Only a snapshot makes copied data visible, and its read error may be transient.
+      const bool is_proved_complete = log.end_position == header.sealed_size &&
+                                      replica.state.get_version() >= header.sealed_version;
+      if (!is_proved_complete) CO_RETURN_IF_ERROR(snapshot_read_status);
       replica.log.size = log.end_position == kFirstGroupPosition ? 0 : log.end_position;
       co_return log.has_torn_groups;
     }

@@ -29,8 +29,13 @@ size_t count_gaps(const ScannedLog& log, uint64_t start_position) {
 Task<Result<Buffer>> LogScanner::read_bytes(uint64_t position, size_t length,
                                             size_t readahead_size) {
   if (position < window_position_ || position + length > window_position_ + window_.size()) {
-    CO_ASSIGN_OR_RETURN(window_, co_await storage_.await_operation(
-                                     file_.file->read(position, std::max(length, readahead_size))));
+    Result<Buffer> bytes = co_await storage_.await_operation(
+        file_.file->read(position, std::max(length, readahead_size)));
+    // The bad sector may be in bytes that are not needed.
+    if (!bytes && readahead_size > length) {
+      bytes = co_await storage_.await_operation(file_.file->read(position, length));
+    }
+    CO_ASSIGN_OR_RETURN(window_, std::move(bytes));
     window_position_ = position;
   }
   const size_t offset = position - window_position_;
@@ -38,17 +43,22 @@ Task<Result<Buffer>> LogScanner::read_bytes(uint64_t position, size_t length,
 }
 
 Task<Result<std::optional<LogHeader>>> LogScanner::read_header(ReplicaKey key) {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_bytes(0, 2 * kBlockSize, 0));
-  const Result<LogHeader> header = decode_log_header(bytes.get_view());
+  const Result<Buffer> block = co_await read_bytes(0, kBlockSize, 2 * kBlockSize);
+  const Result<LogHeader> header =
+      block.and_then([](const Buffer& bytes) { return decode_log_header(bytes.get_view()); });
   if (has_error(header, ErrorCode::kNotSupported)) co_return tl::unexpected(header.error());
   if (header && header->identity.key == key) {
     is_header_intact_ = header->sealed_size <= file_.size;
     co_return is_header_intact_ ? *header : LogHeader{.identity = header->identity};
   }
-  const auto first_group = decode_group_header(
-      bytes.get_view().substr(std::min(bytes.size(), kFirstGroupPosition)), kFirstGroupPosition);
-  if (!first_group || first_group->identity.key != key) co_return std::nullopt;
-  co_return LogHeader{.identity = first_group->identity};
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await read_bytes(kFirstGroupPosition, GroupHeader::kEncodedSize, 0));
+  const auto first_group = decode_group_header(bytes.get_view(), kFirstGroupPosition);
+  if (first_group && first_group->identity.key == key) {
+    co_return LogHeader{.identity = first_group->identity};
+  }
+  CO_RETURN_IF_ERROR(block);
+  co_return std::nullopt;
 }
 
 Task<Result<Group>> LogScanner::read_group(LogIdentity identity, uint64_t position,

@@ -16,12 +16,13 @@ struct ScannedLog {
 // A position is proved durable by the header's sealed_size or by a later group's durable_size.
 // Before that position an invalid region is corruption and is skipped. From it on, payloads are
 // verified too, each intact group is written again, and the first invalid group ends the log.
+// A read error may be transient, so it never makes a group invalid.
 class LogScanner {
  public:
   LogScanner(Storage& storage, OpenedFile file) : storage_(storage), file_(std::move(file)) {}
 
-  // Returns the header. One that is corrupt, or claims more than the file holds, is replaced by
-  // an unsealed header; nullopt if the file has no recognizable log of `key`.
+  // Returns the header. One that is corrupt or unreadable, or claims more than the file holds, is
+  // replaced by an unsealed header; nullopt if the file has no recognizable log of `key`.
   Task<Result<std::optional<LogHeader>>> read_header(ReplicaKey key);
   // True if read_header() returned the header as it is stored.
   [[nodiscard]] bool is_header_intact() const { return is_header_intact_; }

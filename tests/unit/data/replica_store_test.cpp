@@ -207,6 +207,49 @@ TEST(ReplicaStoreCorruptionTest, NoFlippedBitGivesWrongBytes) {
   EXPECT_EQ(outcome_counts.size(), 3);
 }
 
+// Makes one block of a sealed log unreadable at a time.
+TEST_F(ReplicaStoreTest, BadSectorFailsLoadOnlyInDescriptorAfterSnapshot) {
+  for (int i = 0; i < 3; ++i) commit_append(3 * kMiB);
+  const uint64_t snapshot_position = get_log_size();
+  get_value(simulator.run_task(store->write_snapshot()));
+  const uint64_t batch_position = get_log_size();
+  ASSERT_GT(batch_position, snapshot_position + kBlockSize);
+  commit_append(20000);
+  simulator.run_task(store->seal());
+  const uint64_t log_size = get_log_size();
+  const std::set descriptor_positions = {snapshot_position, batch_position, log_size - kBlockSize};
+  const auto files = disk.take_snapshot();
+  for (uint64_t position = 0; position < log_size;
+       position = std::max(position + kBlockSize, snapshot_position)) {
+    SCOPED_TRACE(position);
+    disk.get_options().unreadable_offset = position;
+    const auto recovered = simulator.run_task(recover_replica(*storage, kKey));
+    EXPECT_TRUE(!recovered || recovered->state.get_version() == 4);
+    EXPECT_NE(recovered.has_value(), descriptor_positions.contains(position));
+    disk.get_options().unreadable_offset.reset();
+    restart_after_power_loss();
+    EXPECT_TRUE(has_bytes(read_content(), content));
+    kill_process();
+    disk.restore_snapshot(files);
+    open_store();
+  }
+}
+
+TEST_F(ReplicaStoreTest, UnreadableSnapshotOfCopiedDataFailsLoad) {
+  for (int i = 0; i < 3; ++i) commit_append(3 * kMiB);
+  RecordSummary summary = store->get_state().get_summary();
+  summary.version = 10;
+  get_value(simulator.run_task(
+      store->install_image(summary, simulator.run_task(store->get_view()).index)));
+  disk.get_options().unreadable_offset = get_log_size() - kBlockSize;
+  EXPECT_EQ(get_error_code(simulator.run_task(recover_replica(*storage, kKey))), ErrorCode::kIo);
+  simulator.run_task(store->seal());
+  EXPECT_EQ(get_error_code(simulator.run_task(recover_replica(*storage, kKey))), ErrorCode::kIo);
+  disk.get_options().unreadable_offset.reset();
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_version(), 10);
+}
+
 TEST(ReplicaStoreCrashTest, FirstAcknowledgementMakesLogNameDurable) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     StoreFixture fixture(seed);
