@@ -232,7 +232,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                       co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
   if (store->get_version() < request.min_version()) {
     if (replica->is_next_version_lost(ticket.epoch())) {
-      co_return make_error(ErrorCode::kCorrupt, "no replica of stripe {} has version {}",
+      co_return make_error(ErrorCode::kCorrupt, "stripe {} cannot obtain version {} from a peer",
                            request.stripe(), store->get_version() + 1);
     }
     co_return make_error(ErrorCode::kNotReady, "stripe {} is at version {}; min_version is {}",

@@ -307,6 +307,7 @@ void Replica::notify_batches_copied() {
 }
 
 bool Replica::is_next_version_lost(uint64_t epoch) const {
+  if (assignment_.state == pb::REPLICA_RETIRED) return is_behind() && assignment_.epoch >= epoch;
   return last_round_.has_exhausted_peers && last_round_.epoch >= epoch &&
          version_ < last_round_.version;
 }

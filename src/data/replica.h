@@ -75,7 +75,8 @@ class Replica {
   Task<Status> confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
                                Duration timeout);
 
-  // True if the last copy round, in `epoch` or later, found that no peer has the next version.
+  // True if the last copy round, in `epoch` or later, found that no peer has the next version,
+  // or if the replica needs a copy and is retired, so that it makes none.
   [[nodiscard]] bool is_next_version_lost(uint64_t epoch) const;
 
   // For the copier. A round asks the peers of one assignment for what the replica lacks.

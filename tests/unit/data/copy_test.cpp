@@ -332,6 +332,17 @@ TEST_F(CopyTest, ChunkIsRepairedFromARetiredReplicaThatMissedItsCommitRecord) {
   expect_complete_copy(2, 0);
 }
 
+// After kNotReady, a client whose other replicas are corrupt would wait until its timeout.
+TEST_F(CopyTest, RetiredReplicaReportsAMissedCommitAsPermanent) {
+  commit_bytes(0, kMiB);
+  place_replica(1, pb::REPLICA_RETIRED);
+  commit_bytes(kMiB, kMiB);
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_error_code(read_content(1)), ErrorCode::kCorrupt);
+  place_replica(1, pb::REPLICA_SYNCING);
+  expect_complete_copy(1, 0);
+}
+
 // Recovery cannot tell the damage from a torn tail, so both replicas drop the committed batch.
 TEST_F(CopyTest, ReadReportsCorruptionOnceNoPeerHasTheVersion) {
   commit_bytes(0, kMiB);
