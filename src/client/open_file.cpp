@@ -164,6 +164,23 @@ class OpenFile final : public File {
     co_return std::move(*reply.mutable_conflict());
   }
 
+  // Replaces the handle if its layout has ended. Fails for good if that has lost writes.
+  Task<Status> reopen_handle() {
+    const auto permit = co_await reopen_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_open());
+    if (handle_->get_layout().get_status()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit());
+    CO_RETURN_IF_ERROR(check_locks());
+    auto opened = co_await session_.open_handle(reopen_request_, options_);
+    if (!opened) {
+      const Error& error = opened.error();
+      co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
+                           "cannot reopen file {}: {}", get_file_id(), error.message);
+    }
+    handle_ = std::move(opened->handle);
+    co_return Status();
+  }
+
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
@@ -209,23 +226,6 @@ class OpenFile final : public File {
     }
   }
 
-  // Fails for good if the ended layout has lost writes.
-  Task<Status> reopen_handle() {
-    const auto permit = co_await reopen_mutex_.acquire();
-    CO_RETURN_IF_ERROR(check_open());
-    if (handle_->get_layout().get_status()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit());
-    CO_RETURN_IF_ERROR(check_locks());
-    auto opened = co_await session_.open_handle(reopen_request_, options_);
-    if (!opened) {
-      const Error& error = opened.error();
-      co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
-                           "cannot reopen file {}: {}", get_file_id(), error.message);
-    }
-    handle_ = std::move(opened->handle);
-    co_return Status();
-  }
-
   SessionState& session_;
   pb::Open::Request reopen_request_;
   OpenOptions options_;
@@ -245,17 +245,10 @@ Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::R
     request.set_iomode(request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ);
   }
   CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
-  if (!opened.handle) {
-    const FileId file_id = opened.attributes.file_id();
-    auto reopened = co_await session.open_handle(make_reopen_request(request, file_id), options);
-    if (!reopened) {
-      co_return make_error(ErrorCode::kIo,
-                           "file {} was created or truncated, but cannot be reopened: {}", file_id,
-                           reopened.error().message);
-    }
-    opened = std::move(*reopened);
-  }
-  co_return std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
+  auto file = std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
+  // The OPEN has taken effect, so it succeeds. Each later call tries again and reports a failure.
+  std::ignore = co_await file->reopen_handle();
+  co_return file;
 }
 
 }  // namespace leasefs::client

@@ -117,10 +117,9 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
 
   const FileId file_id = reply->attributes().file_id();
-  if (!reply->has_layout() && !is_repeatable(request))
-    co_return OpenResult{nullptr, reply->attributes()};
+  const bool has_ended = !reply->has_layout() && !is_repeatable(request);
   const LayoutId layout_id = reply->layout().layout_id();
-  if (handles_.contains(layout_id) || !reply->layout().has_view()) {
+  if (!has_ended && (handles_.contains(layout_id) || !reply->layout().has_view())) {
     co_return make_error(ErrorCode::kIo, "malformed layout {} in the reply to OPEN", layout_id);
   }
   auto handle = std::make_shared<Handle>(
@@ -128,13 +127,17 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
                          options_.operation_timeout, request.write(), options,
                          std::bind_front(&SessionState::retire_handle, this)},
       file_id, layout_id);
-  handles_.emplace(layout_id, handle.get());
   Layout& layout = handle->get_layout();
-  layout.get_view().clear_unseen(close_count);
-  layout.apply_state(*reply->mutable_layout());
-  CO_RETURN_IF_ERROR(layout.get_status());
+  if (!has_ended) {
+    handles_.emplace(layout_id, handle.get());
+    layout.get_view().clear_unseen(close_count);
+    layout.apply_state(*reply->mutable_layout());
+    CO_RETURN_IF_ERROR(layout.get_status());
+  }
   // The OPEN has taken effect, so it is not repeated; the File reopens by id.
-  if (lease->is_expired()) layout.end({ErrorCode::kExpired, "the lease ended during OPEN"});
+  if (has_ended || lease->is_expired()) {
+    layout.end({ErrorCode::kExpired, "the layout ended during OPEN"});
+  }
   co_return OpenResult{std::move(handle), std::move(*reply->mutable_attributes())};
 }
 

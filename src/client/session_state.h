@@ -36,7 +36,7 @@ class SessionState {
     }
   }
 
-  // The handle is null if `truncate` or `must_create` took effect and the layout has ended since.
+  // The handle's layout may have ended since the request took effect.
   Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
   // Null if the Session does not have the file open.
   [[nodiscard]] std::shared_ptr<SharedFile> find_file(FileId file_id) const;

@@ -70,6 +70,34 @@ TEST_F(CommitScenario, ExclusiveCreateWithALostReplyOpensItsFileAfterExpiryRenam
   EXPECT_EQ(file->get_attributes().size(), 4);
 }
 
+Task<Status> create_and_expect_stale_handle(client::Session& session, std::string path) {
+  pb::Open::Request request = make_open_request(path, true);
+  request.set_must_create(true);
+  CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(request));
+  const std::array pieces{client::WritePiece{0, "data"}};
+  const Status status = co_await file->write(pieces);
+  EXPECT_THAT(status, fails_with(ErrorCode::kStaleFile));
+  co_return co_await file->close();
+}
+
+TEST_F(CommitScenario, ExclusiveCreateThatTookEffectSucceedsAlthoughItsFileCannotBeReopened) {
+  const Client& creator = connect_client();
+  client::Session& other = *connect_client().machine.get_session();
+  hold_frames<pb::Open>(creator, FrameKind::kReply);
+  auto creation =
+      start_task(create_and_expect_stale_handle(*creator.machine.get_session(), "/new"));
+  stop_holding_frames();
+  set_blocked_from_metadata_servers(creator.machine, true);
+  cluster.get_network().break_connections(creator.machine.get_node());
+  simulator.run_for(kLease + 2s);
+  pb::Remove::Request removal;
+  *removal.mutable_location() = client::make_location("/new");
+  ASSERT_THAT(run_task(other.call(removal)), is_ok());
+
+  set_blocked_from_metadata_servers(creator.machine, false);
+  EXPECT_THAT(run_task(std::move(creation)), is_ok());
+}
+
 TEST_F(CommitScenario, EvictedOnlyWriterSeesALaterCommitBeyondItsSize) {
   Client& reader = add_client();
   ASSERT_TRUE(reader.file->get_file().is_only_writer());
