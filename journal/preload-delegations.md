@@ -107,6 +107,10 @@ A write that waits for a recall makes two deadlocks possible, both found by read
 - A signal handler that writes to the descriptor would wait for the transfer that it interrupted, as its
   `fsync` or `close` already did. The library now blocks signals, for two system calls per transfer.
 
+Blocking also delayed SIGTERM, by up to `operation_timeout`. Leaving signals without a handler unblocked needs
+a `sigaction` call per signal and transfer, and intercepting `sigaction` misses `signal` and raw system calls. A
+thread now checks the pending signals every 100 ms and accepts those that have no handler.
+
 `ftruncate` and unlocking reported success after a delegation had lost writes. They now fail.
 
 ## Stopped processes

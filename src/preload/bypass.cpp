@@ -9,10 +9,9 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
-#include <csignal>
-
 #include "preload/delegation_table.h"
 #include "preload/private_descriptors.h"
+#include "preload/signal_deferral.h"
 #include "preload/traffic_counters.h"
 
 namespace leasefs::preload {
@@ -42,29 +41,21 @@ class LibraryScope {
   ~LibraryScope() {
     pthread_setcancelstate(cancel_state_, nullptr);
     is_inside_library = is_nested_;
-    if (previous_signals_) pthread_sigmask(SIG_SETMASK, &*previous_signals_, nullptr);
+    signal_deferral_.reset();
     errno = error_number_;
   }
 
   [[nodiscard]] bool is_nested() const { return is_nested_; }
   void set_errno(int error_number) { error_number_ = error_number; }
-  // Defers asynchronous signals to the end of the scope, as a system call does. A handler's call on
-  // a delegated file would wait for a command, and that for the code that the handler interrupted.
-  void block_signals() {
-    if (previous_signals_) return;
-    sigset_t signals;
-    sigfillset(&signals);
-    for (const int number : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) {
-      sigdelset(&signals, number);
-    }
-    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_.emplace());
+  void defer_signals() {
+    if (!signal_deferral_) signal_deferral_.emplace();
   }
 
  private:
   bool is_nested_;
   int cancel_state_ = 0;
   int error_number_ = errno;
-  std::optional<sigset_t> previous_signals_;
+  std::optional<SignalDeferral> signal_deferral_;
 };
 
 uint64_t read_threshold() {
@@ -88,7 +79,7 @@ void configure_logging() {
 DelegationTable* find_table(LibraryScope& scope) {
   DelegationTable* table = started_table;
   if (table == nullptr || table_process_id != getpid()) return nullptr;
-  scope.block_signals();
+  scope.defer_signals();
   return table;
 }
 

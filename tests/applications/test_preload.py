@@ -1,9 +1,12 @@
 """What is particular to libleasefs_preload.so."""
 
+import contextlib
 import errno
 import os
 import re
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -165,6 +168,30 @@ def test_signal_handler_may_use_a_delegated_descriptor(cluster):
         """, path, env=make_environment(LEASEFS_PRELOAD_THRESHOLD="0"))
     wait_for_scripts(script)
     assert path.read_bytes() == b"a" * (20 << 20)
+
+
+@pytest.mark.parametrize("setup, is_fatal", [
+    ("pass", True),
+    ("signal.signal(signal.SIGTERM, lambda *_: None)", False),
+    ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])", False),
+], ids=["default", "handled", "blocked"])
+def test_only_a_fatal_signal_ends_a_stalled_call(cluster, setup, is_fatal):
+    path = cluster.mount().path / "file"
+    with start_interpreter(path, LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        for line in [setup, "os.write(descriptor, b'saved')", "os.fsync(descriptor)"]:
+            assert execute_line(interpreter, line) == "ok"
+        with contextlib.ExitStack() as pauses:
+            for pid_path in cluster.directory.glob("ds*/pid"):
+                pauses.enter_context(pause_process(int(pid_path.read_text())))
+            line = "print('started', flush=True); os.pread(descriptor, 5, 0)"
+            assert execute_line(interpreter, line) == "started"
+            time.sleep(0.2)
+            interpreter.terminate()
+            if is_fatal:
+                assert interpreter.wait(30) == -signal.SIGTERM
+                return
+            time.sleep(0.5)
+        assert interpreter.stdout.readline() == "ok\n"
 
 
 def test_personal_configuration_must_name_the_same_cluster(start_cluster):
