@@ -50,3 +50,18 @@ same handle, owner, flags and offset. Refusing both would fail every second appe
 A review found that the check could refuse a new call: before Linux 6.9, FUSE does not count `write_bytes`, so
 two aio appends look like one call, and the second returned 0 after another machine's append. That is far more
 likely than a call that outlasts half a lease, so those kernels go without the check.
+
+## Callers without a counter
+
+The two gaps above needed a reply that is harmless for a new call and ends a continued one. `EINTR` is that
+reply: the kernel returns the earlier bytes' count if there are any, and a new call may be repeated. So a
+request is now refused whenever it directly follows a *full* one (at least 1,020 KiB) of the same thread id and
+the end of the file has moved. A recall waits 200 ms after each full request, so that this stays rare. The tests
+put the mount into its own PID namespace. The path for kernels before 6.9 is the same code, but has not run on one.
+
+| For a `writev` that is split earlier | Verdict |
+| --- | --- |
+| Apply the rule from 256 bytes | Ordinary log lines from two machines would get `EINTR`, which stdio does not retry. |
+| Raise the kernel's cached size, so that a new call starts at another offset | The descriptor's offset would be wrong, and any `stat` resets the size. |
+
+That case remains a known defect.

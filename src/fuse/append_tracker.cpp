@@ -6,9 +6,15 @@
 namespace leasefs::fuse {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // The kernel ends a request after 256 pages, and each buffer of a writev() takes at least one.
 constexpr size_t kMinSplitRequestSize = 256;
+// The least that 256 pages of a single buffer hold.
+constexpr size_t kMinFullRequestSize = 255 * (4 * kKiB) + 1;
 constexpr Duration kPollInterval = 200us;
+// How long a recall waits for the next request of a call that has no counter.
+constexpr Duration kNextRequestTimeout = 200ms;
 
 }  // namespace
 
@@ -27,22 +33,36 @@ struct AppendTracker::Call {
   }
 };
 
-client::AppendOptions AppendTracker::begin_request(pid_t thread_id, size_t byte_count) {
+client::AppendOptions AppendTracker::begin_request(pid_t thread_id, uint64_t kernel_offset,
+                                                   size_t byte_count) {
   const std::scoped_lock lock(mutex_);
-  const bool may_be_split = byte_count >= kMinSplitRequestSize;
-  const auto counter =
-      may_be_split || last_call_id_ ? identify_write_call(thread_id) : std::nullopt;
-  const auto id = counter ? std::optional(CallId{thread_id, *counter}) : std::nullopt;
+  CallId id{.thread_id = thread_id};
+  if (byte_count >= kMinSplitRequestSize || last_call_id_) {
+    id.counter = identify_write_call(thread_id);
+  }
+  const ByteRange previous =
+      std::exchange(last_kernel_range_, {kernel_offset, kernel_offset + byte_count});
   std::shared_ptr<Call> call = last_call_.lock();
   client::AppendOptions options{.required_offset = std::exchange(last_end_, std::nullopt)};
-  // The first request of a new call must never be refused.
-  if (!can_identify_asynchronous_writes()) options.required_offset.reset();
-  if (!id || id != last_call_id_) {
+  // Where a new call can have the id of the last one, only a full request justifies a refusal.
+  const bool is_id_unique = id.counter && can_identify_asynchronous_writes();
+  if (!is_id_unique && previous.end - previous.offset < kMinFullRequestSize) {
+    options.required_offset.reset();
+  }
+  if (id != last_call_id_ || kernel_offset != previous.end) {
     options.required_offset.reset();
     if (call) std::exchange(call, nullptr)->is_running = false;
   }
-  last_call_id_ = may_be_split ? id : std::nullopt;
-  if (!last_call_id_) return options;
+  last_call_id_.reset();
+  if (byte_count < (id.counter ? kMinSplitRequestSize : kMinFullRequestSize)) return options;
+  last_call_id_ = id;
+  if (!id.counter) {
+    options.may_continue = [deadline = std::optional<Clock::time_point>()]() mutable {
+      if (!deadline) deadline = Clock::now() + kNextRequestTimeout;
+      return Clock::now() < *deadline;
+    };
+    return options;
+  }
   if (!call) last_call_ = call = std::make_shared<Call>(*last_call_id_);
   options.may_continue = [call] {
     if (call->is_running && !call->is_watched.exchange(true)) {

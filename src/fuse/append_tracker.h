@@ -15,7 +15,7 @@ namespace leasefs::fuse {
 class AppendTracker {
  public:
   // Call it for each request. Returns the options that keep the request's call contiguous.
-  client::AppendOptions begin_request(pid_t thread_id, size_t byte_count);
+  client::AppendOptions begin_request(pid_t thread_id, uint64_t kernel_offset, size_t byte_count);
   // Call it once the request's bytes are appended, with the offset at which they end.
   void finish_request(uint64_t end);
 
@@ -23,7 +23,7 @@ class AppendTracker {
   struct Call;
   struct CallId {
     pid_t thread_id = 0;
-    uint64_t counter = 0;  // See identify_write_call().
+    std::optional<uint64_t> counter;  // See identify_write_call().
 
     bool operator==(const CallId&) const = default;
   };
@@ -31,6 +31,7 @@ class AppendTracker {
   std::mutex mutex_;
   // Of the last request, if its call may send another.
   std::optional<CallId> last_call_id_;
+  ByteRange last_kernel_range_;
   std::optional<uint64_t> last_end_;
   std::weak_ptr<Call> last_call_;  // Expires when no recall can wait for it any more.
 };

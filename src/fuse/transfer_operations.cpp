@@ -90,35 +90,35 @@ bool is_append(uint64_t offset, int flags) {
          (offset >= kRaisedKernelSize && offset - kRaisedKernelSize < 1024 * kGiB);
 }
 
-// Returns false, and writes nothing, if `bytes` would not follow the earlier bytes of their call.
-Result<bool> append_bytes(const Request& request, Handle& handle, std::string_view bytes) {
+// Fails with kInterrupted, and writes nothing, if `piece` would not follow the earlier bytes of its
+// call. The kernel then returns the count of those bytes, or EINTR if there are none.
+Status append_bytes(const Request& request, Handle& handle, client::WritePiece piece) {
   handle.inode->require_exact_kernel_size();  // Unless the file was opened with O_APPEND.
   AppendTracker& tracker = handle.inode->append_tracker;
   const client::AppendOptions options =
-      tracker.begin_request(request.get_thread_id(), bytes.size());
-  ASSIGN_OR_RETURN(const uint64_t offset, request.run_task(handle.file->append(bytes, options)));
+      tracker.begin_request(request.get_thread_id(), piece.offset, piece.bytes.size());
+  ASSIGN_OR_RETURN(const uint64_t offset,
+                   request.run_task(handle.file->append(piece.bytes, options)));
   if (options.required_offset && offset != *options.required_offset) {
     spdlog::warn(
         "short append by thread {}: the end of file {} moved from {} to {} during the call",
         request.get_thread_id(), handle.file_id, *options.required_offset, offset);
-    return false;
+    return make_error(ErrorCode::kInterrupted, "another client changed the size");
   }
-  tracker.finish_request(offset + bytes.size());
-  return true;
+  tracker.finish_request(offset + piece.bytes.size());
+  return {};
 }
 
 // `flags` are the descriptor's current status flags. The write must not return before `reply_time`.
-// Returns the number of bytes written: all or none.
-Result<size_t> write_directly(const Request& request, Handle& handle, client::WritePiece piece,
-                              int flags, LocalTime& reply_time) {
+Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags,
+                      LocalTime& reply_time) {
   ++handle.started_write_count;
   const absl::Cleanup count_write = [&handle] { ++handle.finished_write_count; };
   handle.inode->delegations.recall_on_conflict(handle);
   RETURN_IF_ERROR(check_delegated_writes(handle));
   handle.inode->may_be_resized = true;
   if (is_append(piece.offset, flags)) {
-    ASSIGN_OR_RETURN(const bool is_appended, append_bytes(request, handle, piece.bytes));
-    if (!is_appended) return 0;
+    RETURN_IF_ERROR(append_bytes(request, handle, piece));
   } else {
     RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1}, &reply_time)));
     // The kernel locks the inode exclusively for a write that passes its cached size, so the
@@ -130,7 +130,7 @@ Result<size_t> write_directly(const Request& request, Handle& handle, client::Wr
   }
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (flags & O_DSYNC) != 0;
   if (must_commit) RETURN_IF_ERROR(request.run_task(handle.file->flush()));
-  return piece.bytes.size();
+  return {};
 }
 
 Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
@@ -139,15 +139,14 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   const client::WritePiece piece{static_cast<uint64_t>(offset), {data, size}};
   if (size >= kMinParallelTransferSize) announce_blocking();
   LocalTime reply_time;
-  const Result<size_t> byte_count =
-      info->writepage != 0 ? write_back_pages(request, handle, piece).map([size] { return size; })
-                           : write_directly(request, handle, piece, info->flags, reply_time);
-  if (!byte_count) {
+  Status status = info->writepage != 0
+                      ? write_back_pages(request, handle, piece)
+                      : write_directly(request, handle, piece, info->flags, reply_time);
+  if (!status) {
     handle.has_failed_write = true;
-    return tl::unexpected(byte_count.error());
+    return status;
   }
-  request.get_file_system().request_loop->reply_write_at(request.get_raw(), *byte_count,
-                                                         reply_time);
+  request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, reply_time);
   return {};
 }
 

@@ -4,7 +4,6 @@ import errno
 import fcntl
 import mmap
 import os
-import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +12,9 @@ import pytest
 from applications.system_calls import expect_error, open_descriptor
 from support.processes import pause_process, wait_until
 
-KERNEL_VERSION = [int(number) for number in re.findall(r"\d+", os.uname().release)]
+# A mount in its own PID namespace cannot read the /proc/PID/io of its callers.
+NEW_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 
 
@@ -73,11 +74,31 @@ def test_open_succeeds_while_other_machines_replace_the_name(cluster):
     assert len(inode_numbers) > 1
 
 
-@pytest.mark.skipif(KERNEL_VERSION < [6, 9], reason="the kernel does not identify aio appends")
+@needs_root
+def test_large_appends_of_unidentified_callers_stay_contiguous(cluster):
+    paths = [cluster.mount(launcher=NEW_PID_NAMESPACE).path / "log" for _ in range(2)]
+    record_size, record_count = 3_000_001, 10
+
+    def append_records(rank):
+        with open_descriptor(paths[rank], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+            for value in range(rank * record_count, (rank + 1) * record_count):
+                assert os.write(descriptor, bytes([value]) * record_size) == record_size
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_records, range(2)))
+    content = paths[0].read_bytes()
+    values = content[::record_size]
+    assert sorted(values) == list(range(2 * record_count))
+    is_contiguous = content == b"".join(bytes([value]) * record_size for value in values)
+    assert is_contiguous
+
+
+@pytest.mark.parametrize("launcher", [(), pytest.param(NEW_PID_NAMESPACE, marks=needs_root)],
+                         ids=["identified", "unidentified"])
 @pytest.mark.parametrize("other_record", [b"other", b""], ids=["appender", "idle_writer"])
-def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other_record):
+def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other_record, launcher):
     cluster = start_cluster(lease="3s")
-    path, other_path = [cluster.mount().path / "log" for _ in range(2)]
+    path, other_path = [cluster.mount(launcher=launcher).path / "log" for _ in range(2)]
     source_mount = cluster.mount()
     head, tail = b"h" * (2 << 20), b"t" * 4096
     path.touch()

@@ -10,10 +10,11 @@ from support.processes import wait_until
 class Mount:
     """`path` is the mount point and `process` the FUSE daemon, which logs to `log_path`."""
 
-    def __init__(self, config_path, path, log_path, arguments=(), group_id=None):
+    def __init__(self, config_path, path, log_path, arguments=(), group_id=None, launcher=()):
         self.path = path
         path.mkdir(parents=True, exist_ok=True)
-        command = [BINARY, "mount", "--foreground", "--config", config_path, *arguments, path]
+        command = [*launcher, BINARY, "mount", "--foreground", "--config", config_path,
+                   *arguments, path]
         with open(log_path, "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, group=group_id)
         wait_until(lambda: self.process.poll() is not None or os.path.ismount(path),
