@@ -149,6 +149,7 @@ class TcpNetwork final : public Network {
       tcp::acceptor acceptor(context, endpoint.protocol());
       fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
       acceptor.set_option(tcp::acceptor::reuse_address(true));
+      replace_rate_based_congestion_control(acceptor.native_handle());
       acceptor.bind(endpoint);
       acceptor.listen(kListenBacklog);
       acceptor.non_blocking(true);

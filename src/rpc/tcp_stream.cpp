@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/connect.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/read.hpp>
@@ -27,8 +26,8 @@ asio::mutable_buffer get_message_bytes(Message& message) {
   return {&message, sizeof(message)};
 }
 
-// Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
-// of seconds, and the slowest one decides the stall. See journal/send-window.md.
+}  // namespace
+
 void replace_rate_based_congestion_control(int descriptor) {
   std::array<char, 16> name{};
   socklen_t size = name.size();
@@ -41,8 +40,6 @@ void replace_rate_based_congestion_control(int descriptor) {
       return;
   }
 }
-
-}  // namespace
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
   const std::string host = endpoint.address().to_string();
@@ -115,12 +112,25 @@ void TcpStream::connect_socket() {
   resolver->async_resolve(
       parts->first, parts->second, tcp::resolver::numeric_service,
       continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
-        asio::async_connect(socket_, endpoints, continue_with(&TcpStream::send_hello));
+        connect_to_endpoint(endpoints.begin());
       }));
 }
 
+// asio::async_connect() would open the socket itself, too late for configure_socket().
+void TcpStream::connect_to_endpoint(const tcp::resolver::results_type::iterator& endpoint) {
+  std::error_code open_error;  // async_connect() then opens the socket again, and reports it.
+  std::ignore = socket_.close(open_error);
+  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) configure_socket();
+  socket_.async_connect(
+      *endpoint, [self = shared_from_this(), next = std::next(endpoint)](std::error_code error) {
+        if (self->is_closed_) return;
+        if (!error) return self->send_hello();
+        if (next != decltype(next)()) return self->connect_to_endpoint(next);
+        self->close_with_error(ErrorCode::kDisconnected, error.message());
+      });
+}
+
 void TcpStream::send_hello() {
-  configure_socket();
   hello_ = create_hello(environment_->key);
   asio::async_write(socket_, get_message_bytes(hello_), continue_with([this](size_t /*size*/) {
                       asio::async_read(socket_, get_message_bytes(challenge_),

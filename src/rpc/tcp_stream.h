@@ -24,6 +24,11 @@ struct TcpEnvironment {
   asio::io_context* priority_context = nullptr;
 };
 
+// Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
+// of seconds, and the slowest one decides the stall. Call it before connect() or listen(): a
+// connection that starts with BBR keeps its pacing timer. See journal/send-window.md.
+void replace_rate_based_congestion_control(int descriptor);
+
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
 
 // Public methods are called under the runtime's mutex. Socket operations run outside it, always on
@@ -58,6 +63,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void submit_callback(Callback callback);
 
   void connect_socket();
+  void connect_to_endpoint(const asio::ip::tcp::resolver::results_type::iterator& endpoint);
   void send_hello();
   void send_proof();
   void send_challenge();
