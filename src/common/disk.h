@@ -25,6 +25,7 @@ class DiskFile {
   virtual Future<Status> sync() = 0;
   virtual Future<Status> truncate(uint64_t size) = 0;
   // Reserves space, which reads as zeros, and extends the size to at least `offset + length`.
+  // It does nothing on a file system where that would not make writes faster.
   virtual Future<Status> allocate(uint64_t offset, uint64_t length) = 0;
 };
 

@@ -1,8 +1,10 @@
 #include "data/real_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -69,6 +71,7 @@ struct Descriptors {
   std::string name;
   int buffered = -1;
   int direct = -1;
+  bool is_in_memory = false;
 };
 
 template <typename T>
@@ -204,6 +207,12 @@ class RealFile final : public DiskFile {
     });
   }
   Future<Status> allocate(uint64_t offset, uint64_t length) override {
+    // On tmpfs it would take longer than the writes, and block them. See journal/memory-speed.md.
+    if (file_->is_in_memory) {
+      Promise<Status> promise(workers_.runtime);
+      promise.set_value({});
+      return promise.get_future();
+    }
     return workers_.run_blocking(workers_.metadata_threads, [file = file_, offset, length] {
       return check_call(fallocate(file->buffered, 0, offset, length), "allocate space in",
                         file->name);
@@ -287,6 +296,7 @@ class RealDisk final : public Disk {
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
     posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
+    file->is_in_memory = directory_->is_in_memory;
     struct stat status{};
     RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
     return OpenedFile{std::make_shared<RealFile>(*workers_, file),
@@ -325,6 +335,9 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   if (flock(directory->buffered, LOCK_EX | LOCK_NB) != 0) {
     return make_error(ErrorCode::kExists, "another data server is using {}", directory->name);
   }
+  struct statfs file_system{};
+  directory->is_in_memory =
+      fstatfs(directory->buffered, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
   Descriptors parent({}, directory->name + "/..");
   parent.buffered = openat(directory->buffered, "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   RETURN_IF_ERROR(check_call(fsync(parent.buffered), "sync", parent.name));
