@@ -47,6 +47,10 @@ Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
                                         const rpc::Call<pb::Write>& call) {
   const pb::Batch& batch = call.request.batch();
   ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, call.payload.size()));
+  if (!std::ranges::equal(call.payload_checksums, batch.chunk_checksums())) {
+    return make_error(ErrorCode::kCorrupt, "checksum mismatch in a batch of {} bytes",
+                      call.payload.size());
+  }
   if (batch.layout_id() != ticket.layout_id()) {
     return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
                       batch.layout_id(), ticket.layout_id());
@@ -172,10 +176,6 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
 Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
                                         std::vector<Extent> extents) {
   pb::Batch& batch = *call.request.mutable_batch();
-  CO_RETURN_IF_ERROR(
-      co_await verify_payload(server_.storage, call.payload, batch.chunk_checksums()));
-  // A replica that was removed in the meantime must not be created again.
-  CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   const ReplicaPointer replica =
       server_.replicas.find_or_add_replica({ticket.file_id(), call.request.stripe()});
   CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, true));

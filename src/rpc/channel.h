@@ -32,6 +32,7 @@ template <typename M>
 struct Call {
   typename M::Request request;
   Buffer payload;  // As from Buffer::allocate(). Counts against the receive budget until released.
+  std::vector<uint32_t> payload_checksums;  // Computed on receipt.
   ChannelPointer channel;
 };
 
@@ -206,6 +207,7 @@ Task<> Dispatcher::serve_request(const Handler<M>& handler, const ReplyGate& gat
     co_return;
   }
   if (!frame.payload.empty()) call.payload = std::move(frame.payload.front());
+  call.payload_checksums = std::move(frame.payload_checksums);
   Result<Response<M>> response = co_await handler(std::move(call));
   PendingReply reply{
       std::move(channel),

@@ -42,6 +42,7 @@ Status FrameDecoder::decode_frames(size_t received_size, std::vector<Frame>& fra
     std::copy_n(staged_.data(), copy_size, missing_.data());
     staged_ = staged_.subspan(copy_size);
     missing_ = missing_.subspan(copy_size);
+    if (stage_ == Stage::kPayload) checksum_received_chunks();
     if (!missing_.empty()) return {};
 
     switch (stage_) {
@@ -67,6 +68,19 @@ Status FrameDecoder::decode_frames(size_t received_size, std::vector<Frame>& fra
         expect_header();
         break;
     }
+  }
+}
+
+// The bytes are still in this core's cache. See journal/memory-speed.md.
+void FrameDecoder::checksum_received_chunks() {
+  if (frame_.kind != FrameKind::kRequest || frame_.payload.empty()) return;
+  std::string_view bytes = frame_.payload.front().get_view();
+  bytes.remove_suffix(missing_.size());
+  const size_t min_chunk_size = missing_.empty() ? 1 : kChecksumChunkSize;
+  std::vector<uint32_t>& checksums = frame_.payload_checksums;
+  for (size_t offset = checksums.size() * kChecksumChunkSize;
+       offset + min_chunk_size <= bytes.size(); offset += kChecksumChunkSize) {
+    checksums.push_back(compute_crc32c(bytes.substr(offset, kChecksumChunkSize)));
   }
 }
 

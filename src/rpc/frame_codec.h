@@ -46,6 +46,7 @@ class FrameDecoder {
 
   void expect_header();
   Status start_body();
+  void checksum_received_chunks();
 
   PayloadAllocator allocate_payload_;
   Stage stage_ = Stage::kHeader;

@@ -41,6 +41,9 @@ struct Frame {
   // a time before the frame leaves. `arrival_time` is a time after the frame reached this machine.
   std::shared_ptr<LocalTime> departure_time;
   std::optional<LocalTime> arrival_time;
+
+  // On receipt of a request: the chunk checksums of `payload` as it arrived.
+  std::vector<uint32_t> payload_checksums;
 };
 
 // Destroying a Connection closes it, may drop unsent frames, and ends its callbacks. It may be

@@ -241,6 +241,9 @@ void SimulatedNetwork::receive_packet(Packet packet) {
   const FrameEvent event{*packet.source.get_state().node, *socket.get_state().node, socket.link->id,
                          frame};
   for (const auto& observer : receive_observers_) observer(event);
+  if (frame.kind == rpc::FrameKind::kRequest) {
+    frame.payload_checksums = compute_chunk_checksums(frame.payload);
+  }
   // The copy keeps the callbacks alive if they destroy the connection.
   const auto callbacks = socket.get_state().callbacks;
   LEASEFS_CHECK(callbacks != nullptr);

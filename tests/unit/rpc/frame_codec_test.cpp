@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "common/checksum.h"
+
 namespace leasefs::rpc {
 namespace {
 
@@ -39,8 +41,10 @@ RC_GTEST_PROP(FrameCodecTest, DecodesAnySegmentationOfTheStream,
   const std::vector<Frame> frames =
       decode_stream(stream, *rc::gen::element<size_t>(7, 24, 1000, 100'000)).value();
   std::string decoded_stream;
-  for (const Frame& frame : frames)
+  for (const Frame& frame : frames) {
     decoded_stream += encode_frame(frame, encode_frame_header(frame));
+    RC_ASSERT(frame.payload_checksums == compute_chunk_checksums(frame.payload));
+  }
   RC_ASSERT(decoded_stream == stream);
 }
 
