@@ -27,3 +27,24 @@ The first file's rate depends mostly on whether the host has to back the virtual
 | But leaving BBR late | 4,696, 3,856 | 3.2, 6.3 |
 | But with checksums as a separate job | 3,703, 5,170 | 2.8, 6.4 |
 | But with `fallocate` on tmpfs | 3,155, 4,134 | 2.9, 6.7 |
+
+## What else was tried
+
+Three files in a row, one run each, not read back:
+
+| | MiB/s | Verdict |
+| --- | --- | --- |
+| The three changes | 4,718, 5,072, 5,097 | |
+| Reads of at most 256 KiB from a socket | 4,581, 5,272, 5,279 | Kept. With 128 KiB, the checksums took 0.17 s in place of 0.41 |
+| And a credit of 2 MiB | 3,939, 5,279, 5,295 | Saves memory, not time |
+| And a send window of 16 MiB | 4,320, 4,971, 5,263 | The same |
+| And that window with a splice pipe of 256 KiB | 4,378, 5,397, 5,469 | Too little for the [per-user limit on pipes](zero-copy-sends.md) |
+
+Wrong guess: that shorter queues would gain 20%, as they once had. Probably they had only hidden the waits for
+`fallocate`.
+
+## What remains
+
+A file takes about 9 s of CPU time. About 3.6 s are tmpfs allocating and filling pages, which fio pays too. The
+copies from the socket and through FUSE take 2 s. In one round, fio reached 8,200 MiB/s, CephFS 1,703 and a verified
+first file 4,040. So the target would need 83% of fio's rate, with three more copies than fio on the same cores.

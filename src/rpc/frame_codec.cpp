@@ -31,6 +31,7 @@ FrameDecoder::FrameDecoder(PayloadAllocator allocate_payload)
 
 std::array<std::span<char>, 2> FrameDecoder::get_receive_buffers() {
   LEASEFS_CHECK(staged_.empty());
+  if (missing_.size() > kMaxReceiveSize) return {missing_.first(kMaxReceiveSize), {}};
   return {missing_, std::span(staging_.get(), kStagingSize)};
 }
 

@@ -43,6 +43,8 @@ class FrameDecoder {
  private:
   enum class Stage { kHeader, kBody, kAllocation, kPayload };
   static constexpr size_t kStagingSize = 16 * kKiB;
+  // A longer read would evict its own first bytes from the core's cache before their checksums.
+  static constexpr size_t kMaxReceiveSize = 256 * kKiB;
 
   void expect_header();
   Status start_body();

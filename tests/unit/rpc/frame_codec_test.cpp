@@ -33,13 +33,13 @@ RC_GTEST_PROP(FrameCodecTest, DecodesAnySegmentationOfTheStream,
               (const std::vector<std::string>& bodies)) {
   std::string stream;
   for (const std::string& body : bodies) {
-    const std::string payload(*rc::gen::element<size_t>(0, 1, 5000, 40'000),
+    const std::string payload(*rc::gen::element<size_t>(0, 1, 5000, 40'000, 300'000),
                               static_cast<char>(body.size()));
     const Frame frame{FrameKind::kRequest, 7, stream.size(), body, {Buffer::copy_from(payload)}};
     stream += encode_frame(frame, encode_frame_header(frame));
   }
   const std::vector<Frame> frames =
-      decode_stream(stream, *rc::gen::element<size_t>(7, 24, 1000, 100'000)).value();
+      decode_stream(stream, *rc::gen::element<size_t>(7, 24, 1000, 100'000, 1'000'000)).value();
   std::string decoded_stream;
   for (const Frame& frame : frames) {
     decoded_stream += encode_frame(frame, encode_frame_header(frame));
