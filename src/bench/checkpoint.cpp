@@ -55,11 +55,16 @@ class CheckpointProgram {
  private:
   static Status write_checkpoint(const CheckpointFiles& files, const View& view,
                                  const StallPhases& phases) {
-    view.rank.begin_phase(phases.create);
+    // A rank that owns no file works only in the write phase, and is not woken for the others.
+    const auto begin_owner_phase = [&](const char* phase) {
+      view.rank.arrive_at_barrier(phase);
+      if (files.owns_files(view.rank)) view.rank.wait_for_barriers();
+    };
+    begin_owner_phase(phases.create);
     ASSIGN_OR_RETURN(const auto owned_handles, files.create_files(view));
     view.rank.begin_phase(phases.write);
     RETURN_IF_ERROR(files.write_bodies(view, owned_handles));
-    view.rank.begin_phase(phases.publish);
+    begin_owner_phase(phases.publish);
     RETURN_IF_ERROR(files.publish_files(view, owned_handles));
     view.rank.begin_phase(kUntimedPhase);
     return {};

@@ -45,6 +45,8 @@ class CheckpointFiles {
   [[nodiscard]] Status run_analysis_reads(const View& view) const;
   [[nodiscard]] Status remove_files(FileClient& client, uint32_t generation) const;
 
+  [[nodiscard]] bool owns_files(const Rank& rank) const { return rank.get_index() < files_.size(); }
+
  private:
   struct File {
     uint64_t size;

@@ -29,15 +29,15 @@ void Rank::arrive_at_barrier(const std::string& phase) {
   for (std::string& mismatch : std::exchange(mismatches_, {})) {
     arrival.add_mismatches(std::move(mismatch));
   }
-  worker_.add_arrival(arrival_count_++, arrival);
+  last_barrier_released_ = worker_.add_arrival(arrival_count_++, arrival);
 }
 
 void Rank::wait_for_barriers() const {
-  worker_.wait_for_release_count(arrival_count_);
+  last_barrier_released_.wait();
 }
 
 bool Rank::are_barriers_released() const {
-  return worker_.get_release_count() >= arrival_count_;
+  return last_barrier_released_.wait_for(0s) == std::future_status::ready;
 }
 
 void Rank::record_mismatch(std::string description) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <map>
 
 #include "bench/bench.pb.h"
@@ -71,6 +72,7 @@ class Rank {
   uint32_t index_;
   uint32_t connection_count_ = 0;
   uint64_t arrival_count_ = 0;
+  std::shared_future<void> last_barrier_released_;
   std::map<std::string, std::vector<double>> samples_;
   std::vector<std::string> mismatches_;
   std::unique_ptr<FileClient> client_;

@@ -43,18 +43,13 @@ std::shared_ptr<const FileContent> Worker::get_content(uint64_t generation) {
   return content;
 }
 
-void Worker::add_arrival(uint64_t barrier_index, const wire::Arrival& arrival) {
+std::shared_future<void> Worker::add_arrival(uint64_t barrier_index, const wire::Arrival& arrival) {
   const std::scoped_lock lock(mutex_);
   Barrier& barrier = barriers_[barrier_index];
   LEASEFS_CHECK(barrier.arrived_count == 0 || barrier.arrival.next_phase() == arrival.next_phase());
   barrier.arrival.MergeFrom(arrival);
   if (++barrier.arrived_count == options_.ranks.count) all_arrived_.notify_one();
-}
-
-void Worker::wait_for_release_count(uint64_t count) const {
-  for (uint32_t current = release_count_; current < count; current = release_count_) {
-    release_count_.wait(current);
-  }
+  return barrier.released;
 }
 
 void Worker::run_rank(uint32_t index, const RankProgram& program) {
@@ -67,20 +62,21 @@ void Worker::run_rank(uint32_t index, const RankProgram& program) {
 }
 
 void Worker::forward_barriers() {
-  for (bool is_last = false; !is_last;) {
+  bool is_last = false;
+  for (uint64_t barrier_index = 0; !is_last; ++barrier_index) {
     std::unique_lock lock(mutex_);
-    Barrier& barrier = barriers_[release_count_];
+    Barrier& barrier = barriers_[barrier_index];
     all_arrived_.wait(lock, [&] { return barrier.arrived_count == options_.ranks.count; });
     is_last = barrier.arrival.next_phase().empty();
     if (options_.role == Role::kWriter) add_resource_usage(barrier.arrival);
     const Status sent = parent_.send(barrier.arrival);
-    barriers_.erase(release_count_);
+    std::promise<void> promise = std::move(barrier.release);
+    barriers_.erase(barrier_index);
     lock.unlock();
 
     wire::Release release;
     if (!sent || !parent_.receive(release) || !release.error().empty()) std::_Exit(EXIT_FAILURE);
-    ++release_count_;
-    release_count_.notify_all();
+    promise.set_value();
   }
 }
 

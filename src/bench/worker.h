@@ -32,9 +32,8 @@ class Worker {
   // The following methods serve Rank and are thread-safe.
   Target& get_target() { return *target_; }
   std::shared_ptr<const FileContent> get_content(uint64_t generation);
-  void add_arrival(uint64_t barrier_index, const wire::Arrival& arrival);
-  [[nodiscard]] uint64_t get_release_count() const { return release_count_; }
-  void wait_for_release_count(uint64_t count) const;
+  // The result becomes ready when the barrier is released.
+  std::shared_future<void> add_arrival(uint64_t barrier_index, const wire::Arrival& arrival);
   void add_progress(uint64_t byte_count) {
     progress_.byte_count.fetch_add(byte_count, std::memory_order_relaxed);
   }
@@ -43,6 +42,8 @@ class Worker {
   struct Barrier {
     uint32_t arrived_count = 0;
     wire::Arrival arrival;
+    std::promise<void> release;
+    std::shared_future<void> released = release.get_future().share();
   };
 
   void run_rank(uint32_t index, const RankProgram& program);
@@ -62,7 +63,6 @@ class Worker {
   std::mutex mutex_;  // Guards `barriers_` and sends to `parent_`.
   std::condition_variable all_arrived_;
   std::map<uint64_t, Barrier> barriers_;
-  std::atomic<uint32_t> release_count_ = 0;
 };
 
 }  // namespace leasefs::bench
