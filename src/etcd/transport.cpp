@@ -4,6 +4,8 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <list>
 #include <thread>
 
@@ -76,6 +78,7 @@ class Transport::Implementation {
     runtime_.run_locked([this] {
       for (Call& call : calls_) call.context.TryCancel();
     });
+    sender_.join();
     queue_.Shutdown();
     thread_.join();
   }
@@ -87,11 +90,12 @@ class Transport::Implementation {
     call.on_reply = std::move(on_reply);
     call.context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
     call.context.AddMetadata("hasleader", "true");
-    grpc::Slice slice(request);
-    call.reader = stubs_[member_index].PrepareUnaryCall(&call.context, method,
-                                                        grpc::ByteBuffer(&slice, 1), &queue_);
-    call.reader->StartCall();
-    call.reader->Finish(&call.reply, &call.status, &call);
+    asio::post(sender_, [this, &call, member_index, method, slice = grpc::Slice(request)] {
+      call.reader = stubs_[member_index].PrepareUnaryCall(&call.context, method,
+                                                          grpc::ByteBuffer(&slice, 1), &queue_);
+      call.reader->StartCall();
+      call.reader->Finish(&call.reply, &call.status, &call);
+    });
   }
 
  private:
@@ -112,6 +116,8 @@ class Transport::Implementation {
   grpc::CompletionQueue queue_;
   std::vector<grpc::GenericStub> stubs_;
   std::list<Call> calls_;
+  // Starting a call encrypts and sends its request, which would hold up the runtime's mutex.
+  asio::thread_pool sender_{1};
   std::thread thread_;
 };
 
