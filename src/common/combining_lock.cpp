@@ -86,11 +86,6 @@ void CombiningLock::stop() {
   dedicated_thread_.join();
 }
 
-std::vector<Callback> CombiningLock::take_deferred() {
-  ++slice_number_;
-  return std::exchange(deferred_, {});
-}
-
 void CombiningLock::spin_while_locked() const {
   for (int count = 0; count < kSpinCount && is_locked_.load(std::memory_order_relaxed); ++count) {
     pause_processor();

@@ -51,8 +51,6 @@ class CombiningLock {
   // Called under the lock. Runs `callback` soon, after the lock is released unless sections are
   // queued. For wakeups and other system calls.
   void defer(Callback callback) { deferred_.push_back(std::move(callback)); }
-  // Called under the lock. Changes whenever the deferred callbacks are taken to be run.
-  [[nodiscard]] uint64_t get_slice_number() const { return slice_number_; }
   // Runs the queued sections and joins the dedicated thread. The lock remains usable.
   void stop();
   // Destroys the deferred callbacks. Returns false if there were none.
@@ -76,7 +74,7 @@ class CombiningLock {
     ThreadSignal* completion = nullptr;
   };
 
-  std::vector<Callback> take_deferred();
+  std::vector<Callback> take_deferred() { return std::exchange(deferred_, {}); }
   void spin_while_locked() const;
   // Returns true if the caller has acquired the lock. Otherwise queues `section` and, if it is
   // urgent or the queue is full, waits until it has run.
@@ -94,7 +92,6 @@ class CombiningLock {
   // Guarded by the lock.
   std::deque<QueuedSection> batch_;  // Taken from `queue_`.
   std::vector<Callback> deferred_;
-  uint64_t slice_number_ = 1;
   bool is_stopped_ = false;
 
   alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next five members.

@@ -1,7 +1,6 @@
 #include "common/real_runtime.h"
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -19,8 +18,6 @@ constexpr Duration kMinCoalescedDelay = 20ms;
 constexpr Duration kMaxTimerSlack = 10ms;
 // Due timers run for at most this long at a time, so that frames are sent and received in between.
 constexpr Duration kMaxTimerSectionDuration = 10ms;
-// The I/O threads start on a long burst of sends while it is still being produced.
-constexpr size_t kMaxIoBatchSize = 32;
 
 using TimerQueue = absl::btree_map<Runtime::TimerId, Callback>;
 
@@ -32,19 +29,6 @@ struct ParallelJob {
   Callback work;
   Callback on_done;
 };
-
-// The callbacks for one I/O thread. `callbacks` is valid only during the lock's slice
-// `slice_number`.
-struct IoBatch {
-  uint64_t slice_number = 0;
-  std::vector<Callback>* callbacks = nullptr;
-};
-
-void post_callbacks(asio::io_context& context, std::vector<Callback> callbacks) {
-  asio::post(context, [callbacks = std::move(callbacks)]() mutable {
-    for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
-  });
-}
 
 // An application thread inside run_task(). While it waits, it serves as a worker for parallel jobs.
 struct BlockedThread {
@@ -123,21 +107,6 @@ class RealRuntime::Implementation {
   }
 
   CombiningLock& get_lock() { return lock_; }
-
-  void post_to_io_thread(asio::io_context& context, Callback callback) {
-    IoBatch& batch = io_batches_[&context];
-    if (std::exchange(batch.slice_number, lock_.get_slice_number()) != lock_.get_slice_number()) {
-      auto callbacks = std::make_unique<std::vector<Callback>>();
-      batch.callbacks = callbacks.get();
-      lock_.defer([&context, callbacks = std::move(callbacks)]() mutable {
-        post_callbacks(context, std::move(*callbacks));
-      });
-    }
-    batch.callbacks->push_back(std::move(callback));
-    if (batch.callbacks->size() == kMaxIoBatchSize) {
-      post_callbacks(context, std::exchange(*batch.callbacks, {}));
-    }
-  }
 
   void block_on(Task<> task) {
     BlockedThread self;
@@ -261,7 +230,6 @@ class RealRuntime::Implementation {
   // Guarded by `lock_`, up to `blocked_tasks_`.
   std::deque<Callback> ready_;
   std::vector<ParallelJob> jobs_;
-  absl::flat_hash_map<asio::io_context*, IoBatch> io_batches_;
   std::array<TimerQueue, 2> timers_;  // By TimerPriority.
   uint64_t next_timer_number_ = 0;
   LocalTime armed_time_ = LocalTime::max();
@@ -334,8 +302,8 @@ asio::io_context& RealRuntime::start_reserved_io_thread() {
   return implementation_->start_reserved_io_thread();
 }
 
-void RealRuntime::post_to_io_thread(asio::io_context& context, Callback callback) {
-  implementation_->post_to_io_thread(context, std::move(callback));
+void RealRuntime::defer_wakeup(Callback callback) {
+  implementation_->get_lock().defer(std::move(callback));
 }
 
 void RealRuntime::block_on(Task<> task) {

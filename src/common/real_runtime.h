@@ -31,9 +31,8 @@ class RealRuntime final : public Runtime {
   void post_parallel(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback, TimerPriority priority) override;
   void cancel_timer(TimerId id) override;
-  // Runs `callback` on the thread of `context`, outside the mutex. The callbacks of one burst share
-  // one wakeup.
-  void post_to_io_thread(asio::io_context& context, Callback callback);
+  // Runs `callback` soon, if possible after the mutex is released. It must not use the runtime.
+  void defer_wakeup(Callback callback);
   // Starts an I/O thread that select_io_context() never returns.
   asio::io_context& start_reserved_io_thread();
 

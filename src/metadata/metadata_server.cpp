@@ -43,6 +43,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   Status listen(rpc::Network& network) {
     // A heartbeat that waited behind thousands of clients would make its server count as down.
     network.enable_priorities();
+    network.enable_arrival_times();
     RETURN_IF_ERROR(server_.listen(network, options_.listen_address));
     return {};
   }

@@ -30,6 +30,7 @@ ChannelPointer Channel::create(Runtime& runtime, std::unique_ptr<Connection> con
                       Frame frame) { self->shared_from_this()->receive_frame(std::move(frame)); },
       .on_close = [self = channel.get()](
                       Error error) { self->shared_from_this()->fail_channel(std::move(error)); },
+      .receiver_memory = std::as_bytes(std::span(channel.get(), 1)),
   });
   return channel;
 }

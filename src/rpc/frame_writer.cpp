@@ -69,8 +69,8 @@ FrameWriter::~FrameWriter() {
   }
 }
 
-void FrameWriter::set_frames(std::vector<Frame> frames) {
-  frames_ = std::move(frames);
+void FrameWriter::set_frames(std::vector<Frame>&& frames) {
+  frames_.swap(frames);
   headers_.clear();
   headers_.reserve(frames_.size());
   vectors_.clear();

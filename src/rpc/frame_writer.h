@@ -22,8 +22,8 @@ class FrameWriter {
   FrameWriter(const FrameWriter&) = delete;
   ~FrameWriter();
 
-  // Replaces the previous frames, which must be completely written.
-  void set_frames(std::vector<Frame> frames);
+  // The previous frames must be completely written. Leaves `frames` empty, with their capacity.
+  void set_frames(std::vector<Frame>&& frames);
   // Returns true if all frames are written, and false if `socket` is full.
   Result<bool> write_frames(int socket);
   // To be called when the reply to `call_id` has arrived.

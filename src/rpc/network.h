@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "common/buffer.h"
@@ -52,7 +53,8 @@ class Connection {
  public:
   struct Callbacks {
     std::function<void(Frame)> on_frame;
-    std::function<void(Error)> on_close;  // Invoked at most once, and last.
+    std::function<void(Error)> on_close;         // Invoked at most once, and last.
+    std::span<const std::byte> receiver_memory;  // What `on_frame` reads first; a prefetch hint.
   };
 
   virtual ~Connection() = default;
@@ -89,9 +91,10 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    AcceptCallback on_accept) = 0;
   // Lets the frames of connect_with_priority() and of accepted peers with Role::kServer overtake a
-  // backlog of other work, and gives the frames of all accepted peers arrival times. Must be called
-  // at most once, before any connection or Listener exists.
+  // backlog of other work. Must be called at most once, before any connection or Listener exists.
   virtual void enable_priorities() {}
+  // Gives the frames of accepted peers arrival times. Must be called before any Listener exists.
+  virtual void enable_arrival_times() {}
 };
 
 }  // namespace leasefs::rpc

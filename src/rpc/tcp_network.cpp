@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 
 #include "rpc/address.h"
+#include "rpc/send_queue.h"
 #include "rpc/tcp_stream.h"
 
 namespace leasefs::rpc {
@@ -21,15 +22,23 @@ constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somax
 
 class TcpConnection final : public Connection {
  public:
-  explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
-  ~TcpConnection() override { stream_->detach(); }
+  explicit TcpConnection(std::shared_ptr<TcpStream> stream)
+      : stream_(std::move(stream)),
+        runtime_(stream_->get_runtime()),
+        send_queue_(asio::use_service<SendQueue>(stream_->get_io_context())) {}
+  ~TcpConnection() override {
+    stream_->end_callbacks();
+    send_queue_.add_close(runtime_, std::move(stream_));
+  }
 
   void start(Callbacks callbacks) override { stream_->set_callbacks(std::move(callbacks)); }
-  void send(Frame frame) override { stream_->send_frame(std::move(frame)); }
+  void send(Frame frame) override { send_queue_.add_frame(runtime_, *stream_, std::move(frame)); }
   [[nodiscard]] const Peer& get_peer() const override { return stream_->get_peer(); }
 
  private:
   std::shared_ptr<TcpStream> stream_;
+  RealRuntime& runtime_;
+  SendQueue& send_queue_;
 };
 
 // Accepts on one I/O thread and spreads the sockets over all of them.
@@ -161,6 +170,8 @@ class TcpNetwork final : public Network {
       return make_error(ErrorCode::kIo, "cannot listen on {}: {}", address, error.what());
     }
   }
+
+  void enable_arrival_times() override { environment_->has_accepted_arrival_times = true; }
 
   void enable_priorities() override {
     environment_->priority_context = &environment_->runtime.start_reserved_io_thread();

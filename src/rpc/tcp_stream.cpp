@@ -50,6 +50,7 @@ std::string format_endpoint(const tcp::endpoint& endpoint) {
 TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::socket socket)
     : environment_(std::move(environment)),
       io_context_(socket.get_executor().target<asio::io_context::executor_type>()->context()),
+      receive_queue_(asio::use_service<ReceiveQueue>(io_context_)),
       socket_(std::move(socket)),
       stall_timer_(socket_.get_executor()),
       decoder_(std::bind_front(&TcpStream::allocate_payload, this)) {}
@@ -77,13 +78,6 @@ void TcpStream::post_to_io_thread(Function function) {
 }
 
 template <void (TcpStream::*method)()>
-void TcpStream::defer_to_io_thread() {
-  environment_->runtime.post_to_io_thread(io_context_, [self = shared_from_this()] {
-    if (!self->is_closed_) (self.get()->*method)();
-  });
-}
-
-template <void (TcpStream::*method)()>
 void TcpStream::call_when_ready(tcp::socket::wait_type type) {
   socket_.async_wait(type, [self = shared_from_this()](std::error_code /*error*/) {
     if (!self->is_closed_) (self.get()->*method)();
@@ -91,11 +85,7 @@ void TcpStream::call_when_ready(tcp::socket::wait_type type) {
 }
 
 void TcpStream::submit_callback(Callback callback) {
-  if (&io_context_ == environment_->priority_context) {
-    environment_->runtime.submit_priority_callback(std::move(callback));
-  } else {
-    environment_->runtime.submit_callback(std::move(callback));
-  }
+  receive_queue_.submit_callback(*environment_, std::move(callback));
 }
 
 void TcpStream::start_as_client(const std::string& address, bool has_arrival_times) {
@@ -199,7 +189,7 @@ void TcpStream::move_to_priority_thread() {
 }
 
 void TcpStream::finish_accept() {
-  has_arrival_times_ = environment_->priority_context != nullptr;
+  has_arrival_times_ = environment_->has_accepted_arrival_times;
   submit_callback(
       [self = shared_from_this()] { std::exchange(self->on_authenticated_, nullptr)(self); });
   start_transfer();
@@ -300,11 +290,7 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
       frame.arrival_time = arrival_time;
       if (frame.kind != FrameKind::kRequest) writer_.release_payload(frame.call_id);
     }
-    submit_callback([self = shared_from_this(), frames = std::move(received_frames_)]() mutable {
-      for (Frame& frame : frames) {
-        if (!self->is_detached_) self->callbacks_.on_frame(std::move(frame));
-      }
-    });
+    receive_queue_.submit_frames(*environment_, *this, received_frames_);
     received_frames_.clear();
   }
   if (!status) {
@@ -328,31 +314,27 @@ std::optional<Buffer> TcpStream::allocate_payload(const FrameHeader& header) {
       });
 }
 
-void TcpStream::send_frame(Frame frame) {
-  const std::lock_guard lock(queue_mutex_);
+void TcpStream::queue_frame(Frame frame) {
+  if (is_closed_) return;
   if (frame.kind != FrameKind::kRequest) {
     queued_reply_bytes_ += sizeof(Frame) + frame.body.size() + get_total_size(frame.payload);
   }
   if (queued_reply_bytes_ > kMaxQueuedReplyBytes) {
-    return post_to_io_thread([this] {
-      close_with_error(ErrorCode::kDisconnected, "the peer does not read its replies");
-    });
+    return close_with_error(ErrorCode::kDisconnected, "the peer does not read its replies");
   }
   queued_frames_.push_back(std::move(frame));
-  if (!std::exchange(is_flushing_, true)) defer_to_io_thread<&TcpStream::flush_frames>();
+}
+
+void TcpStream::start_flush() {
+  if (!is_closed_ && !queued_frames_.empty() && !std::exchange(is_flushing_, true)) flush_frames();
 }
 
 void TcpStream::flush_frames() {
-  std::vector<Frame> frames;
-  {
-    const std::lock_guard lock(queue_mutex_);
-    std::swap(frames, queued_frames_);
-    queued_reply_bytes_ = 0;
-  }
-  for (const Frame& frame : frames) {
+  queued_reply_bytes_ = 0;
+  for (const Frame& frame : queued_frames_) {
     if (frame.departure_time) *frame.departure_time = environment_->runtime.get_time();
   }
-  writer_.set_frames(std::move(frames));
+  writer_.set_frames(std::move(queued_frames_));
   write_frames();
 }
 
@@ -360,14 +342,8 @@ void TcpStream::write_frames() {
   const Result<bool> is_complete = writer_.write_frames(socket_.native_handle());
   if (!is_complete) return close_with_error(ErrorCode::kDisconnected, is_complete.error().message);
   if (!*is_complete) return call_when_ready<&TcpStream::write_frames>(tcp::socket::wait_write);
-  const std::lock_guard lock(queue_mutex_);
   is_flushing_ = !queued_frames_.empty();
   if (is_flushing_) post_to_io_thread([this] { flush_frames(); });
-}
-
-void TcpStream::detach() {
-  is_detached_ = true;
-  defer_to_io_thread<&TcpStream::close_socket>();
 }
 
 void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {

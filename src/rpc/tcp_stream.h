@@ -4,12 +4,14 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "common/prefetch.h"
 #include "common/real_runtime.h"
 #include "rpc/arrival_clock.h"
 #include "rpc/frame_codec.h"
 #include "rpc/frame_writer.h"
 #include "rpc/handshake.h"
 #include "rpc/receive_budget.h"
+#include "rpc/receive_queue.h"
 
 namespace leasefs::rpc {
 
@@ -22,6 +24,7 @@ struct TcpEnvironment {
   std::shared_ptr<WallClockMonitor> wall_clock = std::make_shared<WallClockMonitor>();
   // If set, serves the connections with priority. Other I/O threads block on a full queue.
   asio::io_context* priority_context = nullptr;
+  bool has_accepted_arrival_times = false;
 };
 
 // Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
@@ -31,21 +34,34 @@ void replace_rate_based_congestion_control(int descriptor);
 
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
 
-// Public methods are called under the runtime's mutex. Socket operations run outside it, always on
-// the I/O thread that owns the socket.
+// Socket operations run outside the runtime's mutex, always on the I/O thread that owns the socket.
 class TcpStream : public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(std::shared_ptr<const TcpEnvironment> environment, asio::ip::tcp::socket socket);
 
-  // Each may also be called outside the mutex. `on_authenticated` runs under it.
+  // Each may be called on any thread. `on_authenticated` runs under the mutex.
   void start_as_client(const std::string& address, bool has_arrival_times);
   void start_as_server(std::function<void(std::shared_ptr<TcpStream>)> on_authenticated);
 
+  // Called under the mutex.
   void set_callbacks(Connection::Callbacks callbacks) { callbacks_ = std::move(callbacks); }
-  void send_frame(Frame frame);
-  // Ends the callbacks and closes the socket.
-  void detach();
+  void end_callbacks() { is_detached_ = true; }
+  void deliver_frame(Frame frame) const {
+    if (!is_detached_) callbacks_.on_frame(std::move(frame));
+  }
+  void prefetch_callbacks() const {
+    __builtin_prefetch(this, 1);  // The reference count is next to it.
+    prefetch_object(callbacks_);
+  }
+  void prefetch_receiver() const { prefetch_memory(callbacks_.receiver_memory); }
   [[nodiscard]] const Peer& get_peer() const { return peer_; }
+  [[nodiscard]] RealRuntime& get_runtime() const { return environment_->runtime; }
+  [[nodiscard]] asio::io_context& get_io_context() const { return io_context_; }
+
+  // Called on the I/O thread.
+  void queue_frame(Frame frame);
+  void start_flush();
+  void close_socket();
 
  private:
   // Returns a completion handler that closes the stream on an error and otherwise calls `next`.
@@ -53,9 +69,6 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   auto continue_with(Next next);
   template <typename Function>
   void post_to_io_thread(Function function);
-  // Under the mutex: wakes the I/O thread later, once for all frames of a burst.
-  template <void (TcpStream::*method)()>
-  void defer_to_io_thread();
   // `method` learns of an error from its own system call.
   template <void (TcpStream::*method)()>
   void call_when_ready(asio::ip::tcp::socket::wait_type type);
@@ -83,20 +96,15 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void flush_frames();
   void write_frames();
   void close_with_error(ErrorCode code, const std::string& cause);
-  void close_socket();
 
   const std::shared_ptr<const TcpEnvironment> environment_;
   asio::io_context& io_context_;
+  ReceiveQueue& receive_queue_;
   Peer peer_;
 
   // Guarded by the runtime's mutex.
   Connection::Callbacks callbacks_;
   bool is_detached_ = false;
-
-  std::mutex queue_mutex_;
-  std::vector<Frame> queued_frames_;
-  size_t queued_reply_bytes_ = 0;
-  bool is_flushing_ = true;  // Also during the handshake.
 
   // Used only by the I/O thread.
   asio::ip::tcp::socket socket_;
@@ -114,6 +122,9 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   ClockReading last_read_clocks_{};  // Only with arrival times.
   std::optional<Buffer> granted_payload_;
   std::vector<Frame> received_frames_;
+  std::vector<Frame> queued_frames_;
+  size_t queued_reply_bytes_ = 0;
+  bool is_flushing_ = true;  // Also during the handshake.
   FrameWriter writer_;
 };
 

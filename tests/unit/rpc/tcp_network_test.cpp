@@ -28,6 +28,7 @@ class TcpNetworkTest : public testing::Test {
       dispatcher.add_handler(Role::kClient, this, &TcpNetworkTest::reply_with_term<pb::Locate>);
       dispatcher.add_handler(Role::kClient, this, &TcpNetworkTest::reply_with_term<pb::Probe>);
       server_network->enable_priorities();
+      server_network->enable_arrival_times();
       server.emplace(runtime, dispatcher);
       address = server->listen(*server_network, "127.0.0.1:0").value();
     });
