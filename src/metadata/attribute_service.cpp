@@ -64,15 +64,20 @@ Status check_extended_change(const Inode& inode, const pb::SetExtendedAttribute:
 Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
                                                            const pb::Stat::Request& request) {
   const PendingChanges* changes = term_.find_pending_changes();
-  const bool is_durable = changes != nullptr && changes->is_location_durable(request.location());
-  auto result = resolve_inode(term_.state, caller.credentials, request.location())
-                    .map([&](const Inode* inode) {
-                      pb::Stat::Reply reply;
-                      *reply.mutable_attributes() = is_durable
-                                                        ? changes->encode_durable_attributes(*inode)
-                                                        : encode_attributes(term_.state, *inode);
-                      return reply;
-                    });
+  size_t step_count = 0;
+  bool is_durable = false;  // Also without any step: the removal of the base may be pending.
+  const auto check_step = [&](const ResolvedPath& step) {
+    is_durable =
+        (step_count++ == 0 || is_durable) && changes != nullptr && changes->is_step_durable(step);
+  };
+  auto result =
+      resolve_inode(term_.state, caller.credentials, request.location(), std::ref(check_step))
+          .map([&](const Inode* inode) {
+            pb::Stat::Reply reply;
+            *reply.mutable_attributes() = is_durable ? changes->encode_durable_attributes(*inode)
+                                                     : encode_attributes(term_.state, *inode);
+            return reply;
+          });
   if (!is_durable) co_await term_.wait_until_durable();
   co_return result;
 }

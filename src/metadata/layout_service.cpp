@@ -88,7 +88,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
-                                                         request.location(), follow_symlink));
+                                                         request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file,
                         check_existing_file(term_.state, caller.credentials, request, path));

@@ -21,16 +21,19 @@ std::string_view take_component(std::string_view& path) {
 
 class PathResolver {
  public:
-  PathResolver(const State& state, const pb::Credentials& credentials)
-      : state_(state), credentials_(credentials) {}
+  PathResolver(const State& state, const pb::Credentials& credentials,
+               const StepVisitor& visit_step)
+      : state_(state), credentials_(credentials), visit_step_(visit_step) {}
 
   Result<ResolvedPath> resolve(const Inode& base, std::string_view path, bool follow_symlink) {
     const bool has_trailing_slash = path.ends_with('/');
     ResolvedPath result{.inode = path.starts_with('/') ? state_.find_inode(kRootId) : &base};
+    if (visit_step_) visit_step_(result);
     while (!path.empty()) {
       const std::string_view name = take_component(path);
       if (name.empty()) break;
       ASSIGN_OR_RETURN(result, look_up_name(result, name));
+      if (visit_step_) visit_step_(result);
       const bool is_followed = follow_symlink || !path.empty();
       if (is_followed && result.inode != nullptr && result.inode->is_symlink()) {
         ASSIGN_OR_RETURN(result, follow_link(result));
@@ -83,13 +86,15 @@ class PathResolver {
 
   const State& state_;
   const pb::Credentials& credentials_;
+  const StepVisitor& visit_step_;
   int symlink_count_ = 0;
 };
 
 }  // namespace
 
 Result<ResolvedPath> resolve_path(const State& state, const pb::Credentials& credentials,
-                                  const pb::Location& location, bool follow_symlink) {
+                                  const pb::Location& location, bool follow_symlink,
+                                  const StepVisitor& visit_step) {
   const std::string& path = location.path();
   if (path.size() > kMaxPathLength) {
     return make_error(ErrorCode::kNameTooLong, "the path has {} bytes; the limit is {}",
@@ -102,21 +107,23 @@ Result<ResolvedPath> resolve_path(const State& state, const pb::Credentials& cre
   if (base == nullptr) {
     return make_error(ErrorCode::kStaleFile, "inode {} no longer exists", location.base_id());
   }
-  return PathResolver(state, credentials).resolve(*base, path, follow_symlink);
+  return PathResolver(state, credentials, visit_step).resolve(*base, path, follow_symlink);
 }
 
 Result<ResolvedPath> resolve_existing_path(const State& state, const pb::Credentials& credentials,
-                                           const pb::Location& location, bool follow_symlink) {
-  ASSIGN_OR_RETURN(ResolvedPath path, resolve_path(state, credentials, location, follow_symlink));
+                                           const pb::Location& location, bool follow_symlink,
+                                           const StepVisitor& visit_step) {
+  ASSIGN_OR_RETURN(ResolvedPath path,
+                   resolve_path(state, credentials, location, follow_symlink, visit_step));
   RETURN_IF_ERROR(PathResolver::check_existence(path));
   return path;
 }
 
 Result<const Inode*> resolve_inode(const State& state, const pb::Credentials& credentials,
-                                   const pb::Location& location) {
+                                   const pb::Location& location, const StepVisitor& visit_step) {
   const bool follow_symlink = location.follow_symlink() || location.path().ends_with('/');
   ASSIGN_OR_RETURN(const ResolvedPath path,
-                   resolve_existing_path(state, credentials, location, follow_symlink));
+                   resolve_existing_path(state, credentials, location, follow_symlink, visit_step));
   return path.inode;
 }
 

@@ -1,7 +1,5 @@
 #include "metadata/pending_changes.h"
 
-#include <absl/strings/str_split.h>
-
 namespace leasefs::metadata {
 namespace {
 
@@ -40,23 +38,14 @@ void PendingChanges::remove_oldest_record() {
   records_.pop_front();
 }
 
-bool PendingChanges::is_location_durable(const pb::Location& location) const {
-  const auto find_durable_inode = [this](FileId file_id) -> const Inode* {
-    const Inode* inode = state_.find_inode(file_id);
-    return inode == nullptr || inode->is_symlink() || inode_counts_.contains(file_id) ? nullptr
-                                                                                      : inode;
-  };
-  const Inode* inode = find_durable_inode(location.base_id() == 0 ? kRootId : location.base_id());
-  if (inode != nullptr && location.path().starts_with('/')) inode = find_durable_inode(kRootId);
-  for (const auto name : absl::StrSplit(location.path(), '/', absl::SkipEmpty())) {
-    if (inode == nullptr || name == "." || name == "..") return false;
-    const EntryKey entry(inode->get_id(), name);
-    if (entry_counts_.contains(entry)) return false;
-    const FileId* file_id = find_value(inode->entries, entry.second);
-    if (file_id == nullptr) return true;
-    inode = find_durable_inode(*file_id);
+bool PendingChanges::is_step_durable(const ResolvedPath& step) const {
+  if (step.name == "." || step.name == "..") return false;
+  if (step.directory != nullptr &&
+      entry_counts_.contains(EntryKey(step.directory->get_id(), step.name))) {
+    return false;
   }
-  return inode != nullptr;
+  return step.inode == nullptr ||
+         (!step.inode->is_symlink() && !inode_counts_.contains(step.inode->get_id()));
 }
 
 pb::Attributes PendingChanges::encode_durable_attributes(const Inode& inode) const {

@@ -2,7 +2,7 @@
 // STAT that depends on none of them need not wait for the journal. See journal/fuse-mount.md.
 #pragma once
 
-#include "metadata/state.h"
+#include "metadata/path_resolution.h"
 
 namespace leasefs::metadata {
 
@@ -16,10 +16,10 @@ class PendingChanges {
   // Call it when that record is durable, before anything that depends on it is revealed.
   void remove_oldest_record();
 
-  // True if no pending record affects how `location` resolves, or the attributes of its inode other
+  // True if no pending record affects the entry of `step`, or the attributes of its inode other
   // than through the entries of a directory. False for symbolic links, "." and "..".
-  [[nodiscard]] bool is_location_durable(const pb::Location& location) const;
-  // For the inode of such a location. Leaves out the effects of pending entries on a directory.
+  [[nodiscard]] bool is_step_durable(const ResolvedPath& step) const;
+  // For the inode of such a step. Leaves out the effects of pending entries on a directory.
   [[nodiscard]] pb::Attributes encode_durable_attributes(const Inode& inode) const;
 
  private:
