@@ -281,6 +281,7 @@ Task<Status> Writer::commit_open_transaction(bool close) {
 
   send_partial_batches();
   // A checkpoint closes its files in a row, and would wait for the disks once per file.
+  // select_file() has sealed neither the last file nor those between which the program alternates.
   if (close) buffer_.seal_older_batches(0s);
   committing_ = std::exchange(open_, std::make_shared<Transaction>());
   open_->number = committing_->number + 1;
