@@ -74,6 +74,8 @@ Result<bool> Node::start_process() const {
   command.insert(command.begin(), system::get_program_path());
   command.insert(command.end(), {"--config", get_config_path()});
   ASSIGN_OR_RETURN(pid_t pid, system::start_daemon(command, directory_ / "log"));
+  // Every client waits for one thread of this process. See journal/fixed-cost.md.
+  if (kind_ == NodeKind::kMetadataServer) system::raise_daemon_priority(pid);
   constexpr auto kCached = system::Durability::kCached;
   Status status = system::replace_file(directory_ / "process",
                                        identify_process(pid, directory_).value_or(""), kCached);

@@ -4,10 +4,12 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 namespace leasefs::system {
 namespace {
@@ -86,6 +88,13 @@ Result<pid_t> start_daemon(const std::vector<std::string>& command,
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return make_system_error(error_number, "cannot run " + command[0]);
   return pid;
+}
+
+void raise_daemon_priority(pid_t pid) {
+  constexpr int kNiceValue = -10;
+  setpriority(PRIO_PROCESS, pid, kNiceValue);
+  // If the kernel groups processes by session, only the group's value counts. See sched(7).
+  std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << kNiceValue;
 }
 
 Status replace_process(const std::vector<std::string>& command) {

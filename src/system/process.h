@@ -30,6 +30,10 @@ class ChildProcess {
 Result<pid_t> start_daemon(const std::vector<std::string>& command,
                            const std::filesystem::path& log_path);
 
+// Gives a daemon that has just been started about ten times the default share of a busy processor.
+// Has no effect without the privilege to lower nice values.
+void raise_daemon_priority(pid_t pid);
+
 // Returns only on an error.
 Status replace_process(const std::vector<std::string>& command);
 
