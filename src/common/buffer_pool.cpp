@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kHugePageSize = 2 * kMiB;
 // Smaller blocks are few, and a huge page for each of their classes would inflate idle processes.
 constexpr size_t kMinHugePageBlockSize = 48 * kKiB;
+// Clearing a huge page for a few such blocks costs more than it saves. See journal/fixed-cost.md.
+constexpr size_t kMinFirstHugePageBlockSize = 768 * kKiB;
 constexpr size_t kMaxIdleBytes = 128 * kMiB;
 
 // The classes are 1 and 1.5 times each power of two.
@@ -62,7 +64,8 @@ class BufferPool {
   PooledBlock allocate_block(size_t block_size) {
     std::unique_lock lock(mutex_);
     SizeClass& size_class = classes_[block_size];
-    if (size_class.available.empty()) size_class.available.push_back(create_slab(block_size));
+    if (size_class.available.empty())
+      size_class.available.push_back(create_slab(block_size, size_class.full.empty()));
     const auto slab = size_class.available.begin();
     char* block = slab->free_blocks.back();
     slab->free_blocks.pop_back();
@@ -94,8 +97,9 @@ class BufferPool {
     std::list<Slab> full;
   };
 
-  Slab create_slab(size_t block_size) {
-    const bool uses_huge_pages = block_size >= kMinHugePageBlockSize;
+  Slab create_slab(size_t block_size, bool is_first_of_class) {
+    const bool uses_huge_pages =
+        block_size >= (is_first_of_class ? kMinFirstHugePageBlockSize : kMinHugePageBlockSize);
     Slab slab{.size = uses_huge_pages ? round_up(block_size, kHugePageSize) : kHugePageSize / 4,
               .block_size = block_size};
     if (auto& idle = idle_slabs_[slab.size]; !idle.empty()) {
