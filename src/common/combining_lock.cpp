@@ -87,6 +87,7 @@ void CombiningLock::stop() {
 }
 
 void CombiningLock::spin_while_locked() const {
+  if (is_handed_over_.load(std::memory_order_relaxed)) return;
   for (int count = 0; count < kSpinCount && is_locked_.load(std::memory_order_relaxed); ++count) {
     pause_processor();
   }
@@ -118,7 +119,9 @@ bool CombiningLock::acquire_or_enqueue(Callback& section, Priority priority) {
 void CombiningLock::run_as_holder(Callback section) {
   run_section({std::move(section)});
   while (!run_slice()) {
-    if (!is_stopped_) return handover_.notify();
+    if (is_stopped_) continue;
+    is_handed_over_.store(true, std::memory_order_relaxed);
+    return handover_.notify();
   }
 }
 
@@ -151,6 +154,7 @@ bool CombiningLock::run_slice() {
       is_released = batch_.empty() && overtaking_sections.empty();
       if (is_released) {
         deferred = take_deferred();
+        is_handed_over_.store(false, std::memory_order_relaxed);
         is_locked_.store(false, std::memory_order_relaxed);
         break;
       }

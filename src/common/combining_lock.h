@@ -101,6 +101,7 @@ class CombiningLock {
   alignas(64) std::atomic<bool> is_locked_ = false;
   std::atomic<bool> has_overtaking_section_ = false;
 
+  std::atomic<bool> is_handed_over_ = false;  // The load is sustained, so spinning is futile.
   ThreadSignal handover_;
   std::atomic<bool> should_exit_ = false;
   std::thread dedicated_thread_;
