@@ -50,10 +50,11 @@ Task<> StampClock::wait_until_passed(Stamp stamp) {
 }
 
 void StampClock::account_for_wait(LocalTime now, Duration delay) {
-  const Duration age = now - probe_request_time_;
+  const Duration drift = get_max_drift(now - link_.get_last_sample_time());
   // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.
-  avoidable_wait_ += std::min(delay, 2 * get_max_drift(age) + delay / 8);
-  if (avoidable_wait_ < kAvoidableWaitPerProbe || age < probe_interval_) return;
+  avoidable_wait_ += std::min(delay, 2 * drift + delay / 8);
+  if (avoidable_wait_ < kAvoidableWaitPerProbe || now - probe_request_time_ < probe_interval_)
+    return;
   link_.request_probe(probe_interval_ / 2);
   probe_request_time_ = now;
   avoidable_wait_ = 0s;

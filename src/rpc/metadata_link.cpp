@@ -229,6 +229,7 @@ Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
     const LocalTime sent =
         std::min(*departure_time + residence - get_max_drift(residence), received);
     clock_.add_sample(response.reply.term(), response.reply.time(), sent, received);
+    last_sample_time_ = received;
     const Duration transit = received - sent;
     const bool was_server_asleep = 2 * residence > transit && residence < kMaxWakeupDelay;
     if (!was_server_asleep || transit < kTightTransitTime || probe_count == kMaxProbesInRow) {

@@ -45,6 +45,7 @@ class MetadataLink {
   // The latest term heard of; 0 before the first connection.
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] const ClusterClock& get_clock() const { return clock_; }
+  [[nodiscard]] LocalTime get_last_sample_time() const { return last_sample_time_; }
   // Starts a clock probe unless one is running or the last one started less than `max_age` ago.
   void request_probe(Duration max_age);
   // Closes the channel, so that on_connect runs again on a new one.
@@ -85,6 +86,7 @@ class MetadataLink {
   std::optional<Candidate> candidate_;
   std::map<std::string, Error> connect_errors_;
   LocalTime last_probe_time_;
+  LocalTime last_sample_time_;
   ChannelPointer probed_channel_;  // Set while a probe is running.
   std::set<std::string> searched_addresses_;
   LocalTime search_end_time_;
