@@ -6,7 +6,9 @@ namespace {
 // A probe is requested once it might have saved this much waiting.
 constexpr Duration kAvoidableWaitPerProbe = 1ms;
 // The first probes of a writer follow each other quickly, to find a short round trip. After that,
-// this interval keeps 4,000 busy clients at 20,000 probes per second, for 20 us of drift per wait.
+// up to 4,000 busy clients together request 20,000 per second. Drift adds 1/10,000 of the interval
+// to the mean wait.
+constexpr Duration kProbeIntervalPerClient = 50us;
 constexpr Duration kMaxProbeInterval = 200ms;
 
 }  // namespace
@@ -59,6 +61,9 @@ void StampClock::account_for_wait(LocalTime now, Duration delay) {
   probe_request_time_ = now;
   avoidable_wait_ = 0s;
   probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  if (const uint32_t client_count = link_.get_client_count(); client_count > 0) {
+    probe_interval_ = std::min(probe_interval_, client_count * kProbeIntervalPerClient);
+  }
 }
 
 }  // namespace leasefs::client

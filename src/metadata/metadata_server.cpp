@@ -96,6 +96,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     if (!service_) co_return make_standby_error();
     pb::Probe::Reply reply;
     reply.set_term(service_->get_term().number);
+    reply.set_client_count(state_.clients.size());
     reply.set_residence_ns((runtime_.get_time() - call.channel->get_last_arrival_time()).count());
     reply.set_time(service_->get_term().get_time());
     if (reply.time() > state_.settings.time_ceiling()) {

@@ -230,6 +230,7 @@ Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
         std::min(*departure_time + residence - get_max_drift(residence), received);
     clock_.add_sample(response.reply.term(), response.reply.time(), sent, received);
     last_sample_time_ = received;
+    client_count_ = response.reply.client_count();
     const Duration transit = received - sent;
     const bool was_server_asleep = 2 * residence > transit && residence < kMaxWakeupDelay;
     if (!was_server_asleep || transit < kTightTransitTime || probe_count == kMaxProbesInRow) {

@@ -46,6 +46,8 @@ class MetadataLink {
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] const ClusterClock& get_clock() const { return clock_; }
   [[nodiscard]] LocalTime get_last_sample_time() const { return last_sample_time_; }
+  // Of the cluster, at the last probe; 0 if unknown.
+  [[nodiscard]] uint32_t get_client_count() const { return client_count_; }
   // Starts a clock probe unless one is running or the last one started less than `max_age` ago.
   void request_probe(Duration max_age);
   // Closes the channel, so that on_connect runs again on a new one.
@@ -81,6 +83,7 @@ class MetadataLink {
   Options options_;
   ClusterClock clock_;
   uint64_t term_ = 0;
+  uint32_t client_count_ = 0;
   ChannelPointer channel_;
   bool is_established_ = false;
   std::optional<Candidate> candidate_;
