@@ -21,6 +21,8 @@ namespace {
 constexpr uint64_t kDefaultThreshold = 4 * kMiB;
 // Once the process has its lease, a delegation costs only an open and a close.
 constexpr uint64_t kThresholdDivisorWithLease = 16;
+// An fsync() through FUSE blocks the other writers of the machine, so it counts as traffic too.
+constexpr uint64_t kSyncsPerThreshold = 8;
 constexpr const char* kThresholdVariable = "LEASEFS_PRELOAD_THRESHOLD";
 constexpr size_t kMaxCallSize = 0x7ffff000;  // The kernel shortens longer calls.
 
@@ -139,12 +141,14 @@ bool validate_transfer(Transfer& transfer, int access_mode) {
          static_cast<uint64_t>(transfer.offset.value_or(0)) < kMaxFileSize - kMaxCallSize;
 }
 
+uint64_t get_threshold() {
+  static const uint64_t first_threshold = read_threshold();
+  return first_threshold / (started_table == nullptr ? 1 : kThresholdDivisorWithLease);
+}
+
 // Counts `transfer`, and returns true if its file should get a delegation now.
 bool count_traffic(const Transfer& transfer, const FileKey& key) {
-  static const uint64_t first_threshold = read_threshold();
-  const uint64_t threshold =
-      first_threshold / (started_table == nullptr ? 1 : kThresholdDivisorWithLease);
-  return traffic_counters.add_call(key.inode, transfer.byte_count, threshold) &&
+  return traffic_counters.add_call(key.inode, transfer.byte_count, get_threshold()) &&
          is_on_fuse(transfer.descriptor);
 }
 
@@ -204,6 +208,7 @@ void prepare_sync(int descriptor) {
   LibraryScope scope;
   const std::optional<FileKey> key = scope.is_nested() ? std::nullopt : identify_file(descriptor);
   if (!key || key->access_mode == O_RDONLY) return;
+  traffic_counters.add_bytes(key->inode, get_threshold() / kSyncsPerThreshold);
   DelegationTable* table = find_table(scope);
   if (table == nullptr) return;
   // The mount's own command reports a failure.

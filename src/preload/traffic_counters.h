@@ -23,6 +23,12 @@ class TrafficCounters {
     return true;
   }
 
+  // Adds to the traffic of an inode that add_call() is counting.
+  void add_bytes(InodeKey inode, uint64_t byte_count) {
+    Slot& slot = get_slot(inode);
+    if (slot.inode == inode.inode) slot.byte_count += byte_count;
+  }
+
   // From now on add_call() returns false for the inode, and for those that share its slot.
   void exclude_inode(InodeKey inode) { get_slot(inode).is_excluded = true; }
 

@@ -153,6 +153,16 @@ def test_concurrent_threads_mix_stdio_and_bypassed_writes(cluster):
         assert bytes(sorted(path.read_bytes())) == b"." + b"a" * 100 + b"b" * 100 + b"c" * 100
 
 
+def test_often_synchronized_file_bypasses_the_mount(cluster):
+    path = cluster.mount().path / "file"
+    with start_interpreter(path) as interpreter:
+        for client_count in [1] * 8 + [2]:
+            line = "os.write(descriptor, b'x'); os.fsync(descriptor)"
+            assert execute_line(interpreter, line) == "ok"
+            assert cluster.get_status()["client_count"] == client_count
+    assert path.read_bytes() == b"x" * 9
+
+
 def test_signal_handler_may_use_a_delegated_descriptor(cluster):
     path = cluster.mount().path / "file"
     script = start_script("""
