@@ -122,7 +122,12 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_open());
     is_closed_ = true;
     const auto permit = co_await reopen_mutex_.acquire();
-    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit(Writer::CommitMode::kClose));
+    if (reopen_request_.write()) {
+      CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit(Writer::CommitMode::kClose));
+    } else {
+      // The Session closes the layout in the background. Its journal record changes no result.
+      handle_->get_layout().end({ErrorCode::kBadHandle, "the handle is closed"});
+    }
     co_return check_locks();
   }
 
