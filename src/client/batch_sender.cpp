@@ -13,6 +13,7 @@ struct BatchSender::Delivery {
 
 struct BatchSender::Shipment {
   PendingBatch& batch;
+  uint64_t group = 0;
   pb::Write::Request request;
   std::list<Delivery> deliveries;
 };
@@ -25,6 +26,13 @@ void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch)
   }
   receipt.epoch = std::min(receipt.epoch, epoch);
   ++receipt.batch_count;
+}
+
+// The small batches of one stripe leave together, whichever handles they belong to, so that they
+// share system calls and a disk sync. See journal/small-batches.md.
+uint64_t select_send_group(FileId file_id, uint32_t stripe, const PendingBatch& batch) {
+  constexpr size_t kMaxGroupedBatchSize = 128 * kKiB;
+  return batch.builder.get_size() <= kMaxGroupedBatchSize ? file_id * kMaxStripeCount + stripe : 0;
 }
 
 }  // namespace
@@ -80,10 +88,11 @@ Task<> BatchSender::ship_batch(std::shared_ptr<Transaction> transaction, uint32_
   const auto position = batches_.insert(batches_.end(), batch.get());
   const absl::Cleanup on_exit = [&] { batches_.erase(position); };
   while (batch->running_copy_count > 0) co_await batch->changed.wait();
-  const auto permit = co_await layout_.get_pool().get_shipment_permits().acquire();
+  const uint64_t group = select_send_group(layout_.get_file_id(), stripe, *batch);
+  const auto permit = co_await layout_.get_pool().get_shipment_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
-  Shipment shipment{.batch = *batch};
+  Shipment shipment{.batch = *batch, .group = group};
   shipment.request.set_stripe(stripe);
   *shipment.request.mutable_batch() = co_await batch->builder.encode_descriptor(
       layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
@@ -148,7 +157,7 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
   const uint64_t byte_count = std::max(shipment.batch.builder.get_size(), kMinBatchCost);
   // A server that does not answer leaves half of the window to the others.
   const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
-  auto permit = co_await window.acquire_permit(byte_count);
+  auto permit = co_await window.acquire_permit(byte_count, shipment.group);
   const Duration permit_timeout = window.get_permit_timeout();
   const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
     window.record_timeout(byte_count, permit_timeout);

@@ -23,12 +23,12 @@ constexpr Duration kIdleResetDelay = 1s;
 SendWindow::SendWindow(Runtime& runtime)
     : runtime_(runtime), size_(kInitialSize), semaphore_(runtime, get_size()) {}
 
-Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count) {
+Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count, uint64_t group) {
   if (semaphore_.get_used_count() == 0 &&
       runtime_.get_time() - last_acknowledgement_time_ > kIdleResetDelay) {
     set_size(kInitialSize);
   }
-  return semaphore_.acquire(byte_count);
+  return semaphore_.acquire(byte_count, group);
 }
 
 Duration SendWindow::get_permit_timeout() const {

@@ -18,7 +18,8 @@ class SendWindow {
   explicit SendWindow(Runtime& runtime);
 
   // Hold the permit for the payload of a WRITE until its reply, or for get_permit_timeout().
-  Task<Semaphore::Permit> acquire_permit(uint64_t byte_count);
+  // `group` is that of Semaphore::acquire().
+  Task<Semaphore::Permit> acquire_permit(uint64_t byte_count, uint64_t group = 0);
   // A WRITE that takes this long is waiting for one slow server, and must not delay the others.
   [[nodiscard]] Duration get_permit_timeout() const;
   // Call it for a successful WRITE, before its permit is released. `storage_time` is the part of

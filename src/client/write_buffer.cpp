@@ -8,6 +8,8 @@ constexpr Duration kAgeCheckInterval = 50ms;
 // few large ones. Below it, partial batches may grow for longer. See journal/write-batching.md.
 constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
+// See has_many_tiny_batches().
+constexpr size_t kMaxTinyBatchCountToSendEarly = 16;
 // More sealed batches than this, or than twice the send window, would only occupy memory and leave
 // the processor's cache before they are sent.
 constexpr uint64_t kMinSealedBytesLimit = 4 * kMiB;
@@ -54,9 +56,15 @@ bool WriteBuffer::has_room() const {
          window_.get_backlog_bytes() < std::max(kMinSealedBytesLimit, 2 * window_.get_size());
 }
 
+bool WriteBuffer::has_many_tiny_batches() const {
+  return partial_batches_.size() > kMaxTinyBatchCountToSendEarly &&
+         partial_bytes_ < partial_batches_.size() * kMinBatchCost;
+}
+
 void WriteBuffer::select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches) {
   if (std::exchange(selected_file_id_, file_id) == file_id) return;
   const auto seal_previous = std::exchange(seal_selected_file_, seal_batches).lock();
+  if (has_many_tiny_batches()) return;
   if (seal_previous && *seal_previous) std::exchange(*seal_previous, nullptr)();
 }
 
@@ -80,8 +88,10 @@ void WriteBuffer::seal_older_batches(Duration min_age) {
 
 void WriteBuffer::handle_age_timer() {
   age_timer_.reset();
-  seal_older_batches(partial_bytes_ < kMinBytesToSendEarly ? kMaxPartialBatchAge
-                                                           : kAgeCheckInterval);
+  if (!has_many_tiny_batches()) {
+    seal_older_batches(partial_bytes_ < kMinBytesToSendEarly ? kMaxPartialBatchAge
+                                                             : kAgeCheckInterval);
+  }
   if (!partial_batches_.empty()) {
     age_timer_.emplace(runtime_, kAgeCheckInterval, [this] { handle_age_timer(); });
   }

@@ -51,6 +51,9 @@ class WriteBuffer {
 
  private:
   [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
+  // Such batches cost processor time and no transfer time, so sending them early gains nothing. At
+  // the commit they are larger, and leave in groups. See journal/small-batches.md.
+  [[nodiscard]] bool has_many_tiny_batches() const;
   void seal_oldest_batch();
   void handle_age_timer();
 

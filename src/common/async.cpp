@@ -33,13 +33,19 @@ void Condition::notify_one() {
   }
 }
 
-Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
+Task<Semaphore::Permit> Semaphore::acquire(uint64_t count, uint64_t group) {
   if (can_acquire(count)) {
     used_count_ += count;
     co_return Permit(*this, count);
   }
   auto waiter = std::make_shared<internal::Waiter>();
-  auto position = queue_.insert(queue_.end(), {count, waiter});
+  const uint64_t sequence = next_sequence_++;
+  const bool starts_group = group != 0 && group_sequences_.try_emplace(group, sequence).second;
+  const absl::Cleanup end_group = [&] {
+    if (starts_group) group_sequences_.erase(group);
+  };
+  const auto position =
+      queue_.emplace(group == 0 ? sequence : group_sequences_.at(group), Request{count, waiter});
   absl::Cleanup on_cancel = [&] {
     if (!waiter->is_notified) queue_.erase(position);
     release(waiter->is_notified ? count : 0);
@@ -56,10 +62,10 @@ void Semaphore::set_capacity(uint64_t capacity) {
 
 void Semaphore::release(uint64_t count) {
   used_count_ -= count;
-  while (!queue_.empty() && has_room(queue_.front().count)) {
-    used_count_ += queue_.front().count;
-    internal::notify_waiter(runtime_, std::move(queue_.front().waiter));
-    queue_.pop_front();
+  while (!queue_.empty() && has_room(queue_.begin()->second.count)) {
+    Request request = std::move(queue_.extract(queue_.begin()).mapped());
+    used_count_ += request.count;
+    internal::notify_waiter(runtime_, std::move(request.waiter));
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -157,8 +158,9 @@ class Semaphore {
 
   Semaphore(Runtime& runtime, uint64_t capacity) : runtime_(runtime), capacity_(capacity) {}
 
-  // A `count` above the capacity is granted when no other permit is held.
-  Task<Permit> acquire(uint64_t count = 1);
+  // A `count` above the capacity is granted when no other permit is held. A request with a
+  // nonzero `group` queues behind the others of that group, as long as the first of them waits.
+  Task<Permit> acquire(uint64_t count = 1, uint64_t group = 0);
   [[nodiscard]] bool can_acquire(uint64_t count) const { return queue_.empty() && has_room(count); }
   [[nodiscard]] uint64_t get_used_count() const { return used_count_; }
   [[nodiscard]] size_t get_waiter_count() const { return queue_.size(); }
@@ -179,7 +181,9 @@ class Semaphore {
   Runtime& runtime_;
   uint64_t capacity_;
   uint64_t used_count_ = 0;
-  std::list<Request> queue_;
+  uint64_t next_sequence_ = 0;
+  std::multimap<uint64_t, Request> queue_;  // By sequence number, which a group shares.
+  std::map<uint64_t, uint64_t> group_sequences_;
 };
 
 // Runs `work` (a large copy or checksum) without blocking the Runtime's other callbacks. `work`

@@ -62,9 +62,22 @@ TEST_F(WriteBufferTest, AgedBatchesStayPartialWhileAnotherSessionFillsSendWindow
   EXPECT_EQ(sealed_count, 1);
 }
 
+TEST_F(WriteBufferTest, ManyTinyBatchesAreNotSealedByAgeOrAChangeOfFile) {
+  const auto seal_first = std::make_shared<Callback>([&] { ++sealed_count; });
+  buffer.select_file(1, seal_first);
+  for (int index = 0; index < 100; ++index) add_partial_batch(16);
+  buffer.select_file(2, nullptr);
+  simulator.run_for(5s);
+  EXPECT_EQ(sealed_count, 0);
+
+  add_partial_batch(512 * kKiB);
+  simulator.run_for(1s);
+  EXPECT_EQ(sealed_count, 101);
+}
+
 TEST_F(WriteBufferTest, SendWindowLimitsTheCountOfAgedTinyBatches) {
   for (int index = 0; index < 10'000; ++index) add_partial_batch(16);
-  simulator.run_for(5s);
+  buffer.seal_older_batches(0s);
   EXPECT_EQ(sealed_count, window.get_size() / kMinBatchCost);
 }
 

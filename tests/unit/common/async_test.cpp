@@ -8,8 +8,9 @@
 namespace leasefs {
 namespace {
 
-Task<> record_acquisition(Semaphore& semaphore, int number, std::vector<int>& order) {
-  const Semaphore::Permit permit = co_await semaphore.acquire();
+Task<> record_acquisition(Semaphore& semaphore, int number, std::vector<int>& order,
+                          uint64_t group = 0) {
+  const Semaphore::Permit permit = co_await semaphore.acquire(1, group);
   order.push_back(number);
 }
 
@@ -29,6 +30,26 @@ TEST(AsyncTest, SemaphoreIsFifoAndSkipsCancelledWaiters) {
   });
   EXPECT_THAT(order, testing::ElementsAre(1, 3));
   EXPECT_EQ(semaphore.get_used_count(), 0);
+}
+
+TEST(AsyncTest, SemaphoreGroupsRequestsWhileTheFirstOneWaits) {
+  RealRuntime runtime(1);
+  Semaphore semaphore(runtime, 1);
+  std::vector<int> order;
+  TaskScope scope;
+  Semaphore::Permit permit = runtime.run_task(semaphore.acquire());
+  runtime.run_locked([&] {
+    TaskScope cancelled_scope;
+    cancelled_scope.spawn(record_acquisition(semaphore, 0, order, /*group=*/7));
+    scope.spawn(record_acquisition(semaphore, 1, order, /*group=*/8));
+    scope.spawn(record_acquisition(semaphore, 2, order));
+    scope.spawn(record_acquisition(semaphore, 3, order, /*group=*/7));
+    cancelled_scope.cancel_all();
+    scope.spawn(record_acquisition(semaphore, 4, order, /*group=*/7));
+    scope.spawn(record_acquisition(semaphore, 5, order, /*group=*/8));
+    permit = {};
+  });
+  EXPECT_THAT(order, testing::ElementsAre(3, 1, 5, 2, 4));
 }
 
 Task<bool> wait_for_notification(Condition& condition, Duration timeout) {
