@@ -86,6 +86,10 @@ returned, which is linearizable because nothing has revealed the pending entries
 The directory lock is now the bound. Replying before the record is durable would lift it, and break the
 promise on names.
 
+The library read small files more slowly than a mount, because its `close` waited for the layout's journal
+record, whereas the kernel sends RELEASE asynchronously. A read-only handle now closes its layout in the
+background: 4,828, 2,925 and 3,994 files per second instead of 2,214, 2,743 and 2,127.
+
 ## Not done
 
 Opening `O_RDWR` with a read layout first would not help MPI's lock-test files: their cost is the

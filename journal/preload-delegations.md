@@ -41,6 +41,9 @@ the descriptor) must still see its writes, and must commit them where the mount 
 - **A threshold of 4 MiB.** Shells, git and MPI's lock-test files never start a client.
   With 32 ranks and 4 files that left the first 512 MiB of a checkpoint on FUSE, so a process that has
   a client now needs only 256 KiB for each further file. That gain has not been timed.
+- **Eight `fsync` calls reach the threshold too.** `bench history` never moved enough bytes, and so paid for the
+  kernel's inode lock. It now makes 37, 32 and 37 records per second instead of 28, 33 and 27; the library made
+  40 and 48 on that machine.
 - **The library's own descriptors.** A shell's `exec 5>file` would have redirected a data server
   connection into the file. They are moved to 300 and above, and a `close` or `dup2` on one first
   stops the client.

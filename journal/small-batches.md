@@ -87,6 +87,40 @@ last, so their stalls prove little. In the 43.6 s run, the disk fell from 1,150 
 In the first, disk operations at the end took up to 4 s, and servers were marked down. The second allows a
 disk queue of 1.6 s, which is longer than the leader lease if etcd shares the disk.
 
+## Sending small batches in groups
+
+In the case of 262 B records, consecutive records of a client fall into different stripes. So there is one batch
+per layout and stripe, 6.4 million WRITEs in all, and neither a longer age nor compact extents can lower that.
+A window of 256 to 512 of them was spread over 1,600 logs, and a disk sync or a system call served only a few.
+
+- **Groups.** A batch of up to 128 KiB queues behind the waiting batches of the same stripe, of any handle.
+- **Tiny batches wait for the commit**, if there are more than 16 and their mean is below 4 KiB. Otherwise
+  write calls and replies compete for the client's lock, and no queue forms in which batches could be grouped.
+
+4,000 clients, 200 servers on one disk, one run each unless listed:
+
+| Workload | Variant | Stall, s | Server CPU with the read, s | Disk writes | Read, MiB/s |
+| --- | --- | --- | --- | --- | --- |
+| 262 B, 200 MiB | Before | 8.9 | 172 | 471,000 | 83 |
+| | Groups | 9.0 | 169 | 418,000 | 83 |
+| | Both | 7.2 | 127 | 338,000 | 97 |
+| | Both, 512 running batches per pool in place of 4,096 | 7.4 | 121 | 341,000 | 120 |
+| | Also no RESERVE up to 4 KiB | 7.2 | 127 | 354,000 | 116 |
+| The same, 1,024 records per call | Before | 9.1 | 186 | 424,000 | 95 |
+| | Groups, 512 batches, no RESERVE | 4.5 | 84 | 194,000 | 173 |
+| 262 B, 1 GiB | Groups | 38.7 | 727 | 2,269,000 | 87 |
+| | Both | 27.7 | 434 | 1,217,000 | 207 |
+| 47,008 B, 2 GiB | Before | 4.5, 4.4, 4.4 | 78, 71, 72 | 82,000, 74,000, 77,000 | 756, 771, 783 |
+| | Both | 3.6, 4.2, 4.1 | 51, 60, 63 | 65,000, 67,000, 55,000 | 834, 823, 761 |
+
+"Both" is the version in use. "Before" also lacks four unrelated changes, and was not repeated with 1 GiB. In
+that case a client process peaks at 208 MiB instead of 137. Wrong guess: that groups alone would do.
+
+The run is now bound by the 32 cores: 372 s of client CPU and most of the servers' 434 s. The profile is flat,
+mostly the tasks and index entries of each batch. One frame for several batches was not built: groups already
+share system calls, each batch would keep its ticket and log entry, and a client with its own connections has only
+two batches per server and file.
+
 ## Slow reads of a strided checkpoint
 
 A log holds records in the order of their arrival, so a contiguous reader causes one disk request per record.

@@ -93,3 +93,20 @@ leaves a mean drift of 20 us. An idle client, a reader and an only writer reques
 
 The simulator found that a single probe delayed by seconds can put `latest` beyond the ticket's expiry.
 No write could then be stamped, so no wait requested a new probe. A refused stamp now requests one.
+
+## A probe interval that follows the client count
+
+With 32 clients, that mean drift of 20 us was more than half of the wait. The limit exists for the server's
+sake, so each probe's reply now has the cluster's client count, and the limit is 50 us per client, at most
+200 ms. From 4,000 clients on nothing changes.
+
+| 32 clients, 48 B per call, MiB/s, alternating | Before | After |
+| --- | --- | --- |
+| Library | 36, 41, 35 | 61, 76, 65 |
+| Preload | 24, 29, 22 | 36, 37, 35 |
+| FUSE (one run) | 10.4 | 10.1 |
+
+A library call now takes 16 to 20 us. The floor is the best probe's transit time, 10 to 15 us. Preload adds
+about 0.35 s per rank, part of it for its first 1,024 calls through FUSE and four delegations; with a threshold
+of 0 the calls took 0.64 s instead of 0.73 s and the stall was equal. Through FUSE the wait is hidden: the mount's
+thread spends more than three times as long in waking callers as in the handler.
