@@ -66,3 +66,25 @@ Reusing the encoded segments removes the allocations per layout. A renewal now t
 a seventh to a third of a core with 500,000 layouts. `bench failover --clients 1000 --layouts 500000` had one
 takeover, an outage of 2.2 s, a reclaim of 1.5 s and a peak resident size of 174 MiB, so one ticket per client
 (see [renewal-cost.md](renewal-cost.md)) was not built.
+
+## Headroom with real processes
+
+One machine with 32 cores, data servers on tmpfs, one verified segmented checkpoint per row. From 750 servers
+on, the cluster was started with `--io-threads 1`. A client process has up to 250 clients.
+
+| Clients | Servers | Size, GiB | Connect, s | Stall, s | Read, MiB/s | Peak of a client process, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8,000 | 50 | 1 | 1.0 | 2.0 | 556 | 139 |
+| 16,000 | 50 | 2 | 2.3 | 4.3 | 553 | 141 |
+| 1,000 | 1,000 | 4 | 0.9 | 2.9 | 4,310 | 230 |
+| 4,000 | 1,000 | 4 | 1.3 | 2.4 | 3,006 | 274 |
+| 3,000 | 1,000 | 6 | 1.6 | 5.1 | 3,101 | 288 |
+| 12,000 | 1,000 | 24 | 3.2 | 21.9 | 3,469 | 486 |
+| 16,000 | 750 | 16 | 3.8 | 17.5 | 3,052 | 355 |
+
+Twice and four times the job took 2.1 and 4.3 times as long. The metadata servers' CPU time, with their start and
+idle time, grew 2.4 and 5.5 times; that was not profiled. The three of them together held at most 405 MiB after a
+run, and logged no warning after their start. In the last row the slowest client spent 10 s in its opens.
+
+16,000 clients and 1,000 servers were not run together. They need about 31,500 threads, and the machine had
+32,768 process ids.
