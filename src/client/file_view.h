@@ -58,9 +58,12 @@ class FileView {
     ++generation_;
   }
 
-  // True once a READ of the file was scattered in a data server's log.
-  [[nodiscard]] bool is_scattered() const { return is_scattered_; }
-  void mark_scattered() { is_scattered_ = true; }
+  // True once a READ of the file was scattered in a data server's log. Unknown until a READ that is
+  // large enough to be scattered has been answered.
+  [[nodiscard]] std::optional<bool> is_scattered() const { return is_scattered_; }
+  void record_large_read(bool is_scattered) {
+    is_scattered_ = is_scattered || is_scattered_.value_or(false);
+  }
 
  private:
   uint64_t& close_count_;
@@ -69,7 +72,7 @@ class FileView {
   uint64_t generation_ = 0;
   uint64_t unseen_close_number_ = 0;
   uint64_t unseen_end_ = 0;
-  bool is_scattered_ = false;
+  std::optional<bool> is_scattered_;
 };
 
 }  // namespace leasefs::client

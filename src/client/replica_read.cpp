@@ -41,7 +41,9 @@ Candidates rank_replicas(const Race& race) {
   const auto& replicas = placement->stripes[race.read.request.stripe()].replicas;
   // Among equals, all clients prefer the same replica for a stripe unit, which caches it once.
   // Scattered units share disk blocks, so then they prefer the same replica for the whole stripe.
-  const bool is_scattered = race.layout.get_view().is_scattered();
+  // Each of many ranks may start all its READs before the first reply, so that is assumed at first.
+  const bool is_scattered =
+      race.layout.get_view().is_scattered().value_or(race.read.byte_count >= kMinScatteredReadSize);
   const uint64_t row =
       is_scattered ? 0
                    : race.read.range.offset / placement->stripe_unit / placement->stripes.size();
@@ -79,7 +81,9 @@ Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
     const LocalTime start_time = layout.get_runtime().get_time();
     auto response = co_await layout.get_pool().get_link(server_id).read(request);
     if (response) {
-      if (response->reply.is_scattered()) layout.get_view().mark_scattered();
+      if (race.read.byte_count >= kMinScatteredReadSize) {
+        layout.get_view().record_large_read(response->reply.is_scattered());
+      }
       layout.get_pool().record_read_latency(race.read.byte_count,
                                             layout.get_runtime().get_time() - start_time);
       co_return ReplicaReply{server_id, std::move(*response)};

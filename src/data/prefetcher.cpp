@@ -1,11 +1,11 @@
 #include "data/prefetcher.h"
 
+#include "protocol/limits.h"
+
 namespace leasefs::data {
 namespace {
 
 constexpr uint64_t kRegionSize = 512 * kKiB;
-// A smaller READ is sensitive to latency, and is no sign that the whole file is being read.
-constexpr uint64_t kMinReadBytes = 256 * kKiB;
 constexpr size_t kMinRegionCount = 4;
 constexpr uint64_t kMaxUsedBytesPerRegion = 128 * kKiB;
 // Bounds the cost for a reader of a small part of a file.
@@ -16,7 +16,7 @@ constexpr Duration kResetDelay = 5s;
 }  // namespace
 
 LogRegions find_scattered_regions(const ReadPlan& plan) {
-  if (plan.get_size() < kMinReadBytes) return {};
+  if (plan.get_size() < kMinScatteredReadSize) return {};
   LogRegions regions;
   for (const ReadPlan::Part& part : plan.get_parts()) {
     regions.insert(part.get_position() / kRegionSize);

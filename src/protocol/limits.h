@@ -23,6 +23,9 @@ inline constexpr uint32_t kMaxStripeCount = 4096;
 inline constexpr size_t kMaxSegmentCount = 4096;
 // For one WRITE or READ.
 inline constexpr size_t kMaxTransferSize = 8 * kMiB;
+// No smaller READ is reported as scattered: it is sensitive to latency, and is no sign that the
+// whole file is being read.
+inline constexpr uint64_t kMinScatteredReadSize = 256 * kKiB;
 inline constexpr size_t kMaxExtentCount = 65536;
 
 }  // namespace leasefs
