@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMinServerMapAge = 250ms;
 constexpr Duration kMinHedgeDelay = 5ms;
+constexpr Duration kMaxHedgeDelay = 10s;
 constexpr int kReadsPerHedge = 8;
 constexpr int kMaxHedgeBurst = 8;
 

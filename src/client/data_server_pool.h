@@ -11,7 +11,6 @@ namespace leasefs::client {
 
 class DataServerPool {
  public:
-  static constexpr Duration kMaxHedgeDelay = 1s;
   // Of reads, and of batches. Each has tasks and timers, which outweigh the bytes of a tiny one.
   static constexpr uint64_t kMaxRunningTransferCount = 4096;
 

@@ -8,6 +8,8 @@ constexpr Duration kPlacementPollInterval = 100ms;
 constexpr Duration kRepairDelay = 500ms;
 // A read fails once it has found every replica corrupt this many times.
 constexpr int kMaxCorruptPassCount = 3;
+// Earlier hedges are limited to a share of all READs.
+constexpr Duration kLateHedgeDelay = 1s;
 // This many pending READs count as one unit of a server's load.
 constexpr size_t kLoadStep = 2;
 // The same for the replica that prefetches a scattered stripe.
@@ -36,14 +38,18 @@ struct Race {
   TaskScope attempts;
 };
 
+// A rank may start all its READs before the first reply, so large ones are presumed scattered.
+bool is_presumed_scattered(const Race& race) {
+  return race.layout.get_view().is_scattered().value_or(race.read.byte_count >=
+                                                        kMinScatteredReadSize);
+}
+
 Candidates rank_replicas(const Race& race) {
   const auto placement = race.layout.get_placement();
   const auto& replicas = placement->stripes[race.read.request.stripe()].replicas;
   // Among equals, all clients prefer the same replica for a stripe unit, which caches it once.
   // Scattered units share disk blocks, so then they prefer the same replica for the whole stripe.
-  // Each of many ranks may start all its READs before the first reply, so that is assumed at first.
-  const bool is_scattered =
-      race.layout.get_view().is_scattered().value_or(race.read.byte_count >= kMinScatteredReadSize);
+  const bool is_scattered = is_presumed_scattered(race);
   const uint64_t row =
       is_scattered ? 0
                    : race.read.range.offset / placement->stripe_unit / placement->stripes.size();
@@ -81,7 +87,7 @@ Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
     const LocalTime start_time = layout.get_runtime().get_time();
     auto response = co_await layout.get_pool().get_link(server_id).read(request);
     if (response) {
-      if (race.read.byte_count >= kMinScatteredReadSize) {
+      if (response->reply.is_scattered() || race.read.byte_count >= kMinScatteredReadSize) {
         layout.get_view().record_large_read(response->reply.is_scattered());
       }
       layout.get_pool().record_read_latency(race.read.byte_count,
@@ -118,9 +124,18 @@ bool are_all_corrupt(const Race& race, const Candidates& candidates) {
 // Returns at once when an attempt succeeds or fails.
 Task<> wait_before_hedge(Race& race) {
   DataServerPool& pool = race.layout.get_pool();
-  const Duration delay = pool.get_hedge_delay(race.read.byte_count);
-  for (Duration waited = delay; !co_await race.changed.wait(delay); waited += delay) {
-    if (race.outcome || waited >= DataServerPool::kMaxHedgeDelay || pool.claim_early_hedge()) break;
+  Duration waited{};
+  while (true) {
+    // A scattered READ that waits for a prefetch takes far longer than the mean of cached ones.
+    const Duration interval =
+        is_presumed_scattered(race)
+            ? kLateHedgeDelay
+            : std::min(pool.get_hedge_delay(race.read.byte_count), kLateHedgeDelay);
+    if (co_await race.changed.wait(interval) || race.outcome) break;
+    waited += interval;
+    // Under overload the delay grows meanwhile, and hedging every READ would double the load.
+    if (waited < pool.get_hedge_delay(race.read.byte_count)) continue;
+    if (waited >= kLateHedgeDelay || pool.claim_early_hedge()) break;
   }
 }
 

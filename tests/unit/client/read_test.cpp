@@ -64,6 +64,32 @@ TEST_F(ReadTest, ScatteredStripeIsReadFromItsFirstReplica) {
   EXPECT_EQ(get_server(2).prefetch_request_count, 0);
 }
 
+TEST_F(ReadTest, LargeReadsAreNotBalancedOrHedgedEarlyUntilOneIsContiguous) {
+  expect_bytes(0, kStripeCount * kStripeUnit);
+  const auto count_prefetch_requests = [this] {
+    size_t count = 0;
+    for (ServerId id = 1; id <= kStripeCount; ++id) count += get_server(id).prefetch_request_count;
+    return count;
+  };
+  network.set_options({.delay = {100ms, 100ms}});
+  expect_bytes(3 * kStripeCount * kStripeUnit, kMiB);
+  EXPECT_EQ(count_data_requests<pb::Read>(), 2 * kStripeCount);
+  EXPECT_EQ(count_prefetch_requests(), 2 * kStripeCount);
+  expect_bytes(kStripeCount * kStripeUnit, kMiB);
+  EXPECT_EQ(count_prefetch_requests(), 2 * kStripeCount);
+}
+
+TEST_F(ReadTest, ReadIsNotHedgedWithinMeanLatencyAboveOneSecond) {
+  expect_bytes(0, 100);
+  network.set_options({.delay = {600ms, 600ms}});
+  for (int i = 0; i < 4; ++i) expect_bytes(0, 100);
+  simulator.run_for(1s);
+  const size_t previous_count = count_data_requests<pb::Read>();
+  expect_bytes(0, 100);
+  simulator.run_for(1s);
+  EXPECT_EQ(count_data_requests<pb::Read>(), previous_count + 1);
+}
+
 TEST_F(ReadTest, HedgingDoesNotDoubleTheLoadWhenEveryServerIsSlow) {
   expect_bytes(0, kMiB);
   const size_t previous_count = count_data_requests<pb::Read>();
