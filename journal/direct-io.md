@@ -82,6 +82,50 @@ machines' first reads, so they overstate the gain. Strided reads by 4,000 client
 fourth machine, six reads of each pattern gave 2,266 to 2,433 and 2,053 to 2,333: 79 to 93% and 74 to 89%
 of their round's limit.
 
+### The disks read more than the file
+
+`/sys/block/*/stat` showed that every byte which the second replica serves is read twice, because the first
+one prefetches it too. There were three ways there.
+
+**First reads.** Each of 4,000 ranks has about one READ per file, so it learns too late that the file is
+scattered. Large READs are now presumed scattered until a reply says otherwise. **Late hedges.** Above a latency
+of 1 s every READ was hedged. The delay now follows four times the mean latency up to 10 s, and is evaluated
+again while the READ waits. 200 servers, a strided file of 8,192 MiB, read again after dropping it from the cache:
+
+| Variant, alternating | MiB/s | MiB read from the disk | Disk requests |
+| --- | --- | --- | --- |
+| Before | 1,322, 1,374 | 13,871, 13,581 | 149,000, 144,000 |
+| Presumed scattered | 2,092, 2,142 | 9,237, 9,244 | 47,000 |
+| Also the longer delay | 2,145, 2,081 | 8,945, 8,960 | 41,000 |
+| Also almost no early hedges | 2,200, 2,212 | 8,980, 8,941 | 41,000, 43,000 |
+
+**Early hedges.** A READ that waits for a prefetch takes far longer than the mean, so hedges used their whole
+allowance. Scattered READs now get none before 1 s, which is what a silent server costs them until it is marked down.
+32 clients, 4,096 MiB, alternating; fio read 2,766:
+
+| Variant | Strided | Grid | MiB read, strided |
+| --- | --- | --- | --- |
+| Before | 2,112, 2,148, 2,225 | 2,120, 2,234, 2,146 | 4,398 to 4,475 |
+| Presumed scattered | 2,061, 2,160, 2,275 | 2,079, 2,183, 2,164 | 4,350 to 4,543 |
+| Also no early hedges | 2,380, 2,479, 2,496 | 2,386, 2,214, 2,366 | 4,116 |
+
+On another machine, with limits of 2,535, 2,932 and 2,755, nine strided reads reached 82 to 105% and nine grid
+reads 75 to 103%, apart from two at 40 and 62%, which are not explained. The disk still idles for up to 0.1 s per
+file, presumably while all ranks read its cached rest. A quarter of the prefetching did not change that (2,268
+to 2,423). Without prefetching there were no gaps, at 2,154 to 2,268.
+
+### The collapse with 4,000 clients
+
+The first strided read by 4,000 clients on a new virtual machine ran at 296 MiB/s; at 388 with the first change
+(the disk read 1.57 times the file); and at 653 with all three (1.09 times), each on its own machine. The device
+itself delivered only 550 to 750 MiB/s, and late hedges multiplied that loss. The likely cause is memory that
+the guest uses for the first time, which the host must allocate during the disk read. Touching 48 GiB took 12 to
+14 s the first time and 2 s the second. After it, the same read reached 1,566 and 1,899.
+
+Not kept: on a machine with fragmented memory, a test program read at 848 to 992 MiB/s through the page cache,
+at 1,639 to 1,872 directly, and at 793 to 1,579 into huge pages of the cache (`MADV_HUGEPAGE` on a mapping). The
+last needs blocking threads, and new machines show no such gap.
+
 ## Why new files stay below the best fio mode
 
 Nothing in this section was kept. A trace of `block_rq_issue` and `block_rq_complete` shows that this
@@ -116,6 +160,15 @@ In the servers, these stayed within the noise: a second concurrent write only fo
 send windows of 8 or 16 MiB. Wrong guess: that the 100 to 150 small discards of a checkpoint matter, which
 presumably free extent tree blocks. The first variant removes nine tenths of them. A `write_buffer` of
 32 MiB did not change the rate either (1,641, 1,615, 1,234 against 1,852, 1,520, 1,151).
+
+Wrong guess: that `fallocate`, which waits for a file's direct writes, blocks the two metadata threads and so
+empties the queue. 2 GiB on new clusters, alternating:
+
+| Variant | A file per rank | Shared files |
+| --- | --- | --- |
+| Unchanged (kept) | 992, 945, 906 | 1,002, 1,079, 1,098 |
+| 16 metadata threads | 928, 993, 950 | 1,053, 1,076, 1,045 |
+| Eight times the preallocation | 914, 955, 967 | 1,066, 1,034, 1,079 |
 
 ## Stripe unit and batch size
 

@@ -41,3 +41,19 @@ rejected: the next append would prove the group durable, and after another resta
 a torn batch. Instead a replica that has asked every peer, and is still behind, answers `kCorrupt`. The
 client fails only when all replicas do, so one outdated verdict cannot fail a read. This also covers
 stripes whose disks were all replaced.
+
+## A bad sector while a log is loaded
+
+Any read error failed the load, even in file data that the scan had merely read ahead. One fault alone cost
+nothing, since the mirror replaced the replica. But a dead disk plus one such sector on its mirror, or one on each
+mirror at different positions, made the whole stripe unreadable, where a flipped bit costs at most a chunk.
+
+Treating an unreadable block as corrupt was rejected. Recovery truncates a corrupt tail, and the next snapshot
+forgets a skipped group, so a transient error would destroy data. The load now succeeds where nothing can be lost:
+
+| Unreadable block | Load |
+| --- | --- |
+| Only read ahead | Repeats the read without it |
+| The header | Takes the identity from the first group, and rewrites the header |
+| In a snapshot | Replays without it, if the log is sealed and the replay reaches the sealed version |
+| A needed descriptor, the unproved tail, the only snapshot of copied or compacted data | Fails as before, and leaves the log unchanged |

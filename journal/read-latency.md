@@ -82,3 +82,29 @@ each in the order ABBA.
 
 So two of my reasons were overstated: the lower limit does meet the target on a new cluster (13 to 14 ms on
 another machine), and it costs 10 to 15%, not a third. That is still too much of the stall.
+
+## Tried: one larger write at a time
+
+The trade-off belongs to the device. fio, overwriting with 8 jobs and direct writes of 1 MiB that are refilled
+one by one, without any sync, beside 4 readers:
+
+| Outstanding, MiB | 16 | 24 | 64 | 128 |
+| --- | --- | --- | --- | --- |
+| MiB/s of user data | 847, 913 | 1,224, 1,200 | 1,524, 1,356 | 1,851, 1,751 |
+| p99, ms | 11, 11 | 20, 16 | 31, 35 | 55, 49 |
+
+So neither continuous refill nor the absence of flushes helps: fio pays a third of its rate for the target.
+Larger writes do better. In the variants below, a group may take the whole limit instead of half; *late*
+also forms a log's next group only once the previous one is admitted. Four checkpoints of 2 GiB, in the order
+ABCDDCBA twice, while the disk slowed:
+
+| Limit | First checkpoint, MiB/s | Mean of the later ones | p99, ms |
+| --- | --- | --- | --- |
+| 8 MiB in halves (kept) | 1,584, 1,536, 1,407, 1,217 | 1,768 | 60, 43, 43, 33 |
+| 4 MiB whole | 1,420, 1,315, 1,293, 1,174 | 1,672 | 32, 25, 23, 26 |
+| 4 MiB whole, late | 1,416, 1,305, 1,287, 1,183 | 1,666 | 20, 18, 24, 18 |
+| 8 MiB whole, late | 1,497, 1,212, 1,363, 1,228 | 1,669 | 36, 36, 37, 31 |
+
+The third row halves the earlier cost, to about 6% for later checkpoints, but is neither free nor always within 20 ms.
+Caching large regions around each small read was not built: it lowers the p99 only if the readers soon have
+their whole file in the cache.

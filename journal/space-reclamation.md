@@ -129,3 +129,26 @@ case remains worse than no reuse: spares that expire just as a checkpoint starts
 In the next matrix, the library removed 585 to 810 small files per second, against about 1,700 with version 0.1.0
 on another machine. Removal itself seems no slower: on new clusters, alternating on a loaded machine, 0.1.0 reached
 2,470, 2,056 and 2,579, and this policy 1,965, 2,695 and 2,343. Discards of earlier cells' spares are the suspect.
+
+## What the slow cases have in common
+
+Sampling the device's discard counter confirmed that suspect: 1,648 removals per second while 13 GiB of earlier
+spares were discarded, then 4,789, 5,145 and 3,455 on the same cluster. A file per rank reached 928 MiB/s straight
+after a checkpoint's deletion, 892 without reuse and 1,024 after a pause of 8 s (one run each). On new clusters it runs
+at about 90% of a shared file on new blocks, so the higher figures of 0.1.0 probably came from overwriting.
+
+The counter also explains why the slow state returned. Not all excess had been freed: the commit record, appended
+a second after the commit, ends the release with about half of it left. Resuming the release looked like the fix.
+The first checkpoint with readers, MiB/s:
+
+| The excess is | After one checkpoint | After nine |
+| --- | --- | --- |
+| Freed until the next append (kept) | 679, 792, 1,077 | 292, 1,077 |
+| Freed completely | 1,279, 1,034, 1,052 | 394, 516; on another machine 631, 499, 498 |
+| Freed completely, in one truncation | | 616, 936 |
+| Kept until the log is sealed | | 1,556, 351 |
+
+After one checkpoint the device discards 3 GiB/s beside the writes. After nine, when the blocks were first written
+more than 30 s ago, it discards 0.2 to 2 GiB/s in steps of 16 MiB, and writes fall to a quarter. Keeping the excess instead
+risks the slow state. No variant wins both columns. The sequence needs a deletion, a smaller file and a checkpoint within
+seconds; with the pause, that checkpoint reached 1,218, after 1,311 for one without readers.
