@@ -123,6 +123,11 @@ Task<bool> Arbiter::Claim::try_acquire(Demand demand) {
     co_await arbiter_.recalls_.wait_until_finished(recalls);
     recalled_count_ += recalls.size();
     for (const auto& recall : recalls) revoked_count_ += recall->has_revoked ? 1 : 0;
+    if (arbiter_.queues_.at(demand.file_id).all.size() > kResumptionGroupSize) {
+      // In groups, so that the first grants are journaled and sent while the others are made.
+      const auto permit = co_await arbiter_.resumption_permits_.acquire();
+      co_await sleep_for(arbiter_.term_.runtime, 0s);
+    }
     co_return false;
   }
   if (!demand.needs_fence) co_return true;

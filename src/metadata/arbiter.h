@@ -71,12 +71,18 @@ class Arbiter {
   };
 
   Arbiter(Term& term, Recalls& recalls, Fences& fences)
-      : term_(term), recalls_(recalls), fences_(fences), claim_left_(term.runtime) {}
+      : term_(term),
+        recalls_(recalls),
+        fences_(fences),
+        claim_left_(term.runtime),
+        resumption_permits_(term.runtime, kResumptionGroupSize) {}
 
   // True if a whole-file write grant would have to wait for more than the only writer.
   [[nodiscard]] bool has_exclusive_user(const File& file) const;
 
  private:
+  static constexpr size_t kResumptionGroupSize = 256;
+
   using Demands = absl::btree_map<uint64_t, Demand>;  // By sequence.
   struct Queue {
     Demands all;
@@ -98,6 +104,7 @@ class Arbiter {
   uint64_t last_sequence_ = 0;
   absl::node_hash_map<FileId, Queue> queues_;
   KeyedCondition claim_left_;  // By sequence.
+  Semaphore resumption_permits_;
 };
 
 }  // namespace leasefs::metadata
