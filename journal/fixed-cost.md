@@ -89,3 +89,53 @@ with a clock interval of milliseconds.
 
 What remains is spread thinly: wakeups, loopback sends and cold caches. On the data servers, the two largest
 items are the first touch of huge pages and ext4 skipping recently deleted inodes when it creates a log.
+
+## The logic thread is the limit after all
+
+The "60% busy" above misled. A scheduler trace shows that the MDS's logic thread hardly sleeps: in a stall of
+1.0 s it ran for 544 ms and waited for a core for 342 ms. That hid every gain on the clients and data servers.
+
+| Per client and checkpoint | Count |
+| --- | --- |
+| Calls to the MDS | 4 OPEN, 4 LAYOUTCOMMIT that also close, 1.0 to 1.2 PROBE, at most 0.2 RENEW |
+| Calls to data servers | 8 WRITE |
+| Context switches | 40 in the client processes, 12 of them in barriers; 18 on data servers; 4 in etcd; 1.3 on the MDS |
+
+A whole checkpoint also has 4 recalls, no fence and about 930 stream updates. Creating takes 10 to 15 ms and
+publishing 15 to 30 ms. Encoding the layout of the OPEN reply is about 1% of the logic thread, so it was left.
+
+The host took up to 15% of the CPU time from this machine, and unchanged code gave 0.76 to 1.15 s. Only the
+columns of one row compare. Most rows have fewer than three alternations, so differences below 10% are uncertain.
+Every run was verified.
+
+| Change, by itself | Without, s | With, s | Notes |
+| --- | --- | --- | --- |
+| Benchmark only: ranks sleep through phases without work, and release a file without waiting | 0.76, 0.82, 0.86; 0.88, 0.99 | 0.76, 0.85, 0.83; 0.80, 0.82 | Both columns already lack the 35,000 yields of `std::atomic::wait` |
+| Send and receive queues per I/O thread; gRPC sends on its own thread | 0.80, 0.82 | 0.80, 0.93; 0.75, 0.75 | The logic thread's samples fell by 26%; the parts are not separable in the stall |
+| `cluster up` gives metadata servers nice -10 | 0.80, 0.93; 0.75, 0.75 | 0.61, 0.69 | Its wait for a core fell to 70 ms. Needs the privilege. |
+| No huge page for the first slab of a class below 768 KiB | 0.63, 0.62; 0.57, 0.69 | 0.56, 0.57 | Timed with no huge pages at all; clearing them took 0.8 s of CPU time |
+| Drift counts from the last sample; no spinning for the dedicated thread | 0.53, 0.59 | 0.59, 0.54; 0.58, 0.59 | Client CPU time 6.1 to 5.5 s; probes 3,900 and 4,700 to 1,300 and 4,600 |
+| Claims resume after a recall in groups of 256 | 0.65, 0.56, 0.62; 0.63, 0.68, 0.72 | 0.52, 0.57, 0.52; 0.61, 0.63, 0.58 | An earlier series showed no gain: 0.54 to 0.59 against 0.53, 0.60 |
+| All but the last, with concurrent changes such as the end of TCP pacing | 0.83, 0.84, 1.01; 0.95, 0.90, 0.91 | 0.69, 0.71, 0.78; 0.69, 0.68, 0.67 | |
+
+Before the queues, the holder of the mutex locked each stream and counted its references, on cache lines that an
+I/O thread owned. Now it appends to one array per I/O thread. Received frames join a batch only while that waits
+for the mutex, so an idle process delays nothing. In one pair of runs with 8 data servers on tmpfs, opening 200,000
+layouts went from 3.9 to 3.1 s, closing them from 3.6 to 2.5 s, and a recall from 0.21 to 0.19 s.
+
+| Not kept | Without, s | With, s | Reason |
+| --- | --- | --- | --- |
+| The caller sends its own small frames, and never spins | 0.80, 0.79 | 0.74, 0.85 | No gain |
+| LAYOUTRETURN overtakes the MDS's queue | 0.60 to 0.76 | 0.59 to 0.75 | A quarter to a half fewer opens wait for a recall, but no gain |
+| Nice -10 for etcd too | 0.53, 0.60 | 0.58, 0.63 | No gain |
+| Nice 19 for data servers | 0.67, 0.68 | 0.68, 0.77 | No gain |
+| One I/O thread per DS, and 4 ms of delay per log group | 0.56, 0.57 | 0.54, 0.65 | No gain |
+| Lock slices of 1 ms on clients | 0.53, 0.60 | 0.57, 0.60 | No gain |
+| The clients' I/O threads pause for 1 ms between rounds | 0.53, 0.60 | 0.53, 0.54 | Would delay every call of a lone client |
+| `SCHED_BATCH` for all threads of the benchmark | 0.53, 0.60; 0.67, 0.68 | 0.51, 0.52; 0.61, 0.66 | Improves only the benchmark |
+
+The target is still missed. A checkpoint now costs 10 to 12 s of CPU time, half of it in the clients. The opens
+and the last commits are bound by the logic thread, and the writes between them by the cores.
+
+A close still seals the batches of other files. `WriteBuffer::select_file` does not make that redundant: it never
+seals the file written last, and seals each other file only once.

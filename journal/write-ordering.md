@@ -89,7 +89,8 @@ Drift widens the interval by 200 us per second. The first rule requested a probe
 added 1 ms to the waits. On paper, 4,000 clients with 10,000 calls per second each would then send
 125,000 probes per second, and a client with one slow first sample never replaced it. Now an eighth of
 each wait counts as avoidable too, and the time between requests doubles from 1 ms to 200 ms, which
-leaves a mean drift of 20 us. An idle client, a reader and an only writer request none.
+leaves a mean drift of 20 us. An idle client, a reader and an only writer request none. Drift counts from the
+last sample, which may be that of a liveness probe.
 
 The simulator found that a single probe delayed by seconds can put `latest` beyond the ticket's expiry.
 No write could then be stamped, so no wait requested a new probe. A refused stamp now requests one.
