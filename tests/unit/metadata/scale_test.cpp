@@ -195,7 +195,7 @@ TEST_P(ScaleTest, ScansCoverEveryFile) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Small, ScaleTest, testing::Values(Scale{200, 50, 4, 2000}));
+INSTANTIATE_TEST_SUITE_P(Small, ScaleTest, testing::Values(Scale{400, 50, 4, 2000}));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Headroom, ScaleTest,
                          testing::Values(Scale{4000, 200, 50, 50'000},
                                          Scale{16'000, 1000, 32, 10'000}));
