@@ -40,6 +40,7 @@ struct Call {
   grpc::ByteBuffer reply;
   grpc::Status status;
   Transport::ReplyCallback on_reply;
+  ThreadSignal started;  // The reply may arrive while the sending thread still uses the call.
   std::list<Call>::iterator position;
 };
 
@@ -95,6 +96,7 @@ class Transport::Implementation {
                                                           grpc::ByteBuffer(&slice, 1), &queue_);
       call.reader->StartCall();
       call.reader->Finish(&call.reply, &call.status, &call);
+      call.started.notify();
     });
   }
 
@@ -104,6 +106,7 @@ class Transport::Implementation {
     bool is_ok = false;
     while (queue_.Next(&tag, &is_ok)) {
       Call& call = *static_cast<Call*>(tag);
+      call.started.wait();
       Result<std::string> reply = extract_reply(call);
       runtime_.run_locked([&] {
         call.on_reply(std::move(reply));
