@@ -17,8 +17,13 @@ constexpr uint64_t kMaxSpareBytes = 16 * kGiB;
 constexpr size_t kMaxSpareCount = 128;
 // With less free space, the disk could fill up before a spare expires.
 constexpr uint64_t kMinFreeBytes = 16 * kGiB;
-// A spare expires after one such interval in which no spare was claimed.
+// A spare expires after one such interval in which no spare was claimed and no release was
+// deferred.
 constexpr Duration kRetentionInterval = 5s;
+// The blocks of an older log have left any write cache. Keeping them costs only space, and
+// discarding them is slow, so that waits until other logs stop growing, up to kMaxDeferral.
+constexpr Duration kMinDeferredAge = 1min;
+constexpr Duration kMaxDeferral = 1min;
 // So that a small log does not cause a large release.
 constexpr int64_t kMaxDeficitBytes = kMinSpareBytes;
 
@@ -31,13 +36,15 @@ std::string get_spare_name(uint64_t id) {
 LogRecycler::LogRecycler(Storage& storage)
     : storage_(storage), deficit_increased_(storage.get_runtime()) {}
 
-Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size) {
+Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration age) {
   if (size >= kMinSpareBytes && size <= kMaxSpareBytes && spares_.size() < kMaxSpareCount &&
       storage_.get_free_bytes() >= kMinFreeBytes) {
     const uint64_t id = next_id_++;
     const Promise<Status> erasure(storage_.get_runtime());
     spares_.emplace(id, Spare{size, erasure.get_future()});
     deficit_bytes_ = 0;
+    deferral_end_time_ =
+        storage_.get_runtime().get_time() + (age >= kMinDeferredAge ? kMaxDeferral : 0s);
     const Status status = co_await storage_.get_disk().rename_file(name, get_spare_name(id));
     if (status) {
       scope_.spawn(retain_spare(id, erasure));
@@ -51,7 +58,7 @@ Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size) {
 
 Task<bool> LogRecycler::claim_spare(std::string name) {
   if (spares_.empty()) co_return false;
-  ++claim_count_;
+  ++renewal_count_;
   const auto spare = spares_.extract(spares_.begin());
   Status status = co_await spare.mapped().erasure;
   if (status) {
@@ -63,6 +70,11 @@ Task<bool> LogRecycler::claim_spare(std::string name) {
 }
 
 void LogRecycler::record_allocation(uint64_t byte_count) {
+  if (storage_.get_runtime().get_time() < deferral_end_time_ &&
+      storage_.get_free_bytes() >= kMinFreeBytes) {
+    ++renewal_count_;
+    return;
+  }
   deficit_bytes_ += static_cast<int64_t>(byte_count);
   while (deficit_bytes_ > kMaxDeficitBytes && !spares_.empty()) {
     const auto spare = spares_.extract(spares_.begin());
@@ -83,11 +95,11 @@ Task<> LogRecycler::evict_spare(uint64_t id, Future<Status> erasure) {
 
 Task<> LogRecycler::retain_spare(uint64_t id, Promise<Status> erasure) {
   erasure.set_value(co_await erase_identity(id));
-  uint64_t previous_claim_count = 0;
+  uint64_t previous_renewal_count = 0;
   do {
-    previous_claim_count = claim_count_;
+    previous_renewal_count = renewal_count_;
     co_await sleep_for(storage_.get_runtime(), kRetentionInterval);
-  } while (spares_.contains(id) && claim_count_ != previous_claim_count);
+  } while (spares_.contains(id) && renewal_count_ != previous_renewal_count);
   if (spares_.erase(id) > 0) co_await remove_spare(id);
 }
 

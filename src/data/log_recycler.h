@@ -20,13 +20,14 @@ class LogRecycler {
   explicit LogRecycler(Storage& storage);
 
   // As Storage::remove_file(), but may retain the file as a spare. No task may still read or write
-  // the log `name`, which has `size` bytes.
-  Task<Status> recycle_log(std::string name, uint64_t size);
+  // the log `name`, which has `size` bytes and has been unchanged for `age`.
+  Task<Status> recycle_log(std::string name, uint64_t size, Duration age);
   // Renames a spare to `name`. Returns false if none is available.
   Task<bool> claim_spare(std::string name);
 
   // Records that a log without a spare has allocated `byte_count` bytes, and has unused
   // bytes freed. Retaining blocks thus does not raise the amount that is allocated.
+  // After the removal of an old log it prolongs the retention instead, while space is plentiful.
   void record_allocation(uint64_t byte_count);
   // For a log in a larger spare: waits until unused bytes should be freed and no spare is left.
   Task<> wait_for_deficit();
@@ -47,8 +48,9 @@ class LogRecycler {
   // The bytes allocated minus the bytes of evicted spares, since the last spare was made.
   int64_t deficit_bytes_ = 0;
   Condition deficit_increased_;
+  LocalTime deferral_end_time_;
   uint64_t next_id_ = 0;
-  uint64_t claim_count_ = 0;
+  uint64_t renewal_count_ = 0;
   TaskScope scope_;
 };
 

@@ -128,7 +128,8 @@ Task<> Replica::remove() {
       // Another task may still read the log.
       status = co_await storage.remove_file(key_.get_log_name());
     } else {
-      status = co_await storage.get_recycler().recycle_log(key_.get_log_name(), stored_bytes_);
+      status = co_await storage.get_recycler().recycle_log(key_.get_log_name(), stored_bytes_,
+                                                           get_time() - last_change_time_);
     }
     if (!status) spdlog::error("cannot remove {}: {}", key_.get_log_name(), status.error().message);
   }

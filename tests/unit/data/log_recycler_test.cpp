@@ -17,13 +17,13 @@ class RecyclerFixture : public StoreFixture {
   void fill_log(uint64_t size = 8 * kMiB) {
     while (content.size() < size) commit_append(kMiB);
   }
-  Task<Status> recycle_log() {
+  Task<Status> recycle_log(Duration age = 0s) {
     const uint64_t size = get_log_size();
     content.clear();
     store.emplace(*storage, RecoveredReplica{.log = LogFile::make_empty(node, kKey)});
-    return storage->get_recycler().recycle_log(kKey.get_log_name(), size);
+    return storage->get_recycler().recycle_log(kKey.get_log_name(), size, age);
   }
-  void remove_log() { get_value(simulator.run_task(recycle_log())); }
+  void remove_log(Duration age = 0s) { get_value(simulator.run_task(recycle_log(age))); }
   // Returns another log, which has no spare if it is created before remove_log().
   std::unique_ptr<LogWriter> create_other_log() {
     auto log = std::make_unique<LogWriter>(*storage,
@@ -91,6 +91,31 @@ TEST_F(LogRecyclerTest, GrowthOfAnotherLogFreesExcessOfIdleLog) {
   commit_append(kMiB);
   restart_after_power_loss();
   EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST_F(LogRecyclerTest, GrowthOfOtherLogsRetainsOldSpareForAboutOneMinute) {
+  fill_log();
+  remove_log(15min);
+  const auto allocate_for = [this](Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      storage->get_recycler().record_allocation(16 * kMiB);
+      simulator.run_for(1s);
+    }
+  };
+  allocate_for(55s);
+  EXPECT_TRUE(disk.take_snapshot().contains(kSpareName));
+  allocate_for(20s);
+  EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(LogRecyclerTest, GrowthOnNearlyFullDiskFreesOldSpare) {
+  fill_log();
+  remove_log(15min);
+  disk.get_options().capacity_bytes = 8 * kGiB;
+  simulator.run_task(storage->refresh_space());
+  storage->get_recycler().record_allocation(16 * kMiB);
+  simulator.run_for(100ms);
+  EXPECT_EQ(disk.get_used_bytes(), 0);
 }
 
 TEST_F(LogRecyclerTest, NearlyFullDiskFreesLogAtOnce) {
