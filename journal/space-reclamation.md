@@ -152,3 +152,20 @@ After one checkpoint the device discards 3 GiB/s beside the writes. After nine, 
 more than 30 s ago, it discards 0.2 to 2 GiB/s in steps of 16 MiB, and writes fall to a quarter. Keeping the excess instead
 risks the slow state. No variant wins both columns. The sequence needs a deletion, a smaller file and a checkpoint within
 seconds; with the pause, that checkpoint reached 1,218, after 1,311 for one without readers.
+
+## Chosen: an old checkpoint is freed after the running one
+
+The real job deletes a checkpoint that is many minutes old. Keeping such blocks does not slow the disk, so
+freeing them as other logs grow only adds discards to the stall. That growth now prolongs the retention instead,
+if the removed log was at least a minute old. Checkpoints in quick succession behave as before.
+
+A checkpoint of 4 GiB; 0.4 s after the command starts, 2 GiB that are 45 s old are deleted. The age threshold was
+30 s for this measurement. New clusters, in the order ABBAAB, while the disk slowed:
+
+| | MiB/s | Discarded until 1 s after the verification |
+| --- | --- | --- |
+| Free as logs grow | 1,767, 1,428, 1,293 | 1.2 to 3.0 GiB, all during the writes |
+| Deferred (chosen) | 1,724, 1,611, 1,518 | Nothing |
+
+The pairs differ by -2, 13 and 17%, which is no more than the range of the first row. A smaller file that takes the
+spares is still truncated when it is sealed, whatever runs then.
