@@ -50,7 +50,7 @@ void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::Replic
 }
 
 Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
-    const Caller& caller, const pb::Heartbeat::Request& request) {
+    const Caller& caller, pb::Heartbeat::Request& request) {
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   // The reports come first: once the server is up, its in-sync replicas are relied on.
   for (const pb::ReplicaReport& report : request.reports()) {
@@ -70,7 +70,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
   }
   pb::Heartbeat::Reply reply;
   reply.set_term(term_.number);
-  reply.set_serve_until(servers_.record_heartbeat(server_id, request));
+  reply.set_serve_until(servers_.record_heartbeat(server_id, std::move(request)));
   fences_.encode_pending_fences(server_id, *reply.mutable_fences());
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());

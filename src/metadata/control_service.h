@@ -21,8 +21,9 @@ class ControlService {
 
   Result<pb::Register::Reply> register_server(const Caller& caller,
                                               const pb::Register::Request& request);
+  // Moves from `request`.
   Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
-                                                 const pb::Heartbeat::Request& request);
+                                                 pb::Heartbeat::Request& request);
 
  private:
   // Adds the reported replica to the placement of a restored file that needs it, as retired.

@@ -125,14 +125,14 @@ Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const
   return static_cast<ServerId>(id);
 }
 
-ClusterTime DataServers::record_heartbeat(ServerId id, const pb::Heartbeat::Request& request) {
+ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request request) {
   DataServer& server = servers_[id - 1];
   const bool was_full = server.report.is_full();
   server.activity.add_heartbeat(server.report, request, term_.runtime.get_time());
-  server.report = request;
-  server.report.mutable_reports()->DeleteSubrange(0, request.reports_size());
-  server.report.mutable_stored_replicas()->DeleteSubrange(0, request.stored_replicas_size());
-  server.report.clear_stored_file_ids();
+  request.clear_reports();
+  request.clear_stored_replicas();
+  request.clear_stored_file_ids();
+  server.report = request;  // A move would retain the memory of the cleared lists.
 
   const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
   const bool is_stalled = stall >= term_.options.failure_timeout / 2;

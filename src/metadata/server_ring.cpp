@@ -15,17 +15,19 @@ void shuffle_elements(Runtime& runtime, std::vector<T>& elements) {
 }
 
 // Takes each server from the largest of `domain_sizes`, so that the others still form a ring.
-std::vector<ServerId> select_idle_servers(Runtime& runtime, std::vector<Candidate> candidates,
+std::vector<ServerId> select_idle_servers(Runtime& runtime, std::span<const Candidate> candidates,
                                           size_t idle_count, std::span<uint32_t> domain_sizes) {
-  shuffle_elements(runtime, candidates);
+  if (idle_count == 0) return {};
+  std::vector<Candidate> remaining(candidates.begin(), candidates.end());
+  shuffle_elements(runtime, remaining);
   std::vector<ServerId> idle_ids;
   while (idle_ids.size() < idle_count) {
-    const auto idle = std::ranges::max_element(candidates, {}, [&](const Candidate& candidate) {
+    const auto idle = std::ranges::max_element(remaining, {}, [&](const Candidate& candidate) {
       return domain_sizes[candidate.domain_index];
     });
     --domain_sizes[idle->domain_index];
     idle_ids.push_back(idle->server_id);
-    candidates.erase(idle);
+    remaining.erase(idle);
   }
   return idle_ids;
 }
@@ -34,11 +36,12 @@ std::vector<ServerId> select_idle_servers(Runtime& runtime, std::vector<Candidat
 
 bool ServerRing::place_stripes(Runtime& runtime, std::span<const Candidate> candidates,
                                size_t idle_count, uint32_t mirror_count, Placement& placement) {
-  std::vector<uint32_t> domain_sizes = count_domain_sizes(candidates);
-  const std::vector<ServerId> idle_ids = select_idle_servers(
-      runtime, {candidates.begin(), candidates.end()}, idle_count, domain_sizes);
+  const std::vector<uint32_t> domain_sizes = count_domain_sizes(candidates);
+  std::vector<uint32_t> active_domain_sizes = domain_sizes;
+  const std::vector<ServerId> idle_ids =
+      select_idle_servers(runtime, candidates, idle_count, active_domain_sizes);
   const size_t ring_size = candidates.size() - idle_count;
-  const size_t min_distance = std::ranges::max(domain_sizes);
+  const size_t min_distance = std::ranges::max(active_domain_sizes);
   if (min_distance * mirror_count > ring_size) return false;
   // At exactly ring_size / mirror_count, all stripes of a server would have the same peers.
   const size_t max_distance = std::max(min_distance, (ring_size - 1) / mirror_count);
@@ -52,7 +55,7 @@ bool ServerRing::place_stripes(Runtime& runtime, std::span<const Candidate> cand
   }
   if (members != members_ || next_distance_index_ + round_count > distance_count) {
     members_ = std::move(members);
-    draw_order(runtime, count_domain_sizes(candidates));
+    draw_order(runtime, domain_sizes);
   }
   std::vector<ServerId> ring = order_;
   for (const ServerId idle_id : idle_ids) std::erase(ring, idle_id);
