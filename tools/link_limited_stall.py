@@ -23,6 +23,7 @@ from support.rate_limited_cluster import RateLimitedCluster  # noqa: E402
 
 MIB = 1 << 20
 MIRROR_COUNT = 2
+COORDINATOR_PORT = 7600
 EVENT_NODE = "ds0"
 # A drain or rebalance moves older files with this share of the checkpoint's size.
 OLD_DATA_SHARE = 0.25
@@ -33,6 +34,23 @@ def run_checkpoint(cluster: Any, options: argparse.Namespace, size: int, *flags:
     return cluster.run_json_command(
         "bench", "checkpoint", "--no-shared-connections", "--size", size, "--pattern",
         options.pattern, "--clients", options.clients or 10 * options.servers, *flags)
+
+
+def start_checkpoint(cluster: Any, options: argparse.Namespace, size: int,
+                     *flags: object) -> concurrent.futures.Future[Any]:
+    machines = [f"client{index}" for index in range(options.client_machines)]
+    executor = concurrent.futures.ThreadPoolExecutor(len(machines) + 1)
+    if not machines:
+        return executor.submit(run_checkpoint, cluster, options, size, *flags)
+    addresses = [cluster.create_link(machine) for machine in machines]
+
+    def run_on_machine(index: int) -> Any:
+        with cluster.enter_machine(machines[index]):
+            return run_checkpoint(cluster, options, size, *flags, "--coordinator",
+                                  f"{addresses[0]}:{COORDINATOR_PORT}", "--node-count",
+                                  len(machines), "--node-index", index)
+
+    return [executor.submit(run_on_machine, index) for index in range(len(machines))][0]
 
 
 def prepare_event(cluster: Any, options: argparse.Namespace, size: int) -> None:
@@ -69,29 +87,39 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
         return [(byte_count - initial_bytes[node]) / server_bytes
                 for node, byte_count in cluster.get_received_bytes().items()]
 
-    checkpoint = concurrent.futures.ThreadPoolExecutor().submit(
-        run_checkpoint, cluster, options, size, "--files", options.files, "--directory",
-        "/measured/run")
+    checkpoint = start_checkpoint(cluster, options, size, "--files", options.files, "--readers",
+                                  options.readers, "--directory", "/measured/run")
     wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
                f"the servers have received {options.at} of the checkpoint")
     start_event(cluster, options.event)
     result = checkpoint.result()
-    return {"verified": result["verified"], "stall_s": round(result["stall_s"], 2),
-            "link_share": round(options.seconds / result["stall_s"], 3),
-            "max_server_load": round(max(get_loads()), 3)}
+    metadata_logs = "".join(cluster.read_log(node) for node in cluster.list_nodes("mds"))
+    figures = {"verified": result["verified"], "stall_s": round(result["stall_s"], 2),
+               "link_share": round(options.seconds / result["stall_s"], 3),
+               "heartbeat_timeout_count": metadata_logs.count("it sends no heartbeats")}
+    if options.readers:
+        return figures | {key: round(result[key], 4) for key in ("reader_p50_s", "reader_p99_s")}
+    return figures | {"max_server_load": round(max(get_loads()), 3)}
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=50)
     parser.add_argument("--link-mib-s", type=int, default=16, help="of each server, each way")
+    parser.add_argument("--queue-ms", type=int, default=50,
+                        help="the delay in a link's queue beyond which it drops packets")
     parser.add_argument("--seconds", type=float, default=10, help="the stall that the links allow")
     parser.add_argument("--clients", type=int, help="by default 10 per server")
+    parser.add_argument("--client-machines", type=int, default=0,
+                        help="each has a link like a server's; by default clients have no limit")
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--pattern", default="segmented")
     parser.add_argument("--stripe-count", type=int)
-    parser.add_argument("--event", choices=["none", "kill", "hang", "drain", "rebalance"],
-                        default="none")
+    # The readers' file is written first, and its bytes would count towards --at.
+    exclusive = parser.add_mutually_exclusive_group()
+    exclusive.add_argument("--readers", type=int, default=0, help="clients that make small reads")
+    exclusive.add_argument("--event", choices=["none", "kill", "hang", "drain", "rebalance"],
+                           default="none")
     parser.add_argument("--at", type=float, default=0.5,
                         help="the share of the checkpoint that precedes the event")
     parser.add_argument("--directory", default="/dev/shm", help="the parent of the cluster")
@@ -104,7 +132,7 @@ def main() -> None:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
         stack.enter_context(enter_private_network())
         cluster = RateLimitedCluster(Path(directory, "cluster"), options.servers,
-                                     options.link_mib_s * MIB)
+                                     options.link_mib_s * MIB, options.queue_ms)
         stack.callback(cluster.shut_down)
         cluster.start_all_nodes()
         print(json.dumps(measure_stall(cluster, options)))

@@ -20,10 +20,10 @@ class RateLimitedCluster(Cluster):
     the data servers. It has one interface for each, with the name of the node.
     """
 
-    def __init__(self, directory, data_servers, bytes_per_second, **options):
+    def __init__(self, directory, data_servers, bytes_per_second, queue_ms=50, **options):
         check_private_network()
         super().__init__(directory, data_servers, **options)
-        self._queue = f"root tbf rate {bytes_per_second}bps burst 256k latency 50ms"
+        self._queue = f"root tbf rate {bytes_per_second}bps burst 256k latency {queue_ms}ms"
         self._namespaces = {}
 
     def start_all_nodes(self):
@@ -36,28 +36,35 @@ class RateLimitedCluster(Cluster):
         for path in [*self.directory.glob("*.toml"), *self.directory.glob("*/config.toml")]:
             _replace_hosts(path, addresses, ROUTER_ADDRESS)
         for node in self.list_nodes("ds"):
-            self._create_link(node)
+            config = self.read_node_config(node)
+            _replace_hosts(self.directory / node / "config.toml",
+                           [config["listen_address"], config["metrics_address"]],
+                           self.create_link(node))
         self.start_nodes(self.list_nodes("mds") + self.list_nodes("ds"))
         self.wait_until_healthy()
 
     def start_node(self, node):
         if node not in self._namespaces:
             return super().start_node(node)
-        with enter_network(self._namespaces[node]):
+        with self.enter_machine(node):
             return super().start_node(node)
+
+    def enter_machine(self, node):
+        return enter_network(self._namespaces[node])
 
     def get_received_bytes(self):
         """Returns the bytes that each data server has received, with packet headers."""
         rows = (line.replace(":", " ").split()
                 for line in Path("/proc/thread-self/net/dev").read_text().splitlines())
-        return {row[0]: int(row[9]) for row in rows if row[0] in self._namespaces}
+        return {row[0]: int(row[9]) for row in rows if row[0].startswith("ds")}
 
     def shut_down(self):
         super().shut_down()
         for namespace in self._namespaces.values():
             namespace.close()
 
-    def _create_link(self, node):
+    def create_link(self, node):
+        """Creates the namespace of a data server or client machine, and returns its address."""
         address = FIRST_SERVER_ADDRESS + len(self._namespaces)
         with enter_private_network():
             namespace = self._namespaces[node] = open_current_network()
@@ -67,9 +74,7 @@ class RateLimitedCluster(Cluster):
         with enter_network(namespace):
             self._configure_interface(node, address, ROUTER_ADDRESS)
             _run_batch("ip", f"route add default via {ROUTER_ADDRESS}")
-        config = self.read_node_config(node)
-        _replace_hosts(self.directory / node / "config.toml",
-                       [config["listen_address"], config["metrics_address"]], address)
+        return address
 
     def _configure_interface(self, name, address, peer_address):
         _run_batch("ip", f"address add {address} peer {peer_address} dev {name}",
