@@ -1,0 +1,49 @@
+# A receive window that follows the queue in front of the link
+
+## Problem
+
+On saturated links, small reads had a p99 of 214 to 308 ms, and 50 to 200 servers reached 76 to 87% of the link
+rate. Interface counters showed two causes. Each server granted 96 MiB at once, which filled its link's queue
+until packets were dropped. Yet other links idled: a client held its send window, mostly one batch, while it waited
+for one server, so with 5 to 20 clients per server some servers had no request.
+
+## Method
+
+`tools/link_limited_stall.py`; figures are shares of the link rate. **One-sided**: 10 servers at 112 MiB/s, 200
+clients, 10 readers, 5 s of data. **Two-sided**: no readers, and the clients are on 10 machines with the same link
+rate, so both ends must be saturated. Each figure is one verified run. Up to four clusters ran at once, and
+(\*) marks runs that had less than 35% idle processor time, which mainly raises the p99.
+
+## What was tried
+
+From the second row on, a client sends RESERVE before it takes its send window, so all its sealed batches wait
+at their servers.
+
+| Server's window | One-sided | Readers' p99, ms | Two-sided |
+| --- | --- | --- | --- |
+| 96 MiB, RESERVE inside the send window (before) | 76% (\*), 84% (\*) | 304, 194 | 82% (\*) |
+| Never shrinks | | | 86% (\*) |
+| Shrinks unless one PING in 35 ms is under 4 ms | 87% (\*), 62% (\*) | 102, 210 | 66% (\*) |
+| The same with 200 ms | 82% (\*) | 137 | 74% (\*) |
+| Shrinks if two PINGs are equally late; (a) | 91, 95% | 21, 15 | 77% (\*), 78% (\*) |
+| The same without (a); grows 25 or 50%, shrinks 12% | 96% | 88 | 88% |
+| Target of 4 ms + 8 x jitter; (a) | 90% | 38 | 87% |
+| The same without (a) | 98% | 35 | 88% (\*) |
+| 2 ms + round trip + 6 x jitter; sheds the excess bytes | 98% | 26 | 89% |
+| The same; shrinks by a fifth per round trip (chosen) | 97% | 28 | 90% |
+
+(a): the wait for the grant counted as latency in the client's send window, which kept that at one batch.
+
+- Wrong guess: that a few milliseconds of queue always suffice. When the senders' links are saturated too, arrivals
+  are irregular, and only a long queue keeps the link busy. The difference between two simultaneous PINGs measures
+  that irregularity. So the stall has priority there, and the median probe still takes 31 ms.
+- A window derived from the receive rate was not built. It lowers the rate that it follows, and whole batches
+  give a usable sample only every few tenths of a second.
+- A PING reply behind the writer's own payload counted as jitter, which enlarged the window, and so the number of
+  such writers. With 60 clients at 32 MiB/s, excluding it gave 97% and no dropped packet, against 90% (\*) and 1,098.
+- Shrinking on every late probe oscillated: 75% in the unit test with a round trip of 80 ms. Adding the round trip
+  to the target gave 87%, and one reduction per round trip more than 90%.
+- Shedding the estimated excess bytes needs more code, and left 6 MiB granted on a slow link, against 2.
+- Strided batches of 47 kB need no RESERVE. Requiring it above 16 KiB from clients with a backlog gave 91 to 92%
+  on 50 servers at 16 MiB/s, against 94%, and still 340,000 to 370,000 dropped packets, against 450,000. Probably
+  even the smallest window overflows that queue of 1 MB. Not kept.
