@@ -47,3 +47,31 @@ at their servers.
 - Strided batches of 47 kB need no RESERVE. Requiring it above 16 KiB from clients with a backlog gave 91 to 92%
   on 50 servers at 16 MiB/s, against 94%, and still 340,000 to 370,000 dropped packets, against 450,000. Probably
   even the smallest window overflows that queue of 1 MB. Not kept.
+
+## Before and after
+
+The first eight rows above were measured while sockets still had BBR's pacing timer. These pairs have the same code
+otherwise, and the link-limited ones ran side by side or in a row. They are single runs.
+
+| Case | Before | After |
+| --- | --- | --- |
+| One-sided, 8 s of data | 97% | 98% |
+| Its readers' median and p99, ms | 25, 138 | 4, 26 |
+| Two-sided (\*) | 92% | 87% |
+| 10 servers at 16 MiB/s, 600 clients, a queue of 5 s | 84% | 99% |
+| 50 servers at 16 MiB/s, segmented | 87% | 87% |
+| The same, strided (\*) | 88% | 88%; an earlier variant 79% against 89% |
+| 10 and 200 servers at 8 MiB/s | Not repeated; 78 and 76% in [failure-stall.md](failure-stall.md) | 92 and 83% |
+| 10 servers at 32 MiB/s, 10 s of data, one hangs after 95%; stall, s | 14.0 | 13.3 |
+| One disk, 8 servers, 32 clients, MiB/s | 780, 1,072; 789, 1,108 | 852, 1,217; 863, 1,291 |
+| tmpfs, 200 servers, 4,000 clients, MiB/s | 2,838, 2,840; 1,552 (b); 3,091 | 1,553 (b), 2,682; 2,749; 2,426 |
+
+(b): the first run of a series, with two to three times the client CPU time.
+
+## What remains
+
+- Where processors are the limit, as in the last row, the change costs about 10%. Probes and the smaller allowance
+  without RESERVE were not separated.
+- With pacing, an earlier variant reached 94% on the 50 servers, with 209 dropped packets; now there are 43,000.
+- No false heartbeat timeout was reproduced, also not with the old code and the queue of 5 s. Those of
+  [separate-machines.md](separate-machines.md) remain unexplained.
