@@ -104,7 +104,7 @@ The "60% busy" above misled. A scheduler trace shows that the MDS's logic thread
 A whole checkpoint also has 4 recalls, no fence and about 930 stream updates. Creating takes 10 to 15 ms and
 publishing 15 to 30 ms. Encoding the layout of the OPEN reply is about 1% of the logic thread, so it was left.
 
-The host took up to 15% of the CPU time from this machine, and unchanged code gave 0.76 to 1.15 s. Only the
+The host took up to 15% of the CPU time from this machine, and unchanged code gave 0.83 to 1.18 s. Only the
 columns of one row compare. Most rows have fewer than three alternations, so differences below 10% are uncertain.
 Every run was verified.
 
@@ -117,6 +117,7 @@ Every run was verified.
 | Drift counts from the last sample; no spinning for the dedicated thread | 0.53, 0.59 | 0.59, 0.54; 0.58, 0.59 | Client CPU time 6.1 to 5.5 s; probes 3,900 and 4,700 to 1,300 and 4,600 |
 | Claims resume after a recall in groups of 256 | 0.65, 0.56, 0.62; 0.63, 0.68, 0.72 | 0.52, 0.57, 0.52; 0.61, 0.63, 0.58 | An earlier series showed no gain: 0.54 to 0.59 against 0.53, 0.60 |
 | All but the last, with concurrent changes such as the end of TCP pacing | 0.83, 0.84, 1.01; 0.95, 0.90, 0.91 | 0.69, 0.71, 0.78; 0.69, 0.68, 0.67 | |
+| All, likewise, on a slower host | 1.00, 1.14, 0.93; 1.12, 1.04, 1.16; 1.18, 1.12, 1.04 | 0.73, 0.81, 0.85; 0.85, 0.79, 0.75; 0.90, 0.80, 0.72 | 25% less |
 
 Before the queues, the holder of the mutex locked each stream and counted its references, on cache lines that an
 I/O thread owned. Now it appends to one array per I/O thread. Received frames join a batch only while that waits
