@@ -29,10 +29,12 @@ class Cluster:
 
     Further `options` become flags of `cluster up`: repair_delay="2s" gives --repair-delay 2s. With
     `is_partitionable`, `firewall` can separate the nodes and named clients from each other.
+    Commands, mounts and nodes use `binary` as it is when they start.
     """
 
-    def __init__(self, directory, data_servers=4, is_partitionable=False, **options):
+    def __init__(self, directory, data_servers=4, is_partitionable=False, binary=BINARY, **options):
         self.directory = directory
+        self.binary = binary
         self.config_path = directory / "client.toml"
         self.environment = {**os.environ, "LEASEFS_CONFIG": str(self.config_path)}
         self.firewall = Firewall() if is_partitionable else None
@@ -44,10 +46,10 @@ class Cluster:
 
     # Commands.
 
-    def run_command(self, *arguments, check=True, timeout=600, **options):
+    def run_command(self, *arguments, binary=None, check=True, timeout=600, **options):
         """Runs `leasefs ARGUMENTS` against this cluster and returns the CompletedProcess."""
-        result = subprocess.run([BINARY, *map(str, arguments)], env=self.environment, text=True,
-                                capture_output=True, timeout=timeout, **options)
+        result = subprocess.run([binary or self.binary, *map(str, arguments)], env=self.environment,
+                                text=True, capture_output=True, timeout=timeout, **options)
         assert not check or result.returncode == 0, (
             f"leasefs {arguments} exited with {result.returncode}:\n"
             f"{result.stdout[-2000:]}\n{result.stderr[-4000:]}")
@@ -66,7 +68,7 @@ class Cluster:
         return process
 
     def start_command(self, *arguments):
-        return self.start_process([BINARY, *arguments], arguments[0])
+        return self.start_process([self.binary, *arguments], arguments[0])
 
     def start_client(self, name="client", config_path=None):
         """Returns a new library Client. The firewall knows it as `name`."""
@@ -76,7 +78,8 @@ class Cluster:
     def mount(self, *arguments, name=None, launcher=()):
         """Returns a new Mount, which is unmounted with the cluster."""
         name = name or f"mount{len(self._mounts)}"
-        mount = Mount(self.config_path, self.directory.parent / f"{self.directory.name}-{name}",
+        mount = Mount(self.binary, self.config_path,
+                      self.directory.parent / f"{self.directory.name}-{name}",
                       self.get_client_log_path(name), arguments, self.get_group_id(name), launcher)
         self._mounts.append(mount)
         return mount

@@ -3,17 +3,17 @@
 import os
 import subprocess
 
-from support.build import BINARY
 from support.processes import wait_until
 
 
 class Mount:
     """`path` is the mount point and `process` the FUSE daemon, which logs to `log_path`."""
 
-    def __init__(self, config_path, path, log_path, arguments=(), group_id=None, launcher=()):
+    def __init__(self, binary, config_path, path, log_path, arguments=(), group_id=None,
+                 launcher=()):
         self.path = path
         path.mkdir(parents=True, exist_ok=True)
-        command = [*launcher, BINARY, "mount", "--foreground", "--config", config_path,
+        command = [*launcher, binary, "mount", "--foreground", "--config", config_path,
                    *arguments, path]
         with open(log_path, "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, group=group_id)
