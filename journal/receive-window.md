@@ -72,8 +72,10 @@ otherwise, and the link-limited ones ran side by side or in a row. They are sing
 
 - Where processors are the limit, as in the last row, the change costs about 10%. Probes and the smaller allowance
   without RESERVE were not separated.
-- The gain on the 50 servers needs TCP pacing. In one run each, alone on the machine, they reached 86% with 27,000
+- Wrong guess: that the gain on the 50 servers needs TCP pacing. In one run each, alone on the machine, they reached 86% with 27,000
   dropped packets, and 93% with 3,000 when `SO_MAX_PACING_RATE` turned pacing on. Without pacing and with a queue of
-  200 ms, the share rose only from 83% (\*) to 86% (\*).
+  200 ms, the share rose only from 83% (\*) to 86% (\*). But pacing from a connection's first large payload, alternating
+  on the idle machine, gave 90, 94 and 93%, against 94, 93 and 94% without. Side by side, it gave 80, 88 and 85%
+  against 87, 89 and 88%. It was not kept.
 - No false heartbeat timeout was reproduced, also not with the old code and the queue of 5 s. Those of
   [separate-machines.md](separate-machines.md) remain unexplained.
