@@ -157,8 +157,6 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
   const uint64_t byte_count = std::max(shipment.batch.builder.get_size(), kMinBatchCost);
   // A server that does not answer leaves half of the window to the others.
   const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
-  // Outside the window, so that the wait at one server keeps no request from an idle one.
-  CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
   auto permit = co_await window.acquire_permit(byte_count, shipment.group);
   const Duration permit_timeout = window.get_permit_timeout();
   const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
@@ -166,6 +164,7 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
     permit = {};
   });
   const LocalTime start_time = layout_.get_runtime().get_time();
+  CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
   shipment.request.set_reservation_id(reservation_id);
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();

@@ -41,7 +41,7 @@ class DataServerLink {
   void limit_credit(uint64_t max_credit);
 
   // Returns when the server is ready to receive `byte_count` bytes, for which the caller holds
-  // credit. Pass the result, which may be 0, to write() as the reservation id.
+  // credit. Pass the result, which may be 0, to write() at once as the reservation id.
   Task<Result<uint64_t>> reserve_write(uint64_t byte_count);
 
   // Each of these serializes `request` before it first suspends.

@@ -169,8 +169,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   reply.set_incarnation(server_.admission.get_incarnation());
   reply.set_storage_time_us(std::min<int64_t>(latency / 1us, UINT32_MAX));
   reply.set_credit_bytes(server_.write_load.get_credit_bytes());
-  reply.set_unreserved_bytes(
-      server_.write_load.get_unreserved_bytes(reservations_.get_window_size()));
+  reply.set_unreserved_bytes(server_.write_load.get_unreserved_bytes());
   co_return reply;
 }
 

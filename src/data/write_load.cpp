@@ -5,8 +5,7 @@ namespace {
 
 constexpr Duration kWindowDuration = 500ms;
 constexpr uint64_t kMinCreditBytes = kMiB;
-// With a larger backlog, every large WRITE needs a reservation.
-constexpr uint64_t kMaxUnreservedBacklogBytes = 64 * kMiB;
+constexpr uint64_t kUnreservedBudgetBytes = 64 * kMiB;
 constexpr uint64_t kMaxCreditBytes = 64 * kMiB;
 // At a lower mean latency the clients, not the disk, limit the throughput.
 constexpr Duration kSaturatedLatency = 100ms;
@@ -61,8 +60,8 @@ uint64_t WriteLoad::get_channel_count() const {
   return std::max({window_.channel_count, previous_window_.channel_count, uint64_t{1}});
 }
 
-uint64_t WriteLoad::get_unreserved_bytes(uint64_t window_size) const {
-  return backlog_bytes_ > kMaxUnreservedBacklogBytes ? 0 : window_size / get_channel_count();
+uint64_t WriteLoad::get_unreserved_bytes() const {
+  return backlog_bytes_ > kUnreservedBudgetBytes ? 0 : kUnreservedBudgetBytes / get_channel_count();
 }
 
 uint64_t WriteLoad::get_credit_bytes() const {

@@ -17,8 +17,8 @@ class WriteLoad {
 
   // One connection's share of a second of disk throughput.
   [[nodiscard]] uint64_t get_credit_bytes() const;
-  // One connection's share of `window_size`, which it may send without a reservation.
-  [[nodiscard]] uint64_t get_unreserved_bytes(uint64_t window_size) const;
+  // One connection's share of what may be sent without a reservation.
+  [[nodiscard]] uint64_t get_unreserved_bytes() const;
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   // The total time during which there was a backlog.

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/async.h"
-#include "data/receive_window.h"
 #include "rpc/channel.h"
 
 namespace leasefs::data {
@@ -17,24 +16,18 @@ class WriteReservations {
   Task<> reserve_bytes(uint64_t id, uint64_t byte_count, rpc::ChannelPointer channel);
   // Has no effect for an unknown `id`.
   void release_reservation(uint64_t id) { reservations_.erase(id); }
-  [[nodiscard]] uint64_t get_window_size() const { return window_.get_size(); }
 
  private:
   struct Reservation {
-    std::weak_ptr<rpc::Channel> channel;
-    std::optional<Semaphore::Permit> permit;  // Set once granted.
+    Semaphore::Permit permit;
     Timer timer;
   };
 
-  void watch_reservation(uint64_t id, LocalTime deadline);
-  Task<> run_probes();
-  void start_probe();
+  void watch_reservation(uint64_t id, std::weak_ptr<rpc::Channel> channel, LocalTime deadline);
 
   Runtime& runtime_;
-  ReceiveWindow window_;
+  Semaphore budget_;
   std::map<uint64_t, Reservation> reservations_;  // Waiting and granted.
-  bool is_probing_ = false;
-  TaskScope scope_;
 };
 
 }  // namespace leasefs::data

@@ -1,4 +1,3 @@
-#include "data/receive_window.h"
 #include "server_fixture.h"
 
 namespace leasefs::data {
@@ -6,12 +5,11 @@ namespace {
 
 class ReservationTest : public ServerFixture {
  protected:
-  static constexpr uint64_t kGrantCount = ReceiveWindow::kMaxSize / kMiB;
+  static constexpr uint64_t kGrantCount = 96;
 
   void SetUp() override {
     ServerFixture::SetUp();
     for (uint64_t id = 1; id <= kGrantCount + 3; ++id) grants_.push_back(reserve_bytes(id, kMiB));
-    simulator_.run_for(500ms);  // The window grows to its maximum.
   }
 
   Future<Result<rpc::Response<pb::Reserve>>> reserve_bytes(uint64_t id, uint32_t byte_count) {
