@@ -49,8 +49,8 @@ void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::Replic
   term_.write_record(std::move(record));
 }
 
-Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(
-    const Caller& caller, pb::Heartbeat::Request& request) {
+Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& caller,
+                                                               pb::Heartbeat::Request& request) {
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   // The reports come first: once the server is up, its in-sync replicas are relied on.
   for (const pb::ReplicaReport& report : request.reports()) {
