@@ -1,5 +1,7 @@
 # A receive window that follows the queue in front of the link
 
+Built in commit 279a058, and [reverted](#on-separate-machines).
+
 ## Problem
 
 On saturated links, small reads had a p99 of 214 to 308 ms, and 50 to 200 servers reached 76 to 87% of the link
@@ -30,7 +32,7 @@ at their servers.
 | Target of 4 ms + 8 x jitter; (a) | 90% | 38 | 87% |
 | The same without (a) | 98% | 35 | 88% (\*) |
 | 2 ms + round trip + 6 x jitter; sheds the excess bytes | 98% | 26 | 89% |
-| The same; shrinks by a fifth per round trip (chosen) | 97% | 28 | 90% |
+| The same; shrinks by a fifth per round trip (279a058) | 97% | 28 | 90% |
 
 (a): the wait for the grant counted as latency in the client's send window, which kept that at one batch.
 
@@ -79,3 +81,28 @@ otherwise, and the link-limited ones ran side by side or in a row. They are sing
   against 87, 89 and 88%. It was not kept.
 - No false heartbeat timeout was reproduced, also not with the old code and the queue of 5 s. Those of
   [separate-machines.md](separate-machines.md) remain unexplained.
+
+## On separate machines
+
+5 data servers and 100 clients on 5 further virtual machines, with 2 cores each and a tunnelled network with a round
+trip of 2 ms. The runs alternated, and all were verified. "Before" is commit 789bb43, so other changes are included.
+
+| | Before: stall, s | Readers' p99, ms | With the window: stall, s | Readers' p99, ms |
+| --- | --- | --- | --- | --- |
+| No rate limit, 3,070 MiB | 8.12 (the first run), 5.60, 5.91 | 146, 133 | 5.06, 5.10, 6.04 | 264, 236 |
+| Servers at 1 Gbit/s, 2,000 MiB | 7.27, 7.11, 7.15 | 270, 253, 250 | 7.34, 7.86, 7.10 | 179, 214, 197 |
+| All machines at 1 Gbit/s | 7.45, 7.37, 7.33 | | 7.55, 7.59, 7.67 | |
+
+The window and the clients' TCP pacing by themselves, with all machines at 1 Gbit/s and 5 readers:
+
+| | Stall, s | Client CPU, s | Readers' median, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| Neither (kept) | 7.28, 7.38 | 4.3, 3.9 | 51, 50 | 262, 324 |
+| Pacing | 7.31, 7.37 | 3.7, 3.5 | 38, 39 | 311, 254 |
+| Window | 7.80, 7.77 | 4.7, 4.5 | 39, 45 | 327, 302 |
+| Both | 8.34, 7.67 | 4.5, 4.1 | 16, 32 | 267, 258 |
+
+So the window was reverted. Its gains appear between network namespaces, where the round trip is nearly zero: there
+the p99 reached 16 and 19 ms on an idle machine. Here it costs 4 to 14% of the stall, and the p99 stays ten times the
+target. The fixed budget has also run on 200 separate servers, and the window has not. It deserves another trial on
+a physical network with a round trip far below a millisecond.
