@@ -338,9 +338,8 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   struct statfs file_system{};
   directory->is_in_memory =
       fstatfs(directory->buffered, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
-  Descriptors parent({}, directory->name + "/..");
-  parent.buffered = openat(directory->buffered, "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  RETURN_IF_ERROR(check_call(fsync(parent.buffered), "sync", parent.name));
+  // A directory that was just created, copied or restored may exist only in the page cache.
+  RETURN_IF_ERROR(check_call(syncfs(directory->buffered), "sync", directory->name));
 
   ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
   return std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),

@@ -104,6 +104,22 @@ def test_writes_survive_enospc_from_the_file_system(cluster, attach_disk, fill_f
     files.verify_without_each_server()
 
 
+def test_restored_directory_survives_a_power_loss(cluster, attach_disk):
+    disk = attach_disk("ds0")
+    files = ExpectedFiles(cluster).write_files(count=2)
+    cluster.copy_disk("ds0")
+    for path in cluster.list_disk_files("ds0"):
+        path.unlink()
+    cluster.roll_back_disk("ds0")  # Leaves the copied bytes in the page cache.
+    cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    files.write_range("/later", 0, 8 * MIB)
+    cycle_power(cluster, {"ds0": disk})
+    cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    files.verify_without_each_server()
+
+
 def test_committed_data_survives_power_loss_on_every_data_server(cluster, attach_disk, is_soak):
     disks = {node: attach_disk(node) for node in cluster.list_nodes("ds")}
     files = ExpectedFiles(cluster)
