@@ -130,3 +130,13 @@ of CPU, and `stat` then reported too small a size; it now does so only for a sto
 
 Not built: a shared page with the size and a dirty flag, which would spare the wait for a stopped
 process that has nothing to commit.
+
+## Locked files stay on FUSE
+
+A history under faults showed a preloaded process that wrote successfully after its mount had lost the lock. The lock
+belonged to the mount's lease, and the delegation to the process's, which reopened the file by itself. A test then
+overwrote the next holder's saved bytes, also with version 0.1.0.
+
+Recalling the delegation when the mount notices the loss is too late if the mount is the paused party. Moving locks
+into the process would need their whole semantics there: inheritance, release at any close, and waits. So the first
+lock recalls the file's delegations and refuses new ones. Programs that lock get the speed of FUSE.

@@ -61,25 +61,25 @@ Status set_without_waiting(FileSystem& file_system, Handle& handle, pb::FileLock
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
 
-// Commits or refreshes the caller's data that bypasses the handle: mapped pages, and delegations
-// with the given `is_writable`.
-Status sync_bypassing_data(const Request& request, Handle& handle, bool is_writable) {
-  if (handle.inode->has_cached_pages) {
-    announce_blocking();  // It waits for write-back.
-    fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0,
-                                     0);
-  }
-  return handle.inode->delegations.sync([&](const Delegation& delegation) {
-    return delegation.is_writable == is_writable &&
-           (delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id()));
-  });
+// Commits the changes of mapped pages, and makes their next access read the file again.
+void sync_mapped_pages(const Request& request, const Handle& handle) {
+  if (!handle.inode->has_cached_pages) return;
+  announce_blocking();  // It waits for write-back.
+  fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
 }
 
 Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait) {
   // The request may release or downgrade a lock. A failed commit must not keep the lock.
+  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
   Status commit_status;
-  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) {
-    commit_status = sync_bypassing_data(request, handle, /*is_writable=*/true);
+  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
+    commit_status = handle.inode->delegations.sync([&](const Delegation& delegation) {
+      return delegation.is_writable &&
+             (delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id()));
+    });
+  } else {
+    // A delegation has its own lease, and could commit after the mount has lost the lock.
+    handle.inode->delegations.disable();
   }
   const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 ||
@@ -96,7 +96,8 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
     state.is_description = state.is_description || lock.is_flock();
     state.is_marked_closing = false;
   }
-  return sync_bypassing_data(request, handle, /*is_writable=*/false);
+  sync_mapped_pages(request, handle);
+  return {};
 }
 
 Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import re
 import signal
@@ -120,6 +121,25 @@ def test_crash_loses_only_a_suffix_of_mixed_writes(start_cluster, calls, killed_
         victim.wait()
     # The other client has committed its writes at the exit of the process.
     assert other_path.read_bytes() in [b"....", b"a...", b"ab..", b"abc."]
+
+
+@pytest.mark.parametrize("first_call", ["pass", "os.write(descriptor, b'first')"],
+                         ids=["unused", "delegated"])
+@pytest.mark.parametrize("lock_function", ["lockf", "flock"])
+def test_process_that_lost_its_lock_cannot_overwrite(start_cluster, first_call, lock_function):
+    cluster = start_cluster(lease="3s")
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    with start_interpreter(mount.path / "file", LEASEFS_PRELOAD_THRESHOLD="0") as interpreter:
+        for call in [first_call, f"fcntl.{lock_function}(descriptor, fcntl.LOCK_EX)"]:
+            assert execute_line(interpreter, call) == "ok"
+        with pause_process(mount.process.pid), open(other_path, "r+b") as other:
+            getattr(fcntl, lock_function)(other, fcntl.LOCK_EX)
+            other.write(b"saved")
+        calls = ["os.pwrite(descriptor, b'stale', 0)", "os.fsync(descriptor)"] * 2
+        results = [execute_line(interpreter, call) for call in calls]
+    assert other_path.read_bytes() == b"saved"
+    # The mount may buffer the first write before it learns that its lease has ended.
+    assert results[1:] == ["EIO"] * 3
 
 
 def test_descriptor_with_repeated_stdio_writes_stays_on_fuse(cluster):
