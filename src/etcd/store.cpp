@@ -15,10 +15,9 @@ namespace {
 using journal::Snapshot;
 
 constexpr const char* kFirstKey = "leasefs/";
-constexpr const char* kEndKey = "leasefs0";
 constexpr const char* kHeadKey = "leasefs/head";
 constexpr const char* kManifestKey = "leasefs/manifest";
-constexpr const char* kUploadKey = "leasefs/upload";
+constexpr const char* kUploadKey = "leasefs/upload";  // Sorts after all other keys.
 
 // Small enough that an append which queues behind a chunk is not delayed noticeably.
 constexpr size_t kChunkSize = 512 * kKiB;
@@ -229,17 +228,17 @@ Task<Result<uint64_t>> Store::read_last_index() {
   co_return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", kHeadKey);
 }
 
-// The condition keeps a delayed duplicate from deleting what is written afterwards.
+// The upload key stays, with a new revision, so that a duplicate of the request has no effect.
 Task<Status> Store::erase_all() {
-  CO_ASSIGN_OR_RETURN(
-      TransactionOutcome current,
-      co_await run_transaction(client_, {.on_success = {make_put(kUploadKey, "")}}));
-  CO_ASSIGN_OR_RETURN(
-      TransactionOutcome outcome,
-      co_await run_transaction(client_, {.conditions = {has_revision(kUploadKey, current.revision)},
-                                         .on_success = {make_erase(kFirstKey, kEndKey)},
-                                         .on_failure = {make_get(kUploadKey)}}));
-  if (outcome.has_succeeded || outcome.pairs[0].empty()) co_return {};
+  const std::string erase_id = format_number(runtime_.generate_random());
+  CO_ASSIGN_OR_RETURN(TransactionOutcome current,
+                      co_await run_transaction(client_, {.on_success = {make_get(kUploadKey)}}));
+  Transaction erase{
+      .conditions = {has_revision(kUploadKey, current.get_first_pair(0).mod_revision())},
+      .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, erase_id)},
+      .on_failure = {make_get(kUploadKey)}};
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client_, erase));
+  if (outcome.has_succeeded || outcome.get_first_pair(0).value() == erase_id) co_return {};
   co_return make_error(ErrorCode::kRetryLater, "a concurrent write prevented erasing the journal");
 }
 

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "etcd/transaction.h"
 #include "unit/etcd/etcd_fixture.h"
@@ -122,6 +123,28 @@ TEST_F(StoreTest, AppendsContinueWhileAnyOneMemberIsPausedOrDead) {
   members[0].reset();
   EXPECT_TRUE(append_entry(++index, "dead"));
   EXPECT_EQ(read_entries(1)->size(), index);
+}
+
+// A pause of all members makes the client send duplicates of the request that is running.
+TEST_F(StoreTest, EraseToleratesDuplicateRequests) {
+  for (const Duration pause_delay : {0us, 300us, 1000us, 3000us}) {
+    ASSERT_TRUE(append_entry(1, "old"));
+    ASSERT_TRUE(save_snapshot({1, "old"}));
+    const std::jthread pause_thread([&] {
+      std::this_thread::sleep_for(pause_delay);
+      for (auto& member : members) member->send_signal(SIGSTOP);
+      std::this_thread::sleep_for(700ms);
+      for (auto& member : members) member->send_signal(SIGCONT);
+    });
+    Status status;
+    do {
+      status = run_once([&] { return store->erase_all(); });
+    } while (has_error(status, ErrorCode::kTimeout) || has_error(status, ErrorCode::kDisconnected));
+    ASSERT_TRUE(status) << status.error().message;
+    EXPECT_THAT(*read_entries(1), ElementsAre());
+    EXPECT_EQ(load_snapshot()->index, 0);
+    EXPECT_THAT(list_chunks(), ElementsAre());
+  }
 }
 
 TEST_F(StoreTest, CertificateFromAnotherKeyIsRefused) {
