@@ -140,3 +140,11 @@ and the last commits are bound by the logic thread, and the writes between them 
 
 A close still seals the batches of other files. `WriteBuffer::select_file` does not make that redundant: it never
 seals the file written last, and seals each other file only once.
+
+## On an idle machine
+
+Alternating, three verified checkpoints per run, as root:
+
+| 433e7cb, s | 85fbb75, s |
+| --- | --- |
+| 0.68, 0.63, 0.69; 0.68, 0.67, 0.72; 0.64, 0.67, 0.68 | 0.54, 0.54, 0.58; 0.52, 0.50, 0.52; 0.52, 0.58, 0.66 |

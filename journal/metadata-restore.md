@@ -23,3 +23,9 @@ that fact gave four faults:
 
 A rolled-back etcd member remains undetectable when no quorum of the others runs: it is then in the same
 position as a member of a cluster that starts after a power failure.
+
+## Duplicate requests during a restore
+
+Two restore scenarios failed on two heavily loaded cores, while etcd took 400 ms per request. The client repeats a
+request after 250 ms, and erasing the journal began with an unconditional write. Its duplicate looked like a concurrent
+writer. Erasing is now one conditional transaction, which recognizes its own result.
