@@ -148,3 +148,6 @@ Alternating, three verified checkpoints per run, as root:
 | 433e7cb, s | 85fbb75, s |
 | --- | --- |
 | 0.68, 0.63, 0.69; 0.68, 0.67, 0.72; 0.64, 0.67, 0.68 | 0.54, 0.54, 0.58; 0.52, 0.50, 0.52; 0.52, 0.58, 0.66 |
+
+The later commit also has the benchmark's cheaper barriers. The removal of their yields was never timed by itself, so
+the product's share of this gain is not known.

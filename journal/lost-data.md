@@ -57,3 +57,12 @@ forgets a skipped group, so a transient error would destroy data. The load now s
 | The header | Takes the identity from the first group, and rewrites the header |
 | In a snapshot | Replays without it, if the log is sealed and the replay reaches the sealed version |
 | A needed descriptor, the unproved tail, the only snapshot of copied or compacted data | Fails as before, and leaves the log unchanged |
+
+## A restored directory that was never synced
+
+On separate machines, a data server's directory was restored from a copy, and the machine lost power 15 s later. The
+identity file and 12 logs were then empty, so the writes acknowledged in between were left on one mirror. Recovery
+had trusted sealed logs, which were only in the page cache.
+
+The server now calls `syncfs` before it serves. Syncing each file would make the start grow with the number of logs,
+and was not built. On a shared file system the start also waits for other writers' data; that cost was not measured.

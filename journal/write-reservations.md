@@ -44,4 +44,4 @@ The last run was on other machines, with 775 client machines in place of 198, so
 nothing about the cost of RESERVE. Measured alone, it is about 3% ([separate-machines.md](separate-machines.md)).
 The replies of a slow server to 4,000 readers have no such limit yet.
 
-The number of granted bytes is no longer fixed: see [receive-window.md](receive-window.md).
+A variable number of granted bytes was tried and reverted: see [receive-window.md](receive-window.md).
