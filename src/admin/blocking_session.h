@@ -19,10 +19,7 @@ class BlockingFile {
  public:
   BlockingFile(client::Context& context, std::shared_ptr<client::File> file, std::string path)
       : context_(context), file_(std::move(file)), path_(std::move(path)) {}
-  // Does not wait for the runtime's mutex. The caller's later tasks run after the release.
-  ~BlockingFile() {
-    context_.get_runtime().submit_callback([file = std::move(file_)] {});
-  }
+  ~BlockingFile() { context_.release_without_waiting(std::move(file_)); }
 
   Status write(std::span<const client::WritePiece> pieces) {
     return add_error_subject(path_, context_.write_pieces(*file_, pieces));

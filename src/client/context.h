@@ -46,6 +46,10 @@ class Context {
   void release(Pointer& pointer) {
     runtime_.run_locked([&] { pointer.reset(); });
   }
+  // Like release(), but may return before `file` is destroyed.
+  void release_without_waiting(std::shared_ptr<File> file) {
+    runtime_.submit_callback([file = std::move(file)]() mutable { file.reset(); });
+  }
 
   RealRuntime& get_runtime() { return runtime_; }
   rpc::Network& get_network() { return *network_; }

@@ -250,9 +250,10 @@ Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::R
     request.set_iomode(request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ);
   }
   CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
+  const bool has_layout_ended = !opened.handle->get_layout().get_status();
   auto file = std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
   // The OPEN has taken effect, so it succeeds. Each later call tries again and reports a failure.
-  std::ignore = co_await file->reopen_handle();
+  if (has_layout_ended) std::ignore = co_await file->reopen_handle();
   co_return file;
 }
 

@@ -110,7 +110,10 @@ void TcpStream::connect_socket() {
 void TcpStream::connect_to_endpoint(const tcp::resolver::results_type::iterator& endpoint) {
   std::error_code open_error;  // async_connect() then opens the socket again, and reports it.
   std::ignore = socket_.close(open_error);
-  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) configure_socket();
+  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) {
+    configure_socket();
+    replace_rate_based_congestion_control(socket_.native_handle());
+  }
   socket_.async_connect(
       *endpoint, [self = shared_from_this(), next = std::next(endpoint)](std::error_code error) {
         if (self->is_closed_) return;
@@ -203,7 +206,6 @@ void TcpStream::configure_socket() {
   fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   fcntl(socket_.native_handle(), F_SETFL, O_NONBLOCK);
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  replace_rate_based_congestion_control(socket_.native_handle());
   // Frees the connections of machines that have disappeared. Failure detection does not rely on it.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);

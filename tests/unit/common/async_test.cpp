@@ -8,45 +8,43 @@
 namespace leasefs {
 namespace {
 
-Task<> record_acquisition(Semaphore& semaphore, int number, std::vector<int>& order,
-                          uint64_t group = 0) {
-  const Semaphore::Permit permit = co_await semaphore.acquire(1, group);
-  order.push_back(number);
-}
+// A semaphore whose only permit is taken.
+struct SemaphoreTest : testing::Test {
+  Task<> record_acquisition(int number, uint64_t group = 0) {
+    const Semaphore::Permit acquired = co_await semaphore.acquire(1, group);
+    order.push_back(number);
+  }
 
-TEST(AsyncTest, SemaphoreIsFifoAndSkipsCancelledWaiters) {
-  RealRuntime runtime(1);
-  Semaphore semaphore(runtime, 1);
+  RealRuntime runtime{1};
+  Semaphore semaphore{runtime, 1};
   std::vector<int> order;
   TaskScope scope;
   Semaphore::Permit permit = runtime.run_task(semaphore.acquire());
+};
+
+TEST_F(SemaphoreTest, IsFifoAndSkipsCancelledWaiters) {
   runtime.run_locked([&] {
     TaskScope cancelled_scope;
-    cancelled_scope.spawn(record_acquisition(semaphore, 0, order));
-    scope.spawn(record_acquisition(semaphore, 1, order));
-    cancelled_scope.spawn(record_acquisition(semaphore, 2, order));
-    scope.spawn(record_acquisition(semaphore, 3, order));
+    cancelled_scope.spawn(record_acquisition(0));
+    scope.spawn(record_acquisition(1));
+    cancelled_scope.spawn(record_acquisition(2));
+    scope.spawn(record_acquisition(3));
     permit = {};  // Grants waiter 0, which is cancelled before it resumes.
   });
   EXPECT_THAT(order, testing::ElementsAre(1, 3));
   EXPECT_EQ(semaphore.get_used_count(), 0);
 }
 
-TEST(AsyncTest, SemaphoreGroupsRequestsWhileTheFirstOneWaits) {
-  RealRuntime runtime(1);
-  Semaphore semaphore(runtime, 1);
-  std::vector<int> order;
-  TaskScope scope;
-  Semaphore::Permit permit = runtime.run_task(semaphore.acquire());
+TEST_F(SemaphoreTest, GroupsRequestsWhileTheFirstOneWaits) {
   runtime.run_locked([&] {
     TaskScope cancelled_scope;
-    cancelled_scope.spawn(record_acquisition(semaphore, 0, order, /*group=*/7));
-    scope.spawn(record_acquisition(semaphore, 1, order, /*group=*/8));
-    scope.spawn(record_acquisition(semaphore, 2, order));
-    scope.spawn(record_acquisition(semaphore, 3, order, /*group=*/7));
+    cancelled_scope.spawn(record_acquisition(0, /*group=*/7));
+    scope.spawn(record_acquisition(1, /*group=*/8));
+    scope.spawn(record_acquisition(2));
+    scope.spawn(record_acquisition(3, /*group=*/7));
     cancelled_scope.cancel_all();
-    scope.spawn(record_acquisition(semaphore, 4, order, /*group=*/7));
-    scope.spawn(record_acquisition(semaphore, 5, order, /*group=*/8));
+    scope.spawn(record_acquisition(4, /*group=*/7));
+    scope.spawn(record_acquisition(5, /*group=*/8));
     permit = {};
   });
   EXPECT_THAT(order, testing::ElementsAre(3, 1, 5, 2, 4));
