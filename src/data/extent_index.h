@@ -1,13 +1,15 @@
 // Maps file offsets to the log positions of the visible bytes.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "common/cluster_clock.h"
-#include "protocol/segments.h"
+#include "data/extent_page.h"
 
 namespace leasefs::data {
 
@@ -41,9 +43,60 @@ using StoredExtents = std::vector<StoredExtent>;
 
 uint64_t get_total_length(const StoredExtents& extents);
 
+// Gives small numbers to the payloads that are in use.
+class PayloadTable {
+ public:
+  uint32_t add_reference(const PayloadPointer& payload);
+  void remove_reference(uint32_t number);
+  [[nodiscard]] const PayloadPointer& get_payload(uint32_t number) const {
+    return slots_[number].payload;
+  }
+
+ private:
+  struct Slot {
+    PayloadPointer payload;
+    uint64_t reference_count = 0;
+  };
+
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> free_numbers_;
+  absl::flat_hash_map<const StoredPayload*, uint32_t> numbers_;
+};
+
 // A set of disjoint extents. Iteration is in offset order.
 class ExtentIndex {
+  using Entry = ExtentPage::Entry;
+  using PageMap = absl::btree_map<uint64_t, ExtentPage>;  // By first offset. No page is empty.
+
  public:
+  // Holds the extent that it refers to. Any change of the index invalidates it.
+  class Iterator {
+   public:
+    using value_type = StoredExtent;
+    using difference_type = std::ptrdiff_t;
+
+    Iterator() = default;
+    // Refers to the first extent that ends after `offset`.
+    Iterator(const ExtentIndex& index, uint64_t offset);
+
+    const StoredExtent& operator*() const { return extent_; }
+    const StoredExtent* operator->() const { return &extent_; }
+    Iterator& operator++() {
+      advance_beyond(extent_.get_range().end);
+      return *this;
+    }
+    void operator++(int) { ++*this; }
+    bool operator==(const Iterator& other) const { return reader_ == other.reader_; }
+
+   private:
+    void advance_beyond(uint64_t offset);
+
+    const ExtentIndex* index_ = nullptr;
+    PageMap::const_iterator next_page_;
+    ExtentPage::Reader reader_;  // Has no page after the last extent.
+    StoredExtent extent_;
+  };
+
   // Makes `extent` visible wherever no extent of the same or a higher rank is.
   void insert(const StoredExtent& extent);
   // As insert(), for an extent whose bytes are not stored.
@@ -51,7 +104,7 @@ class ExtentIndex {
   // Points the visible bytes that have the rank of `extent` at its payload.
   void relocate(const StoredExtent& extent);
   // Removes the bytes at or beyond `size`.
-  void truncate(uint64_t size) { erase_range({size, kMaxFileSize}); }
+  void truncate(uint64_t size);
 
   // Returns the first `max_count` extents that overlap `range`, clipped to it.
   [[nodiscard]] StoredExtents find_extents(ByteRange range, size_t max_count = SIZE_MAX) const;
@@ -63,9 +116,9 @@ class ExtentIndex {
   // Appends to `matches` the parts of `candidate` that hold the same bytes as a visible extent.
   void find_matching_parts(const StoredExtent& candidate, StoredExtents& matches) const;
 
-  [[nodiscard]] auto begin() const { return extents_.begin(); }
-  [[nodiscard]] auto end() const { return extents_.end(); }
-  [[nodiscard]] size_t get_extent_count() const { return extents_.size(); }
+  [[nodiscard]] Iterator begin() const { return {*this, 0}; }
+  [[nodiscard]] static Iterator end() { return {}; }
+  [[nodiscard]] size_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t get_visible_bytes() const { return visible_bytes_; }
   // One past the last visible byte.
   [[nodiscard]] uint64_t get_end_offset() const;
@@ -73,22 +126,22 @@ class ExtentIndex {
   [[nodiscard]] uint32_t compute_digest() const;
 
  private:
-  // Orders by end offset, so that upper_bound(offset) is the first extent that ends after it.
-  struct EndOrder {
-    using is_transparent = void;
-    static uint64_t get_key(uint64_t offset) { return offset; }
-    static uint64_t get_key(const StoredExtent& extent) { return extent.get_range().end; }
-    bool operator()(const auto& left, const auto& right) const {
-      return get_key(left) < get_key(right);
-    }
-  };
-  using ExtentSet = absl::btree_set<StoredExtent, EndOrder>;
-
-  // Returns the position of the first extent after `range`.
-  ExtentSet::iterator erase_range(ByteRange range);
+  // Returns the first page that ends after `offset`.
+  [[nodiscard]] PageMap::const_iterator find_page(uint64_t offset) const;
+  [[nodiscard]] StoredExtent get_extent(const Entry& entry) const;
+  // Every entry of a page is counted from add_entry() until remove_entry().
+  Entry add_entry(const StoredExtent& extent);
+  void remove_entry(const Entry& entry);
+  // Removes the bytes in `range` from the pages from `first` to before `last`, and inserts
+  // `replacement`, if it is not null.
+  void rewrite_pages(PageMap::const_iterator first, PageMap::const_iterator last, ByteRange range,
+                     const StoredExtent* replacement);
+  void add_pages(std::span<const Entry> entries);
   void overwrite(const StoredExtent& extent, ByteRange range);
 
-  ExtentSet extents_;
+  PageMap pages_;
+  PayloadTable payloads_;
+  size_t extent_count_ = 0;
   uint64_t visible_bytes_ = 0;
 };
 

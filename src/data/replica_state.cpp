@@ -5,43 +5,31 @@ namespace {
 
 // Inserts the extents of many batches in offset order, which is several times faster than batch by
 // batch when they interleave. Ranks alone decide overlaps, so the order does not affect the result.
-class SortedInserter {
- public:
-  explicit SortedInserter(ExtentIndex& index) : index_(index) {}
-
-  // `batch` must outlive the next insert_extents().
-  void add_batch(const StoredBatch& batch) {
-    uint32_t extent_index = 0;
-    uint32_t payload_offset = 0;
-    for (const Extent& extent : batch.extents) {
-      entries_.push_back({extent.offset, &batch, extent_index++, payload_offset});
-      payload_offset += extent.length;
-    }
-    if (entries_.size() >= kMaxEntryCount) insert_extents();
-  }
-
-  void insert_extents() {
-    std::ranges::sort(
-        entries_, [](const Entry& left, const Entry& right) { return left.offset < right.offset; });
-    for (const Entry& entry : entries_) {
-      index_.insert(entry.batch->get_stored_extent(entry.extent_index, entry.payload_offset));
-    }
-    entries_.clear();
-  }
-
- private:
-  static constexpr size_t kMaxEntryCount = size_t{1} << 21;
-
+void insert_batches(const std::vector<const StoredBatch*>& batches, ExtentIndex& index) {
   struct Entry {
     uint64_t offset;
     const StoredBatch* batch;
     uint32_t extent_index;
     uint32_t payload_offset;
   };
-
-  ExtentIndex& index_;
-  std::vector<Entry> entries_;
-};
+  size_t extent_count = 0;
+  for (const StoredBatch* batch : batches) extent_count += batch->extents.size();
+  std::vector<Entry> entries;
+  entries.reserve(extent_count);
+  for (const StoredBatch* batch : batches) {
+    uint32_t extent_index = 0;
+    uint32_t payload_offset = 0;
+    for (const Extent& extent : batch->extents) {
+      entries.push_back({extent.offset, batch, extent_index++, payload_offset});
+      payload_offset += extent.length;
+    }
+  }
+  std::ranges::sort(
+      entries, [](const Entry& left, const Entry& right) { return left.offset < right.offset; });
+  for (const Entry& entry : entries) {
+    index.insert(entry.batch->get_stored_extent(entry.extent_index, entry.payload_offset));
+  }
+}
 
 }  // namespace
 
@@ -75,20 +63,20 @@ StoredExtents StoredBatch::get_stored_extents() const {
 }
 
 void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index) {
-  SortedInserter inserter(index);
+  std::vector<const StoredBatch*> batches;
   for (const IndexChange& change : changes) {
     if (const auto* batch = std::get_if<BatchPointer>(&change)) {
-      inserter.add_batch(**batch);
+      batches.push_back(batch->get());
       continue;
     }
-    inserter.insert_extents();
+    insert_batches(std::exchange(batches, {}), index);
     if (const auto* truncation = std::get_if<Truncation>(&change)) {
       index.truncate(truncation->size);
     } else {
       for (const auto& extent : std::get<Relocation>(change).extents) index.relocate(extent);
     }
   }
-  inserter.insert_extents();
+  insert_batches(batches, index);
 }
 
 uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {

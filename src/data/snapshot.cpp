@@ -1,45 +1,116 @@
 #include "data/snapshot.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "common/checksum.h"
 
 namespace leasefs::data {
 namespace {
 
-// Stamp deltas wrap around, so that no pair of stamps overflows.
-template <typename Extents>
-void append_extents(const Extents& extents, pb::ExtentList& message) {
+// Encodes each extent relative to the previous one.
+class ExtentEncoder {
+ public:
+  void append_extent(const StoredExtent& extent, pb::ExtentList& message) {
+    message.add_gaps(extent.offset - end_offset_);
+    message.add_lengths(extent.length);
+    // Stamp deltas wrap around, so that no pair of stamps overflows.
+    message.add_stamp_deltas(extent.stamp - stamp_);
+    message.add_layout_ids(extent.layout_id);
+    end_offset_ = extent.get_range().end;
+    stamp_ = extent.stamp;
+  }
+
+ private:
+  uint64_t end_offset_ = 0;
+  uint64_t stamp_ = 0;
+};
+
+Status visit_extents(const pb::ExtentList& message,
+                     absl::FunctionRef<Status(int index, StoredExtent extent)> visit) {
+  const int count = message.gaps_size();
+  if (message.lengths_size() != count || message.stamp_deltas_size() != count ||
+      message.layout_ids_size() != count) {
+    return make_error(ErrorCode::kCorrupt, "the arrays of an extent list differ in length");
+  }
   uint64_t end_offset = 0;
   uint64_t stamp = 0;
-  for (const StoredExtent& extent : extents) {
-    message.add_gaps(extent.offset - end_offset);
-    message.add_lengths(extent.length);
-    message.add_stamp_deltas(extent.stamp - stamp);
-    message.add_layout_ids(extent.layout_id);
-    end_offset = extent.get_range().end;
-    stamp = extent.stamp;
+  for (int i = 0; i < count; ++i) {
+    const uint64_t offset = end_offset + std::min(message.gaps(i), kMaxFileSize);
+    const uint32_t length = message.lengths(i);
+    end_offset = offset + length;
+    if (length == 0 || length > kMaxTransferSize || end_offset > kMaxFileSize) {
+      return make_error(ErrorCode::kCorrupt, "invalid extent: offset {}, length {}", offset,
+                        length);
+    }
+    stamp += message.stamp_deltas(i);
+    RETURN_IF_ERROR(visit(i, {.offset = offset,
+                              .length = length,
+                              .stamp = static_cast<ClusterTime>(stamp),
+                              .layout_id = message.layout_ids(i)}));
   }
+  return {};
 }
 
-void encode_index(const ExtentIndex& index, pb::Snapshot& message) {
-  append_extents(index, *message.mutable_extents());
-  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_position;
-  for (const StoredExtent& extent : index) {
+// Serializes a snapshot in parts, because a message takes several times the memory of its bytes.
+// A parser merges concatenated messages, and appends their repeated fields.
+class SnapshotEncoder {
+ public:
+  explicit SnapshotEncoder(const RecordSummary& summary) {
+    *part_.mutable_summary() = encode_summary(summary);
+  }
+
+  void add_batch(const StoredBatch& batch) {
+    pb::Snapshot::UncommittedBatch& entry = *part_.add_batches();
+    *entry.mutable_batch() = batch.encode();
+    entry.mutable_payload()->set_position(batch.payload->position);
+    entry.mutable_payload()->set_size(batch.payload->size);
+    count_extents(batch.extents.size());
+  }
+
+  void add_extent(const StoredExtent& extent) {
+    extent_encoder_.append_extent(extent, *part_.mutable_extents());
     const StoredPayload& payload = *extent.payload;
     const auto [entry, is_new] =
-        indexes_by_position.try_emplace(payload.position, message.payloads_size());
+        indexes_by_position_.try_emplace(payload.position, indexes_by_position_.size());
     if (is_new) {
-      pb::PayloadLocation& location = *message.add_payloads();
+      pb::PayloadLocation& location = *part_.add_payloads();
       location.set_position(payload.position);
       location.set_size(payload.size);
       location.mutable_chunk_checksums()->Add(payload.chunk_checksums.begin(),
                                               payload.chunk_checksums.end());
     }
-    message.add_payload_indexes(entry->second);
-    message.add_payload_offsets(extent.payload_offset);
+    part_.add_payload_indexes(entry->second);
+    part_.add_payload_offsets(extent.payload_offset);
+    count_extents(1);
   }
-}
+
+  BufferList take_parts() {
+    serialize_part();
+    return std::move(parts_);
+  }
+
+ private:
+  static constexpr size_t kExtentsPerPart = 16384;
+
+  void count_extents(size_t extent_count) {
+    part_extent_count_ += extent_count;
+    if (part_extent_count_ >= kExtentsPerPart) serialize_part();
+  }
+
+  void serialize_part() {
+    Buffer& bytes = parts_.emplace_back(Buffer::allocate(part_.ByteSizeLong()));
+    part_.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
+    part_.Clear();
+    part_extent_count_ = 0;
+  }
+
+  pb::Snapshot part_;
+  size_t part_extent_count_ = 0;
+  BufferList parts_;
+  ExtentEncoder extent_encoder_;
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_position_;
+};
 
 Status check_location(const pb::PayloadLocation& location, uint64_t end_position) {
   if (location.size() <= end_position && location.position() <= end_position - location.size()) {
@@ -68,15 +139,12 @@ Result<std::vector<PayloadPointer>> decode_payloads(const pb::Snapshot& message,
 Result<std::shared_ptr<ExtentIndex>> decode_index(const pb::Snapshot& message,
                                                   uint64_t end_position) {
   ASSIGN_OR_RETURN(const auto payloads, decode_payloads(message, end_position));
-  ASSIGN_OR_RETURN(StoredExtents extents, decode_extents(message.extents()));
-  if (message.payload_indexes_size() != std::ssize(extents) ||
-      message.payload_offsets_size() != std::ssize(extents)) {
-    return make_error(ErrorCode::kCorrupt, "snapshot lacks locations for {} extents",
-                      extents.size());
+  const int count = message.extents().gaps_size();
+  if (message.payload_indexes_size() != count || message.payload_offsets_size() != count) {
+    return make_error(ErrorCode::kCorrupt, "snapshot lacks locations for {} extents", count);
   }
   auto index = std::make_shared<ExtentIndex>();
-  for (size_t i = 0; i < extents.size(); ++i) {
-    StoredExtent& extent = extents[i];
+  RETURN_IF_ERROR(visit_extents(message.extents(), [&](int i, StoredExtent extent) -> Status {
     const uint32_t payload_index = message.payload_indexes(i);
     extent.payload_offset = message.payload_offsets(i);
     if (payload_index >= payloads.size() ||
@@ -86,7 +154,8 @@ Result<std::shared_ptr<ExtentIndex>> decode_index(const pb::Snapshot& message,
     }
     extent.payload = payloads[payload_index];
     index->insert(extent);
-  }
+    return {};
+  }));
   return index;
 }
 
@@ -94,34 +163,18 @@ Result<std::shared_ptr<ExtentIndex>> decode_index(const pb::Snapshot& message,
 
 pb::ExtentList encode_extents(const StoredExtents& extents) {
   pb::ExtentList message;
-  append_extents(extents, message);
+  ExtentEncoder encoder;
+  for (const StoredExtent& extent : extents) encoder.append_extent(extent, message);
   return message;
 }
 
 Result<StoredExtents> decode_extents(const pb::ExtentList& message) {
-  const int count = message.gaps_size();
-  if (message.lengths_size() != count || message.stamp_deltas_size() != count ||
-      message.layout_ids_size() != count) {
-    return make_error(ErrorCode::kCorrupt, "the arrays of an extent list differ in length");
-  }
   StoredExtents extents;
-  extents.reserve(count);
-  uint64_t end_offset = 0;
-  uint64_t stamp = 0;
-  for (int i = 0; i < count; ++i) {
-    const uint64_t offset = end_offset + std::min(message.gaps(i), kMaxFileSize);
-    const uint32_t length = message.lengths(i);
-    end_offset = offset + length;
-    if (length == 0 || length > kMaxTransferSize || end_offset > kMaxFileSize) {
-      return make_error(ErrorCode::kCorrupt, "invalid extent: offset {}, length {}", offset,
-                        length);
-    }
-    stamp += message.stamp_deltas(i);
-    extents.push_back({.offset = offset,
-                       .length = length,
-                       .stamp = static_cast<ClusterTime>(stamp),
-                       .layout_id = message.layout_ids(i)});
-  }
+  extents.reserve(message.gaps_size());
+  RETURN_IF_ERROR(visit_extents(message, [&extents](int /*index*/, StoredExtent extent) {
+    extents.push_back(std::move(extent));
+    return Status();
+  }));
   return extents;
 }
 
@@ -156,23 +209,15 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
 }
 
 Result<Buffer> encode_snapshot(const ReplicaImage& image) {
-  pb::Snapshot message;
-  *message.mutable_summary() = encode_summary(image.state.get_summary());
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    pb::Snapshot::UncommittedBatch& entry = *message.add_batches();
-    *entry.mutable_batch() = batch->encode();
-    entry.mutable_payload()->set_position(batch->payload->position);
-    entry.mutable_payload()->set_size(batch->payload->size);
-  }
-  encode_index(*image.index, message);
-  const size_t size = message.ByteSizeLong();
-  if (size > INT32_MAX) {
+  SnapshotEncoder encoder(image.state.get_summary());
+  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) encoder.add_batch(*batch);
+  for (const StoredExtent& extent : *image.index) encoder.add_extent(extent);
+  const BufferList parts = encoder.take_parts();
+  if (get_total_size(parts) > INT32_MAX) {
     return make_error(ErrorCode::kLimitExceeded, "a snapshot of {} extents exceeds 2 GiB",
                       image.index->get_extent_count());
   }
-  Buffer bytes = Buffer::allocate(size);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
-  return bytes;
+  return concatenate_buffers(parts);
 }
 
 Result<ReplicaImage> decode_snapshot(std::string_view bytes, uint64_t end_position) {

@@ -9,7 +9,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr uint64_t kFileSize = 200;
+constexpr uint64_t kFileSize = 1000;
 
 // A byte of the plain array that the index is compared with.
 struct ModelByte {
@@ -37,14 +37,15 @@ Model expand_extents(const StoredExtents& extents) {
   return model;
 }
 
-ByteRange generate_range() {
+ByteRange generate_range(uint64_t max_length = kFileSize) {
   const uint64_t offset = *rc::gen::resize(100, rc::gen::inRange<uint64_t>(0, kFileSize));
-  return {offset, offset + 1 + *rc::gen::inRange<uint64_t>(0, kFileSize - offset)};
+  const uint64_t length = 1 + *rc::gen::inRange<uint64_t>(0, max_length);
+  return {offset, std::min(offset + length, kFileSize)};
 }
 
 // Few stamps and layouts, so that ties are common.
-StoredExtent generate_extent(uint64_t log_position) {
-  const ByteRange range = generate_range();
+StoredExtent generate_extent(uint64_t log_position, uint64_t max_length = kFileSize) {
+  const ByteRange range = generate_range(max_length);
   return {.offset = range.offset,
           .length = static_cast<uint32_t>(range.end - range.offset),
           .payload_offset = *rc::gen::inRange<uint32_t>(0, kFileSize),
@@ -58,9 +59,12 @@ StoredExtent generate_extent(uint64_t log_position) {
 std::pair<ExtentIndex, Model> generate_index() {
   ExtentIndex index;
   Model model(kFileSize);
-  for (int step = *rc::gen::inRange(0, 60); step > 0; --step) {
-    const StoredExtent extent = generate_extent(step * 2 * kFileSize);
-    const int choice = *rc::gen::resize(100, rc::gen::inRange(0, 10));
+  // Short extents and rare truncates fill many pages.
+  const bool is_fragmented = *rc::gen::arbitrary<bool>();
+  for (int step = *rc::gen::inRange(0, is_fragmented ? 600 : 60); step > 0; --step) {
+    const int choice = *rc::gen::resize(100, rc::gen::inRange(0, is_fragmented ? 200 : 10));
+    const StoredExtent extent =
+        generate_extent(step * 2 * kFileSize, is_fragmented && choice > 3 ? 6 : kFileSize);
     if (choice == 0) {
       index.truncate(extent.offset);
       std::fill(model.begin() + extent.offset, model.end(), std::nullopt);
@@ -133,6 +137,44 @@ TEST(ExtentIndexTest, CursorSplitsExtentsWithoutChangingBytesOrDigest) {
     split.insert(newer);
     RC_ASSERT(split.compute_digest() != index.compute_digest());
   }));
+}
+
+TEST(ExtentIndexTest, ReleasesPayloadWithItsLastVisibleByte) {
+  const auto payload = std::make_shared<StoredPayload>();
+  ExtentIndex index;
+  index.insert({.offset = 0, .length = 30, .stamp = 1, .payload = payload});
+  index.insert({.offset = 10, .length = 10, .stamp = 2});
+  index.truncate(20);
+  EXPECT_EQ(payload.use_count(), 2);
+  index.insert({.offset = 0, .length = 10, .stamp = 2});
+  EXPECT_EQ(payload.use_count(), 1);
+}
+
+TEST(ExtentIndexTest, KeepsExtremeValuesInEveryInsertionOrderAndInSnapshotParts) {
+  constexpr uint64_t kExtentCount = 40'000;
+  StoredExtents expected;
+  PayloadPointer payload;
+  for (uint64_t i = 0; i < kExtentCount; ++i) {
+    if (i % 7 == 0) payload = std::make_shared<StoredPayload>(i + 1, 100, std::vector<uint32_t>{7});
+    expected.push_back({.offset = i * (kMaxFileSize / kExtentCount),
+                        .length = static_cast<uint32_t>(1 + i % 50),
+                        .payload_offset = static_cast<uint32_t>(i % 49),
+                        .stamp = i % 2 == 0 ? INT64_MIN : INT64_MAX,
+                        .layout_id = i % 3 == 0 ? UINT64_MAX : i,
+                        .payload = payload});
+  }
+  const auto get_fields = [](const StoredExtent& extent) {
+    return std::tuple(extent.offset, extent.length, extent.payload_offset, extent.get_rank(),
+                      extent.payload->position);
+  };
+  // Ascending, descending and scattered.
+  for (const uint64_t stride : {uint64_t{1}, kExtentCount - 1, uint64_t{7919}}) {
+    const auto index = std::make_shared<ExtentIndex>();
+    for (uint64_t i = 0; i < kExtentCount; ++i) index->insert(expected[i * stride % kExtentCount]);
+    const auto image = decode_snapshot(encode_snapshot({.index = index}).value().get_view(), kGiB);
+    EXPECT_TRUE(std::ranges::equal(*index, expected, {}, get_fields, get_fields));
+    EXPECT_TRUE(std::ranges::equal(*image.value().index, expected, {}, get_fields, get_fields));
+  }
 }
 
 TEST(ExtentIndexTest, SurvivesSnapshotEncoding) {
