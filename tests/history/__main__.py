@@ -11,8 +11,10 @@ import socket
 import sys
 from pathlib import Path
 
-from history import checker, clock, recorder, rotation
+from history import checker, clock, recorder
+from history.checkpoint_workload import CheckpointWorkload
 from history.events import HistoryLog, load_operations
+from history.workload import LibraryWorkload, Workload
 from support.client import Client
 from support.protocol import Protocol
 
@@ -31,13 +33,21 @@ def create_log(arguments):
 def record_client(arguments):
     deadline = recorder.Deadline(arguments.duration)
     log = create_log(arguments)
+    posix_interface = "preload" if "leasefs" in os.environ.get("LD_PRELOAD", "") else "mount"
+    interface = posix_interface if arguments.mount else "library"
+
+    def create_workload(client):
+        if arguments.workload == "checkpoint":
+            return CheckpointWorkload(log, client, arguments.directory, interface)
+        if arguments.mount:
+            return Workload(log, client, arguments.directory, interface)
+        return LibraryWorkload(log, client, arguments.directory, int(arguments.lease * 1e9),
+                               may_evict=not arguments.no_evictions)
+
     if arguments.mount:
-        interface = "preload" if "leasefs" in os.environ.get("LD_PRELOAD", "") else "mount"
-        recorder.record_posix_client(log, arguments.directory, deadline, arguments.mount, interface)
+        recorder.record_posix_client(create_workload, deadline, arguments.mount)
     else:
-        recorder.record_library_client(log, arguments.directory, deadline,
-                                       lease_ns=int(arguments.lease * 1e9),
-                                       may_evict=not arguments.no_evictions)
+        recorder.record_library_client(create_workload, deadline)
 
 
 def prepare_directory(arguments):
@@ -61,8 +71,7 @@ def record_clients(arguments):
 
 def record_final_reads(arguments):
     client = Client()
-    paths = [path for path in client.list_directory(arguments.directory)
-             if not rotation.is_rotation_file(path)]
+    paths = recorder.list_recorded_paths(client, arguments.directory)
     recorder.record_final_reads(create_log(arguments), arguments.directory, paths, client)
 
 
@@ -77,7 +86,7 @@ def check_history(arguments):
     report = checker.check_history(operations, len(os.sched_getaffinity(0)))
     print(report.format_text())
     final_paths = checker.list_existing_paths(
-        operation for operation in operations if operation.is_final)
+        [operation for operation in operations if operation.is_final])
     unread_paths = checker.list_existing_paths(operations) - final_paths
     if unread_paths or not final_paths:
         print(f"incomplete: no final read of {sorted(unread_paths)[:10] or 'any file'}")
@@ -104,6 +113,7 @@ def parse_arguments():
     command = add_command("record", record_clients, "run and log the workload", logging)
     command.add_argument("--duration", type=float, required=True, help="in seconds")
     command.add_argument("--clients", type=int, default=1, help="the number of processes")
+    command.add_argument("--workload", choices=["mixed", "checkpoint"], default="mixed")
     command.add_argument("--lease", type=float, default=10, help="the cluster's, in seconds")
     command.add_argument("--no-evictions", action="store_true")
     command.add_argument("--mount", help="use this mount point, with one client per mount")

@@ -9,6 +9,7 @@ import re
 
 from history import data_rules, metadata_rules, name_rules
 from history.file_history import FileHistory
+from history.normalization import cut_at_unlink, split_vectored_calls
 
 FILE_RULES = (
     data_rules.check_provenance,
@@ -21,6 +22,7 @@ FILE_RULES = (
     metadata_rules.check_evictions,
     metadata_rules.check_failed_handles,
 )
+COUNTED_VARIANTS = ("final", "bypassed", "relaxed", "shared", "flock")
 MAX_VIOLATIONS_PER_RULE = 3  # For each file.
 
 
@@ -61,12 +63,13 @@ def check_history(operations, process_count=1):
 
 
 def list_existing_paths(operations):
-    return {operation.path for operation in operations
-            if operation.kind == "open" and operation.is_successful}
+    opened_paths = {operation.path for operation in operations
+                    if operation.kind == "open" and operation.is_successful}
+    return opened_paths - {operation.path for operation in operations if operation.kind == "unlink"}
 
 
 def _check_file(operations, evictions):
-    history = FileHistory(operations, evictions)
+    history = FileHistory(list(split_vectored_calls(cut_at_unlink(operations))), evictions)
     return [violation for check_rule in FILE_RULES
             for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
 
@@ -75,8 +78,10 @@ def _count_coverage(operations):
     coverage = collections.Counter()
     for operation in operations:
         if operation.is_successful:
-            detail = operation.fault or operation.interface or (operation.is_final and "final")
+            detail = operation.fault or operation.interface
             coverage[f"{operation.kind}:{detail}" if detail else operation.kind] += 1
+            coverage.update(f"{operation.kind}:{variant}" for variant in COUNTED_VARIANTS
+                            if getattr(operation, f"is_{variant}"))
     for replay, cause in metadata_rules.classify_replays(operations):
         if cause or 0 in replay.error_codes:
             coverage[f"replay:after {cause}" if cause else "replay:accepted while valid"] += 1
@@ -86,9 +91,9 @@ def _count_coverage(operations):
 
 
 def _count_errors(operations):
-    """Lookups of files that no client has created yet are not errors."""
+    """A file that is not yet created or already unlinked causes no error."""
     return collections.Counter(
         f"{operation.kind}: {re.sub(r'(?<!Errno )(?<![0-9])[0-9]+', 'N', operation.error)}"
         for operation in operations
         if operation.error and not (
-            operation.kind in ("open", "stat") and "[Errno 2]" in operation.error))
+            operation.kind in ("open", "stat", "unlink") and "[Errno 2]" in operation.error))

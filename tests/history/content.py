@@ -6,27 +6,22 @@ file or offset decode to an id that no write has. Appended records are not maske
 offset is not known in advance.
 """
 
-import array
-import functools
-import itertools
-import random
+import zlib
+
+import numpy
 
 CELL_SIZE = 8
-MAX_FILE_SIZE = 1 << 20
+CELL_TYPE = numpy.dtype("<u8")
+MAX_FILE_SIZE = 1 << 20  # Except for checkpoints.
+MAX_CHECKPOINT_SIZE = 8 << 20
 HOLE = 0  # The id of cells that are all zeros.
-MAX_RUN_COUNT = 4096
+MAX_RUN_COUNT = 8192
 UNDECODABLE = -1
 
 
-@functools.lru_cache(maxsize=16)
-def _get_masks(path):
-    return random.Random(path).randbytes(MAX_FILE_SIZE)
-
-
-def _apply_masks(path, offset, data):
-    masks = _get_masks(path)[offset:offset + len(data)]
-    value = int.from_bytes(data, "little") ^ int.from_bytes(masks, "little")
-    return value.to_bytes(len(data), "little")
+def _apply_masks(path, offset, cells):
+    generator = numpy.random.PCG64(zlib.crc32(path.encode())).advance(offset // CELL_SIZE)
+    return cells ^ generator.random_raw(len(cells))
 
 
 def encode_record(write_id, length):
@@ -34,21 +29,22 @@ def encode_record(write_id, length):
 
 
 def encode_write(write_id, path, offset, length):
-    return _apply_masks(path, offset, encode_record(write_id, length))
+    cells = numpy.frombuffer(encode_record(write_id, length), CELL_TYPE)
+    return _apply_masks(path, offset, cells).tobytes()
 
 
 def decode_runs(path, offset, data, is_masked=True):
     """Returns [offset, end, write id] for each maximal run of cells with the same id."""
     if len(data) % CELL_SIZE:
         return [[offset, offset + len(data), UNDECODABLE]]
-    cells = array.array("Q", data)
+    if not data:
+        return []
+    cells = numpy.frombuffer(data, CELL_TYPE)
     if is_masked:
-        unmasked_cells = array.array("Q", _apply_masks(path, offset, data))
-        cells = [cell and unmasked for cell, unmasked in zip(cells, unmasked_cells)]
-    runs = []
-    for write_id, group in itertools.islice(itertools.groupby(cells), MAX_RUN_COUNT):
-        start = runs[-1][1] if runs else offset
-        runs.append([start, start + CELL_SIZE * len(list(group)), write_id])
-    if runs and runs[-1][1] < offset + len(data):
+        cells = numpy.where(cells == 0, cells, _apply_masks(path, offset, cells))
+    bounds = [0, *(numpy.flatnonzero(cells[1:] != cells[:-1]) + 1).tolist(), len(cells)]
+    runs = [[offset + CELL_SIZE * start, offset + CELL_SIZE * end, int(cells[start])]
+            for start, end in zip(bounds[:MAX_RUN_COUNT], bounds[1:])]
+    if runs[-1][1] < offset + len(data):
         runs.append([runs[-1][1], offset + len(data), UNDECODABLE])
     return runs

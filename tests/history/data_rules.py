@@ -6,6 +6,7 @@ import graphlib
 import itertools
 
 from history.content import HOLE
+from history.file_history import is_overlapping, must_outrank
 
 
 def check_provenance(history):
@@ -27,6 +28,7 @@ def check_visibility(history):
     """A read shows each write that it must see, or one that outranks it.
 
     All reads must agree on one ranking, in which a write outranks those that returned before it.
+    With relaxed ordering they must also have been committed, unless they belong to its handle.
     """
     outranked_ids = collections.defaultdict(set)
     for operations in history.handles.values():
@@ -42,7 +44,7 @@ def _list_required_ranges(history, read, seen_runs):
     """Yields (rule, write, offset, end) for each range in which `read` must reflect `write`."""
     for write in history.committed_writes:
         end = write.offset + write.length
-        if write.offset >= read.offset + read.length or end <= read.offset:
+        if not is_overlapping(write, read):
             continue
         if write.committed_by < read.view_time:
             yield ("saved-write" if write.is_saved else "atomic-commit"), write, write.offset, end
@@ -64,7 +66,7 @@ def _check_read(history, read, seen_runs, outranked_ids):
             if max(offset, run_offset) >= min(end, run_end):
                 break
             visible = history.writes.get(visible_id)
-            if visible_id == HOLE or (visible and visible.end < write.start):
+            if visible_id == HOLE or (visible and must_outrank(write, visible)):
                 yield rule, (f"[{run_offset}, {run_end}) of {read} holds {visible or 'no data'} "
                              f"in place of {write}")
                 return
@@ -75,11 +77,16 @@ def _check_read(history, read, seen_runs, outranked_ids):
 def _check_ranking(history, outranked_ids):
     """Looks for a cycle. One node per return time keeps the real-time edges linear in number."""
     sorter = graphlib.TopologicalSorter(outranked_ids)
-    writes = sorted(history.writes.values(), key=lambda write: write.end)
-    end_times = [write.end for write in writes]
+    writes = sorted(history.writes.values(), key=lambda write: write.ordered_by)
+    end_times = [write.ordered_by for write in writes]
     for index, write in enumerate(writes):
         sorter.add(("returned", index), write.id, ("returned", index - 1))
         sorter.add(write.id, ("returned", bisect.bisect_left(end_times, write.start) - 1))
+    for operations in history.handles.values():
+        handle_writes = [write for write in operations if write.kind == "write"]
+        for earlier, later in itertools.pairwise(handle_writes):
+            if must_outrank(later, earlier):
+                sorter.add(later.id, earlier.id)
     try:
         sorter.prepare()
     except graphlib.CycleError as error:

@@ -46,21 +46,34 @@ class Operation:
     """The fields of both events of an operation, as attributes. Absent ones are None.
 
     An operation that failed or never returned may take effect at any later time, so its `end` is
-    infinite.
+    infinite. `return_time` is the logged end, also of a failure.
     """
+
+    UNPRINTED_FIELDS = ("runs", "piece_runs", "ranges", "write_ids", "call_pieces", "return_time")
 
     def __init__(self, **fields):
         self.__dict__.update(fields)
         self.is_successful = "end" in fields and "error" not in fields
+        self.return_time = fields.get("end", math.inf)
         if not self.is_successful:
             self.end = math.inf
+
+    def copy_with_fields(self, **fields):
+        operation = Operation()
+        vars(operation).update(vars(self), **fields)
+        return operation
+
+    def copy_without_outcome(self):
+        return self.copy_with_fields(
+            end=math.inf, return_time=math.inf, error=None, is_successful=False)
 
     def __getattr__(self, name):
         if name.startswith("__"):
             raise AttributeError(name)
 
     def __repr__(self):
-        return repr({name: value for name, value in vars(self).items() if name != "runs"})
+        return repr({name: value for name, value in vars(self).items()
+                     if name not in self.UNPRINTED_FIELDS})
 
 
 def load_operations(directories):

@@ -157,13 +157,14 @@ class EtcdFaults(DiskFaults):
 
 
 class ClientFaults(FaultGroup):
-    """`clients` maps each firewall name to its recorder process and its Mount, if it has one."""
+    """Acts on the recorders of `recording`. Their names are also their firewall names."""
 
     LABEL = "client"
 
-    def __init__(self, cluster, log, max_duration, clients):
+    def __init__(self, cluster, log, max_duration, recording):
         super().__init__(cluster, log, max_duration)
-        self._clients = clients
+        self._recording = recording
+        self._clients = recording.clients
         self._protocol = Protocol(cluster.start_client("operator"))
 
     def choose_target(self):
@@ -173,6 +174,10 @@ class ClientFaults(FaultGroup):
         recorder = self.random.choice(
             [recorder for recorder, mount in self._clients.values() if not mount])
         kill_processes(list_child_processes(recorder.pid))
+
+    def inject_kill_of_preloaded_process(self, _):
+        if names := self._recording.list_preloaded_recorders():
+            self._recording.kill_and_restart_recorder(self.random.choice(names))
 
     def inject_pause(self, name):
         with contextlib.ExitStack() as stack:

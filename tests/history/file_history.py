@@ -3,6 +3,7 @@
 Adds these attributes to the operations:
   write.committed_by  A time by which the write was certainly committed; infinite if unknown.
   write.is_saved      True if a sync, unlock, truncate or close of its handle succeeded after it.
+  write.ordered_by    A time after which every write that starts outranks this one.
   read.view_time      The start of the handle's last open, sync, lock or fstat.
   read.is_writable    True if the handle is open for writing.
   truncate.is_shrink  True if it certainly lowered the committed size.
@@ -28,11 +29,17 @@ class FileHistory:
             if operation.handle or operation.kind == "open":
                 self.handles[operation.handle or operation.id].append(operation)
         for write in self.writes.values():
-            write.committed_by = math.inf
-        self._apply_observations()
+            write.committed_by = write.partly_committed_by = math.inf
+        self._divisible_writes = [write for write in self.writes.values() if write.is_divisible]
+        self._apply_reads()
+        self._sources_by_size = self._index_size_sources()
+        self._apply_size_reports()
         for handle_operations in self.handles.values():
             _propagate_commits(handle_operations, evictions)
+        self._apply_exclusive_layouts()
+        for handle_operations in self.handles.values():
             _assign_views(handle_operations)
+            _assign_order(handle_operations)
         self.committed_writes = [write for write in self.writes.values()
                                  if write.committed_by < math.inf and write.offset is not None]
         for truncate in self.truncates:
@@ -44,6 +51,16 @@ class FileHistory:
     def list_size_reports(self):
         return [report for report in self.select("open", "stat")
                 if report.is_successful and report.size is not None]
+
+    def list_committed_size_reports(self):
+        return [report for report in self.list_size_reports() if not report.may_be_uncommitted]
+
+    def list_size_sources(self, report):
+        """Returns the writes and truncates that started in time to produce `report.size`."""
+        partial_writes = [write for write in self._divisible_writes
+                          if write.offset < report.size < write.offset + write.length]
+        return [source for source in self._sources_by_size[report.size] + partial_writes
+                if source.start <= report.end]
 
     def get_truncation_limit(self, start, end):
         """Returns the lowest size of the truncates that may have taken effect in [start, end]."""
@@ -72,24 +89,61 @@ class FileHistory:
                    and write.offset + write.length > truncate.size
                    for write in self.committed_writes)
 
-    def _apply_observations(self):
-        """Reads return only committed bytes, and reported sizes only committed ends."""
+    def _apply_reads(self):
+        """Reads return only committed bytes."""
         for read in self.reads:
             for offset, _, write_id in read.runs:
                 if write := self.writes.get(write_id):
-                    write.committed_by = min(write.committed_by, read.end)
+                    _mark_observed(write, read.end)
                     if write.offset is None:
                         write.offset = offset
+
+    def _index_size_sources(self):
         sources_by_size = collections.defaultdict(list)
-        for write in self.select("write"):
-            sources_by_size[write.offset + write.length].append(write)
+        for write in self.writes.values():
+            if write.offset is not None:
+                sources_by_size[write.offset + write.length].append(write)
         for truncate in self.truncates:
             sources_by_size[truncate.size].append(truncate)
-        for report in self.list_size_reports():
-            sources = [source for source in sources_by_size[report.size]
-                       if source.start <= report.end]
+        return sources_by_size
+
+    def _apply_size_reports(self):
+        for report in self.list_committed_size_reports():
+            sources = self.list_size_sources(report)
             if len(sources) == 1 and sources[0].kind == "write":
-                sources[0].committed_by = min(sources[0].committed_by, report.end)
+                _mark_observed(sources[0], report.end)
+
+    def _apply_exclusive_layouts(self):
+        """Other clients' earlier writes to the range are committed before the grant, or never.
+
+        Only writes before the handle's open count, because the open can already grant the layout.
+        """
+        for layout in self.select("layout"):
+            open_start = self.handles[layout.handle][0].start
+            for write in self.select("write"):
+                if (write.committed_by < math.inf and write.end < open_start
+                        and write.client_id != layout.client_id and is_overlapping(write, layout)):
+                    write.committed_by = min(write.committed_by, layout.end)
+
+
+def is_overlapping(first, second):
+    return (first.offset < second.offset + second.length
+            and second.offset < first.offset + first.length)
+
+
+def must_outrank(later, earlier):
+    """Returns true if the write `later` must win where it overlaps the write `earlier`."""
+    return earlier.ordered_by < later.start or (
+        earlier.handle == later.handle and earlier.is_successful and earlier.id < later.id)
+
+
+def _mark_observed(write, time):
+    """Records that some bytes of the call of `write` were committed by `time`."""
+    pieces = write.call_pieces or [write]
+    pieces[0].partly_committed_by = min(pieces[0].partly_committed_by, time)
+    if not write.is_divisible:
+        for piece in pieces:
+            piece.committed_by = min(piece.committed_by, time)
 
 
 def _propagate_commits(handle_operations, evictions):
@@ -106,6 +160,14 @@ def _propagate_commits(handle_operations, evictions):
                 committed_by = min(committed_by, evictions.get(operation.client_id, math.inf))
             operation.committed_by = committed_by
             operation.is_saved = is_saved
+            committed_by = min(committed_by, operation.partly_committed_by)
+
+
+def _assign_order(handle_operations):
+    is_relaxed = handle_operations[0].is_relaxed
+    for write in handle_operations:
+        if write.kind in ("write", "append"):
+            write.ordered_by = write.committed_by if is_relaxed else write.end
 
 
 def _assign_views(handle_operations):

@@ -7,12 +7,12 @@ from history.clock import MAX_DRIFT
 
 def check_size_lower_bound(history):
     """A size is at least each earlier committed end and reported size, unless truncated since."""
-    reports = history.list_size_reports()
     bounds = [(write.offset + write.length, write.committed_by, write)
               for write in history.committed_writes]
-    bounds += [(source.size, source.end, source) for source in [*history.truncates, *reports]]
+    bounds += [(source.size, source.end, source)
+               for source in [*history.truncates, *history.list_committed_size_reports()]]
     bounds.sort(key=lambda bound: -bound[0])
-    observations = [(report.size, report.start, report) for report in reports]
+    observations = [(report.size, report.start, report) for report in history.list_size_reports()]
     for read in history.reads:
         data_end = read.runs[-1][1] if read.runs else read.offset
         if data_end < read.offset + read.length:
@@ -26,18 +26,11 @@ def check_size_lower_bound(history):
 
 
 def check_size_provenance(history):
-    """A reported size is 0, the end of a write, or the argument of a truncate."""
+    """A reported size is 0, the end of a write or of a part of it, or a truncate's argument."""
     if any(write.offset is None for write in history.writes.values()):
         return
-    sources = {}
-    for write in history.writes.values():
-        sources.setdefault(write.offset + write.length, []).append(write)
-    for truncate in history.truncates:
-        sources.setdefault(truncate.size, []).append(truncate)
 
     def is_possible(source, report):
-        if source.start > report.end:
-            return False
         if source.kind != "truncate":
             return not history.is_discarded(source, report.size - 1, report.start)
         return not any(source.end < later.start and later.end < report.start
@@ -45,12 +38,12 @@ def check_size_provenance(history):
 
     for report in history.list_size_reports():
         if report.size and not any(
-                is_possible(source, report) for source in sources.get(report.size, [])):
+                is_possible(source, report) for source in history.list_size_sources(report)):
             yield "size-provenance", f"no operation explains {report}"
 
 
 def check_existence(history):
-    """No file is ever removed, and the final reads succeed."""
+    """No file disappears before its unlink, and the final reads succeed."""
     lookups = history.select("open", "stat")
     created_by = min((lookup.end for lookup in lookups), default=0)
     for lookup in lookups:
@@ -63,7 +56,7 @@ def check_existence(history):
 
 
 def check_locks(history):
-    """Exclusive locks do not overlap in time.
+    """An exclusive lock overlaps no other lock in time.
 
     A lock ends with its lease, so it is known to be held only up to the start of a write that was
     committed.
@@ -77,8 +70,8 @@ def check_locks(history):
             elif lock and operation.kind == "write" and operation.is_saved:
                 holds.append((lock.end, operation.start, lock))
     holds = sorted((hold for hold in holds if hold[0] < hold[1]), key=lambda hold: hold[0])
-    for (_, held_until, first), (held_from, _, second) in itertools.pairwise(holds):
-        if held_from < held_until:
+    for (_, held_until, first), (held_from, _, second) in itertools.combinations(holds, 2):
+        if held_from < held_until and not (first.is_shared and second.is_shared):
             yield "lock", f"{second} was granted while {first} was held"
 
 

@@ -1,6 +1,7 @@
 """The interface of support.client.Client, with system calls on a mount."""
 
 import fcntl
+import functools
 import os
 
 ACCESS_FLAGS = {"r": os.O_RDONLY, "w": os.O_WRONLY | os.O_CREAT, "rw": os.O_RDWR | os.O_CREAT}
@@ -13,7 +14,8 @@ class PosixClient:
         self._mount_point = mount_point
         self._device = os.stat(mount_point).st_dev
 
-    def open_file(self, path, access="r"):
+    def open_file(self, path, access="r", is_relaxed=False):
+        assert not is_relaxed, "a mount has no relaxed ordering"
         return PosixFile(os.open(self._resolve_path(path), ACCESS_FLAGS[access], 0o644))
 
     def get_size(self, path):
@@ -39,17 +41,33 @@ class PosixFile:
 
     def __init__(self, descriptor):
         self._descriptor = descriptor
+        self._start_byte_count = 0
 
     def write(self, offset, data):
-        _check_length(os.pwrite(self._descriptor, data, offset), data)
+        _check_length(self._run_transfer(os.pwrite, data, offset), len(data))
+
+    def write_pieces(self, pieces):
+        """The (offset, data) pairs must be adjacent."""
+        buffers = [data for _, data in pieces]
+        _check_length(self._run_transfer(os.pwritev, buffers, pieces[0][0]), sum(map(len, buffers)))
 
     def append(self, data):
         flags = fcntl.fcntl(self._descriptor, fcntl.F_GETFL)
         fcntl.fcntl(self._descriptor, fcntl.F_SETFL, flags | os.O_APPEND)
-        _check_length(os.write(self._descriptor, data), data)
+        _check_length(os.write(self._descriptor, data), len(data))
 
     def read(self, offset, length):
-        return os.pread(self._descriptor, length, offset)
+        return self._run_transfer(os.pread, length, offset)
+
+    def read_pieces(self, ranges):
+        """The (offset, length) pairs must be adjacent."""
+        buffers = [bytearray(b"?" * length) for _, length in ranges]
+        byte_count = self._run_transfer(os.preadv, buffers, ranges[0][0])
+        return b"".join(buffers)[:byte_count]
+
+    def has_bypassed_kernel(self, byte_count):
+        """True if system calls moved fewer than the `byte_count` bytes of the last transfer."""
+        return _read_kernel_byte_counts()[0] - self._start_byte_count < byte_count
 
     def sync(self):
         os.fsync(self._descriptor)
@@ -63,13 +81,33 @@ class PosixFile:
     def close(self):
         os.close(self._descriptor)
 
-    def lock(self):
-        fcntl.lockf(self._descriptor, fcntl.LOCK_EX)
+    def lock(self, is_shared, is_flock):
+        self._set_lock(fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX, is_flock)
 
-    def unlock(self):
-        fcntl.lockf(self._descriptor, fcntl.LOCK_UN)
+    def unlock(self, is_flock):
+        self._set_lock(fcntl.LOCK_UN, is_flock)
+
+    def _set_lock(self, operation, is_flock):
+        (fcntl.flock if is_flock else fcntl.lockf)(self._descriptor, operation)
+
+    def _run_transfer(self, function, *arguments):
+        self._start_byte_count = _read_kernel_byte_counts()[1]
+        return function(self._descriptor, *arguments)
 
 
-def _check_length(written_length, data):
-    if written_length != len(data):
-        raise OSError(f"short write: {written_length} of {len(data)} bytes")
+@functools.cache
+def _open_io_counters():
+    return os.open("/proc/thread-self/io", os.O_RDONLY)
+
+
+def _read_kernel_byte_counts():
+    """Returns the thread's rchar + wchar, before and after this function's own read."""
+    text = os.pread(_open_io_counters(), 1024, 0)
+    _, read_count, _, written_count, *_ = text.split()
+    byte_count = int(read_count) + int(written_count)
+    return byte_count, byte_count + len(text)
+
+
+def _check_length(written_length, expected_length):
+    if written_length != expected_length:
+        raise OSError(f"short write: {written_length} of {expected_length} bytes")

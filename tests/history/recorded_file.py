@@ -1,6 +1,9 @@
 """An open handle that logs every call."""
 
+import io
+
 from history import content
+from history.posix_client import PosixFile
 
 
 def is_log_file(path):
@@ -11,14 +14,15 @@ def is_log_file(path):
 class RecordedFile:
     """Opens `path` through `client`, a support.client.Client or a PosixClient."""
 
-    def __init__(self, log, client, path, access, **labels):
+    def __init__(self, log, client, path, access, is_relaxed=False, **labels):
         self._log = log
         self._client = client
         self.path = path
         self.access = access
-        with log.record_operation("open", path=path, access=access, **labels) as results:
-            self._file = client.open_file(path, access)
-            results["size"] = self._file.size
+        with log.record_operation(
+                "open", path=path, access=access, is_relaxed=is_relaxed, **labels) as results:
+            self._file = client.open_file(path, access, is_relaxed)
+            results["size"] = self.size_at_open = self._file.size
         self._handle = results["id"]
 
     def write(self, offset, length):
@@ -26,7 +30,16 @@ class RecordedFile:
         data = content.encode_write(write_id, self.path, offset, length)
         with self._record_call("write", id=write_id, offset=offset, length=length) as results:
             self._file.write(offset, data)
-            results["client_id"] = self._client.client_id
+            self._finish_transfer(results, length)
+
+    def write_ranges(self, ranges):
+        """Makes one vectored call for the (offset, length) pairs. Each piece has its own id."""
+        write_ids = [self._log.allocate_id() for _ in ranges]
+        pieces = [(offset, content.encode_write(write_id, self.path, offset, length))
+                  for write_id, (offset, length) in zip(write_ids, ranges)]
+        with self._record_call("writev", ranges=ranges, write_ids=write_ids) as results:
+            self._file.write_pieces(pieces)
+            self._finish_transfer(results, sum(length for _, length in ranges))
 
     def append(self, length):
         with self._record_call("append", length=length) as results:
@@ -36,23 +49,43 @@ class RecordedFile:
     def read(self, offset, length):
         with self._record_call("read", offset=offset, length=length) as results:
             data = self._file.read(offset, length)
-            results["end"] = self._log.clock.get_latest_time()  # Excludes the decoding.
+            self._finish_transfer(results, len(data))
             results["runs"] = content.decode_runs(
                 self.path, offset, data, is_masked=not is_log_file(self.path))
+
+    def read_ranges(self, ranges):
+        """Makes one vectored call. The (offset, length) pairs must be ascending and disjoint."""
+        with self._record_call("readv", ranges=ranges) as results:
+            data = self._file.read_pieces(ranges)
+            self._finish_transfer(results, len(data))
+            stream = io.BytesIO(data)
+            results["piece_runs"] = [content.decode_runs(self.path, offset, stream.read(length))
+                                     for offset, length in ranges]
+
+    def acquire_exclusive_layout(self, offset, length):
+        with self._record_call("layout", offset=offset, length=length) as results:
+            self._file.acquire_exclusive_layout(offset, offset + length)
+            results["client_id"] = self._client.client_id
 
     def truncate(self, size):
         with self._record_call("truncate", size=size):
             self._file.truncate(size)
 
-    def call(self, method):
+    def call(self, method, **options):
         """`method` is "sync", "close", "abort", "lock", "unlock" or, on a mount, "fstat"."""
-        with self._record_call(method):
-            getattr(self._file, method)()
+        with self._record_call(method, **options):
+            getattr(self._file, method)(**options)
 
     def get_ticket(self):
         """Returns the id of the operation, and the ticket."""
         with self._record_call("ticket") as results:
             return results["id"], self._file.get_ticket()
+
+    def _finish_transfer(self, results, byte_count):
+        results["end"] = self._log.clock.get_latest_time()  # Excludes the recorder's further work.
+        results["client_id"] = self._client.client_id
+        results["is_bypassed"] = (isinstance(self._file, PosixFile)
+                                  and self._file.has_bypassed_kernel(byte_count))
 
     def _record_call(self, kind, **arguments):
         return self._log.record_operation(kind, path=self.path, handle=self._handle, **arguments)

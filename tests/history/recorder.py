@@ -4,13 +4,13 @@ import contextlib
 import signal
 import time
 
-from history import content, rotation
+from history import checkpoint_workload, content, rotation
 from history.posix_client import PosixClient
 from history.recorded_file import RecordedFile
-from history.workload import LibraryWorkload, Workload
 from support.client import Client, ClientExited
 
 STRIPE_UNIT = 16 << 10
+DEFAULT_STRIPE_UNIT = 1 << 20
 MAX_STRIPE_COUNT = 8
 
 
@@ -29,17 +29,26 @@ class Deadline:
 
 
 def create_directory(client, directory, server_count):
-    """A small stripe unit makes most writes span several servers."""
+    """A small stripe unit makes most writes span several servers. Checkpoints get the default."""
     client.make_directory(directory, stripe_unit=STRIPE_UNIT,
                           stripe_count=min(server_count, MAX_STRIPE_COUNT))
+    client.make_directory(f"{directory}/{checkpoint_workload.SUBDIRECTORY}",
+                          stripe_unit=DEFAULT_STRIPE_UNIT)
 
 
-def record_library_client(log, directory, deadline, **workload_options):
+def list_recorded_paths(client, directory):
+    """Returns the files that a history has written, without the shared names."""
+    subdirectory = f"{directory}/{checkpoint_workload.SUBDIRECTORY}"
+    return [path for path in client.list_directory(directory) + client.list_directory(subdirectory)
+            if path != subdirectory and not rotation.is_rotation_file(path)]
+
+
+def record_library_client(create_workload, deadline):
     """Starts a new client process whenever the last one was killed."""
     while not deadline.has_passed():
         client = Client()
         try:
-            _run_workload(LibraryWorkload(log, client, directory, **workload_options), deadline)
+            _run_workload(create_workload(client), deadline)
             with contextlib.suppress(OSError):
                 client.disconnect()
         except ClientExited:
@@ -47,8 +56,8 @@ def record_library_client(log, directory, deadline, **workload_options):
                 raise
 
 
-def record_posix_client(log, directory, deadline, mount_point, interface):
-    _run_workload(Workload(log, PosixClient(mount_point), directory, interface), deadline)
+def record_posix_client(create_workload, deadline, mount_point):
+    _run_workload(create_workload(PosixClient(mount_point)), deadline)
 
 
 def _run_workload(workload, deadline):
@@ -61,7 +70,7 @@ def record_final_reads(log, directory, paths, client):
     for path in sorted(paths):
         with contextlib.suppress(OSError):
             file = RecordedFile(log, client, path, "r", is_final=True)
-            file.read(0, content.MAX_FILE_SIZE)
+            file.read(0, file.size_at_open + content.MAX_FILE_SIZE)
             file.call("close")
     for name in rotation.NAMES:
         with contextlib.suppress(OSError):

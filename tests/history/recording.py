@@ -2,7 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import itertools
+import signal
+import statistics
 import sys
 import threading
 
@@ -12,15 +15,24 @@ from history.events import HistoryLog, load_operations
 from support.build import PRELOAD_LIBRARY, REPOSITORY
 from support.cluster import parse_json_output
 from support.processes import CORE_COUNT, wait_until
-from support.protocol import Protocol
 
 DIRECTORY = "/history"
 SERVER_COUNT = 5
 INTERFACES = ("library", "mount", "preload")
 FILE_OPERATIONS = ("open", "stat", "write", "append", "read", "sync", "truncate", "lock", "unlock",
-                   "close", "fstat", "stage", "rename", "remove", "fetch")
+                   "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink")
 # The files of a history rarely reach the default. With the second value, bypassing starts mid-file.
 PRELOAD_THRESHOLDS = ("0", "256KiB")
+# Of a preloaded recorder's writes. Locked files and traffic below the threshold stay on FUSE.
+MIN_BYPASSED_SHARE = 0.25
+# By workload and interface.
+REQUIRED_COVERAGE = {
+    ("mixed", "library"): ["write", "append", "read", "sync", "lock", "lock:shared", "lock:flock",
+                           "rename", "fetch", "replay:after recall", "replay:accepted while valid"],
+    ("mixed", "preload"): ["write:bypassed", "read:bypassed"],
+    ("checkpoint", "library"): ["writev", "readv", "open:relaxed", "layout", "unlink"],
+    ("checkpoint", "preload"): ["writev:bypassed", "readv:bypassed"],
+}
 
 
 class Recording:
@@ -34,31 +46,55 @@ class Recording:
         self._output.mkdir()
         self.log = HistoryLog(self._output, LocalClock())
         self._flags = ["--lease", lease, *([] if may_evict else ["--no-evictions"])]
-        self._interfaces = set()
+        self._interfaces = {}  # By the name of the recorder.
+        self._process_starters = {}
+        self._required_coverage = []
         self._preload_thresholds = itertools.cycle(PRELOAD_THRESHOLDS)
         client = cluster.start_client()
         recorder.create_directory(client, DIRECTORY, SERVER_COUNT)
         client.disconnect()
 
-    def start_recorder(self, interface, preload_library=PRELOAD_LIBRARY):
-        """Its library client or mount belongs to the build of `cluster.binary`."""
+    def start_recorder(self, interface, preload_library=PRELOAD_LIBRARY, workload="mixed",
+                       mount=None):
+        """Returns its Mount, if any. A new client or mount has the build of `cluster.binary`."""
         name = f"client{len(self.clients)}"
         command = [sys.executable, "-m", "history", "record", "--directory", DIRECTORY,
-                   "--output", self._output, "--duration", 24 * 3600, *self._flags]
+                   "--output", self._output / name, "--workload", workload,
+                   "--duration", 24 * 3600, *self._flags]
         environment = {**self.cluster.environment, "PYTHONPATH": str(REPOSITORY / "tests"),
                        "LEASEFS_BINARY": str(self.cluster.binary)}
-        mount = None if interface == "library" else self.cluster.mount(name=name)
+        mount = None if interface == "library" else mount or self.cluster.mount(name=name)
         if mount:
             command += ["--mount", mount.path]
         if interface == "preload":
             environment["LD_PRELOAD"] = str(preload_library)
             environment["LEASEFS_PRELOAD_THRESHOLD"] = next(self._preload_thresholds)
-        process = self.cluster.start_process(command, name, env=environment)
-        self.clients[name] = process, mount
-        self._interfaces.add(interface)
-        if interface == "preload":
-            protocol = Protocol(self.cluster.start_client())
-            wait_until(lambda: protocol.find_client_ids(process.pid), f"{name} bypasses FUSE")
+        self._process_starters[name] = functools.partial(
+            self.cluster.start_process, command, name, env=environment)
+        self.clients[name] = self._process_starters[name](), mount
+        self._interfaces[name] = interface
+        self._required_coverage += [f"open:{interface}",
+                                    *REQUIRED_COVERAGE.get((workload, interface), [])]
+        return mount
+
+    def list_preloaded_recorders(self):
+        return [name for name, interface in self._interfaces.items() if interface == "preload"]
+
+    def kill_and_restart_recorder(self, name):
+        process, mount = self.clients[name]
+        process.kill()
+        self._wait_for_exit(name, -signal.SIGKILL)
+        self.clients[name] = self._process_starters[name](), mount
+
+    def wait_for_bypassed_calls(self):
+        """Waits until each preloaded recorder has made one more call that bypasses FUSE."""
+        def count_calls(name):
+            return sum(path.read_bytes().count(b'"is_bypassed":true')
+                       for path in (self._output / name).glob("*.jsonl"))
+
+        call_counts = {name: count_calls(name) for name in self.list_preloaded_recorders()}
+        for name, call_count in call_counts.items():
+            wait_until(lambda: count_calls(name) > call_count, f"{name} bypasses FUSE")
 
     def run_checkpoint(self, binary, *flags):
         """Adds the output of a run that fails to `checkpoint_failures`."""
@@ -72,19 +108,32 @@ class Recording:
 
     def finish_history(self):
         """Stops the recorders and returns the checker's report, which has no violations."""
-        for name, (process, _) in self.clients.items():
+        self.wait_for_bypassed_calls()
+        for process, _ in self.clients.values():
             process.terminate()
-            assert process.wait(300) == 0, self.cluster.get_client_log_path(name).read_text()
+        for name in self.clients:
+            self._wait_for_exit(name, 0)
         self._read_back_files()
         operations = load_operations([self._output])
         report = checker.check_history(operations, min(CORE_COUNT, 8))
         print(report.format_text())
         assert not report.violations, report.format_text()
-        for kind in ["write", "append", "read", "sync", "lock", "rename", "fetch",
-                     "replay:after recall", "replay:accepted while valid",
-                     *(f"open:{interface}" for interface in self._interfaces)]:
+        for kind in self._required_coverage:
             assert report.coverage[kind] > 0, f"the history has no {kind}"
+        self._check_bypassed_shares()
         return report
+
+    def _wait_for_exit(self, name, expected_status):
+        status = self.clients[name][0].wait(300)
+        assert status == expected_status, self.cluster.get_client_log_path(name).read_text()
+
+    def _check_bypassed_shares(self):
+        """The recorders without the preload library show that the measurement is right."""
+        for name, interface in self._interfaces.items():
+            if interface != "library":
+                share = _compute_bypassed_share(load_operations([self._output / name]))
+                print(f"{name} ({interface}): {share:.0%} of the writes bypassed FUSE")
+                assert share >= MIN_BYPASSED_SHARE if interface == "preload" else share == 0
 
     def _read_back_files(self):
         """Reads everything with all servers, and again after the loss of one."""
@@ -94,6 +143,14 @@ class Recording:
         self.cluster.run_command("fsck")
         self.cluster.wipe_disk("ds0")
         recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
+
+
+def _compute_bypassed_share(operations):
+    """Counts the writes from the first bypassed call on, which ends the higher first threshold."""
+    first_time = min((call.start for call in operations if call.is_bypassed), default=0)
+    return statistics.mean(
+        call.is_bypassed for call in operations
+        if call.kind in ("write", "writev") and call.is_successful and call.start >= first_time)
 
 
 @contextlib.contextmanager

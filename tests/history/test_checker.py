@@ -34,6 +34,11 @@ class HistoryBuilder:
     def write(self, handle, offset=0, length=8, **fields):
         return self.add("write", handle, offset=offset, length=length, **fields)
 
+    def write_pieces(self, handle, *ranges, **fields):
+        write_ids = [next(self._ids) for _ in ranges]
+        self.add("writev", handle, ranges=ranges, write_ids=write_ids, **fields)
+        return write_ids
+
     def save(self, offset=0, length=8, kind="write", **fields):
         handle = self.open("w")
         write_id = self.add(kind, handle, offset=offset, length=length, **fields)
@@ -115,6 +120,54 @@ def truncate_does_not_commit(history, is_wrong):
     history.read(content.HOLE if is_wrong else write_id)
 
 
+@violates("saved-write")
+def earlier_piece_of_a_call_wins(history, is_wrong):
+    handle = history.open("w")
+    first_id, second_id = history.write_pieces(handle, (0, 8), (0, 8))
+    history.add("close", handle)
+    history.read(first_id if is_wrong else second_id)
+
+
+@violates("saved-write")
+def vectored_read_omits_a_piece(history, is_wrong):
+    write_id = history.save(length=24)
+    history.add("readv", history.open("r"), ranges=[(0, 8), (16, 8), (32, 8)],
+                piece_runs=[[[0, 8, write_id]], [] if is_wrong else [[16, 24, write_id]], []])
+
+
+@violates("saved-write")
+def committed_relaxed_write_outranks_a_later_one(history, is_wrong):
+    handle = history.open("w", is_relaxed=True)
+    relaxed_id = history.write(handle)
+    if is_wrong:
+        history.add("sync", handle)
+    history.save()
+    history.add("close", handle)
+    history.read(relaxed_id)
+
+
+@violates("saved-write")
+def relaxed_writes_of_one_handle_are_reordered(history, is_wrong):
+    handle = history.open("w", is_relaxed=True)
+    first_id, second_id = history.write(handle), history.write(handle)
+    history.add("close", handle)
+    history.read(first_id if is_wrong else second_id)
+
+
+@violates("saved-write")
+def file_is_empty_before_its_unlink(history, is_wrong):
+    history.save()
+    history.add("unlink", start=1000 if is_wrong else 40)
+    history.read()
+
+
+@violates("failed-handle")
+def vectored_write_succeeds_after_lost_writes(history, is_wrong):
+    handle = history.open("w")
+    history.write_pieces(handle, (0, 8), (8, 8), error="[Errno 5] lost")
+    history.write_pieces(handle if is_wrong else history.open("w"), (0, 8))
+
+
 @violates("failed-handle")
 def write_succeeds_after_lost_writes(history, is_wrong):
     handle = history.open("w")
@@ -141,6 +194,39 @@ def size_includes_a_lost_write(history, is_wrong):
 def write_appears_after_the_eviction(history, is_wrong):
     write_id = history.write(history.open("w"), client_id=7)
     history.add("evict", client_id=7 if is_wrong else 8)
+    history.read()
+    history.read(write_id)
+
+
+@violates("atomic-commit")
+def commit_splits_a_short_call(history, is_wrong):
+    handle = history.open("w", interface="library")
+    first_id, _ = history.write_pieces(handle, (0, 8), (8, 8), start=0 if is_wrong else -10**8)
+    for _ in range(2):
+        history.read(first_id)
+
+
+@violates("atomic-commit")
+def commit_splits_a_large_call_that_bypasses_fuse(history, is_wrong):
+    handle = history.open("w", interface="preload")
+    [write_id] = history.write_pieces(handle, (0, 2 << 20), is_bypassed=is_wrong)
+    for _ in range(2):
+        history.read(write_id)
+
+
+@violates("atomic-commit")
+def part_of_a_split_call_is_visible_without_an_earlier_write(history, is_wrong):
+    handle = history.open("w", interface="mount")
+    first_id = history.write(handle)
+    [second_id] = history.write_pieces(handle, (8, 2 << 20))
+    for _ in range(2):
+        history.read(content.HOLE if is_wrong else first_id, second_id)
+
+
+@violates("atomic-commit")
+def write_appears_after_an_exclusive_layout(history, is_wrong):
+    write_id = history.write(history.open("w"), client_id=7)
+    history.add("layout", history.open("w"), offset=0 if is_wrong else 8, length=8, client_id=8)
     history.read()
     history.read(write_id)
 
@@ -238,6 +324,19 @@ def size_decreases_without_a_truncate(history, is_wrong):
     history.add("stat", size=0)
 
 
+@violates("size-regression")
+def committed_size_decreases(history, is_wrong):
+    history.write(history.open("w"))
+    history.add("stat", size=8, may_be_uncommitted=not is_wrong)
+    history.add("stat", size=0, may_be_uncommitted=True)
+
+
+@violates("size-provenance")
+def size_lies_within_one_fuse_request(history, is_wrong):
+    history.write_pieces(history.open("w", interface="mount"), (0, 8192 if is_wrong else 2 << 20))
+    history.add("stat", size=4096)
+
+
 @violates("size-provenance")
 def size_is_rounded_up(history, is_wrong):
     history.save()
@@ -278,6 +377,25 @@ def two_clients_hold_the_lock(history, is_wrong):
         history.write(handle)
         has_expired = handle == handles[0] and not is_wrong
         history.add("unlock", handle, **({"error": "lease expired"} if has_expired else {}))
+
+
+@violates("lock")
+def exclusive_lock_overlaps_a_shared_one(history, is_wrong):
+    handles = [history.open("rw") for _ in range(3)]
+    history.add("lock", handles[0], is_shared=True)
+    for handle, is_shared in (handles[1], True), (handles[2], not is_wrong):
+        history.add("lock", handle, is_shared=is_shared)
+        history.write(handle)
+        history.add("unlock", handle)
+    history.write(handles[0])
+    history.add("unlock", handles[0])
+
+
+@violates("existence")
+def file_disappears_before_its_unlink(history, is_wrong):
+    history.open("w")
+    history.add("stat", error="[Errno 2] not found")
+    history.add("unlink", start=30 if is_wrong else 22)
 
 
 @violates("existence")

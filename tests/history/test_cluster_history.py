@@ -11,6 +11,7 @@ from support.build import BINARY
 from support.processes import CORE_COUNT
 
 SOAK_DURATION = 300
+RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
 def start_recording(start_cluster, lease, may_evict):
@@ -18,8 +19,12 @@ def start_recording(start_cluster, lease, may_evict):
                             is_partitionable=True)
     recording = Recording(cluster, lease, may_evict)
     interfaces = os.environ.get("LEASEFS_HISTORY_INTERFACES", ",".join(INTERFACES)).split(",")
-    for interface in ["library", *interfaces] * (2 if CORE_COUNT >= 8 else 1):
+    for interface in ["library", *interfaces] * RECORDERS_PER_INTERFACE:
         recording.start_recorder(interface)
+    mount = None  # Shared, as by the ranks of one machine.
+    for interface in interfaces * RECORDERS_PER_INTERFACE:
+        mount = recording.start_recorder(interface, workload="checkpoint", mount=mount) or mount
+    recording.wait_for_bypassed_calls()
     return recording
 
 
@@ -45,7 +50,7 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluste
     recording = start_recording(start_cluster, lease=3, may_evict=True)
     arguments = recording.cluster, recording.log, 6
     groups = [faults.DataServerFaults(*arguments), faults.MetadataServerFaults(*arguments),
-              faults.EtcdFaults(*arguments), faults.ClientFaults(*arguments, recording.clients)]
+              faults.EtcdFaults(*arguments), faults.ClientFaults(*arguments, recording)]
     groups[2].lock = groups[1].lock  # A cold start restarts the etcd members too.
     report, checkpoint_failures = run_faults(recording, groups, SOAK_DURATION * is_soak or 60)
     assert report.coverage["evict"] > 0 and report.coverage["replay:after expiry"] > 0

@@ -58,11 +58,13 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
         recording.start_recorder(interface, previous_preload_library)
     # A package upgrade replaces the preload library while the old mount keeps running.
     recording.start_recorder("preload")
+    recording.wait_for_bypassed_calls()
     with repeat_in_background(write_checkpoint, previous_binary):
         time.sleep(STEP_DURATION)
         cluster.binary = BINARY
         for interface in INTERFACES:
             recording.start_recorder(interface)
+        recording.wait_for_bypassed_calls()
         with repeat_in_background(write_checkpoint, BINARY):
             upgrade_servers(cluster)
             time.sleep(STEP_DURATION)

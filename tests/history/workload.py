@@ -16,7 +16,7 @@ from support.client import make_location
 from support.protocol import Protocol
 
 GENERATION_NS = 2 * 10**9
-FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "truncated": 2, "log": 2}
+FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "flocked": 1, "truncated": 2, "log": 2}
 WRITTEN_FILE_SIZE = 256 << 10
 MAX_WRITE_SIZE = 48 << 10
 MAX_APPEND_SIZE = 512
@@ -76,7 +76,7 @@ class Workload:
             results["size"] = self._client.get_size(path)
 
     def _use_file(self, path, access):
-        is_locked = path.endswith(".locked") and access != "r"
+        is_locked = path.endswith((".locked", ".flocked")) and access != "r"
         file = RecordedFile(self._log, self._client, path, "rw" if is_locked else access,
                             interface=self._interface)
         try:
@@ -107,12 +107,13 @@ class Workload:
         file.call("close")
 
     def _write_under_lock(self, file):
-        file.call("lock")
+        is_flock = file.path.endswith(".flocked")
+        file.call("lock", is_shared=self._random.random() < 0.25, is_flock=is_flock)
         self._read_range(file)
         file.write(*self._choose_range(MAX_WRITE_SIZE))
         if self._random.random() < 0.7:
             file.call("sync")
-        file.call("unlock")
+        file.call("unlock", is_flock=is_flock)
 
     def _run_step(self, file):
         choice = self._random.random()

@@ -82,11 +82,11 @@ class Client:
         self.client_id = reply["client_id"]
         return reply
 
-    def open_file(self, path, access="r", **request):
+    def open_file(self, path, access="r", is_relaxed=False, **request):
         """`access` is "r", "w" or "rw". A writable open creates the file if it is missing."""
         request = {"location": make_location(path), "read": "r" in access, "write": "w" in access,
                    "create": "w" in access, "mode": 0o644, **request}
-        return File(self, self.call_library("open", request=request))
+        return File(self, self.call_library("open", request=request, is_relaxed=is_relaxed))
 
     def get_attributes(self, path):
         reply = self.call_library("Stat", request={"location": make_location(path)})
@@ -150,11 +150,20 @@ class File:
     def write(self, offset, data):
         self._call_library("write", data, offset=offset)
 
+    def write_pieces(self, pieces):
+        """Makes one vectored call for the (offset, data) pairs."""
+        self._call_library("write_pieces", b"".join(data for _, data in pieces),
+                           ranges=[(offset, len(data)) for offset, data in pieces])
+
     def append(self, data):
         return self._call_library("append", data)["offset"]
 
     def read(self, offset, length):
         return self._call_library("read", offset=offset, length=length)["payload"]
+
+    def read_pieces(self, ranges):
+        """Returns the bytes of the ascending, disjoint (offset, length) pairs, concatenated."""
+        return self._call_library("read_pieces", ranges=ranges).get("payload", b"")
 
     def sync(self):
         self._call_library("sync")
@@ -173,18 +182,19 @@ class File:
         self._call_library("acquire_layout", segment={
             "range": {"offset": offset, "end": end}, "iomode": "IOMODE_EXCLUSIVE"})
 
-    def lock(self, wait=True):
-        self._set_lock("LOCK_TYPE_EXCLUSIVE", wait)
+    def lock(self, wait=True, is_shared=False, is_flock=False):
+        self._set_lock("LOCK_TYPE_SHARED" if is_shared else "LOCK_TYPE_EXCLUSIVE", wait, is_flock)
 
-    def unlock(self):
-        self._set_lock("LOCK_TYPE_UNLOCKED", wait=False)
+    def unlock(self, is_flock=False):
+        self._set_lock("LOCK_TYPE_UNLOCKED", wait=False, is_flock=is_flock)
 
     def get_ticket(self):
         return self._call_library("get_ticket")["payload"]
 
-    def _set_lock(self, lock_type, wait):
+    def _set_lock(self, lock_type, wait, is_flock):
         self._call_library("set_lock", wait=wait, lock={
-            "type": lock_type, "range": {"end": MAX_FILE_SIZE}, "owner": self._handle + 1})
+            "type": lock_type, "range": {"end": MAX_FILE_SIZE}, "owner": self._handle + 1,
+            "is_flock": is_flock})
 
     def _call_library(self, command, payload=b"", **fields):
         return self._client.call_library(command, payload, handle=self._handle, **fields)

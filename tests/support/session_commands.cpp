@@ -4,6 +4,7 @@ namespace leasefs::testing {
 namespace {
 
 using client::File;
+using Ranges = std::vector<std::pair<uint64_t, size_t>>;  // Offsets and lengths.
 
 class SessionCommands {
  public:
@@ -34,7 +35,8 @@ class SessionCommands {
   Result<Message> open_file(const Message& request) {
     pb::Open::Request message;
     parse_json(request.fields.at("request"), message);
-    ASSIGN_OR_RETURN(auto file, context_.run_task(session_->open(std::move(message))));
+    const client::OpenOptions options{.relaxed_ordering = request.fields.at("is_relaxed")};
+    ASSIGN_OR_RETURN(auto file, context_.run_task(session_->open(std::move(message), options)));
     files_.push_back(std::move(file));
     Message reply{{{"handle", files_.size() - 1}}};
     context_.get_runtime().run_locked(
@@ -47,18 +49,29 @@ class SessionCommands {
     return run(get_file(request)->write({&piece, 1}));
   }
 
+  Result<Message> write_pieces(const Message& request) {
+    std::vector<client::WritePiece> pieces;
+    std::string_view payload = request.payload;
+    for (const auto& [offset, length] : request.fields.at("ranges").get<Ranges>()) {
+      pieces.push_back({offset, payload.substr(0, length)});
+      payload = payload.substr(length);
+    }
+    return run(get_file(request)->write(pieces));
+  }
+
   Result<Message> append_to_file(const Message& request) {
     ASSIGN_OR_RETURN(auto offset, context_.run_task(get_file(request)->append(request.payload)));
     return Message{{{"offset", offset}}};
   }
 
   Result<Message> read_file(const Message& request) {
-    // Not zeros, so that a hole that the library leaves unfilled is detected.
-    Message reply{.payload = std::string(request.fields.at("length"), '?')};
-    const client::ReadPiece piece{request.fields.at("offset"), reply.payload};
-    ASSIGN_OR_RETURN(auto length, context_.run_task(get_file(request)->read({&piece, 1})));
-    reply.payload.resize(length);
-    return reply;
+    const uint64_t offset = request.fields.at("offset");
+    const size_t length = request.fields.at("length");
+    return read_ranges(*get_file(request), {{offset, length}});
+  }
+
+  Result<Message> read_pieces(const Message& request) {
+    return read_ranges(*get_file(request), request.fields.at("ranges").get<Ranges>());
   }
 
   Result<Message> sync_file(const Message& request) { return run(get_file(request)->sync()); }
@@ -101,6 +114,21 @@ class SessionCommands {
     return files_.at(request.fields.at("handle"));
   }
 
+  Result<Message> read_ranges(File& file, const Ranges& ranges) {
+    Message reply;
+    // Not zeros, so that a hole that the library leaves unfilled is detected.
+    for (const auto& [offset, length] : ranges) reply.payload.append(length, '?');
+    std::vector<client::ReadPiece> pieces;
+    std::span<char> buffer = reply.payload;
+    for (const auto& [offset, length] : ranges) {
+      pieces.push_back({offset, buffer.first(length)});
+      buffer = buffer.subspan(length);
+    }
+    ASSIGN_OR_RETURN(auto byte_count, context_.run_task(file.read(pieces)));
+    reply.payload.resize(byte_count);
+    return reply;
+  }
+
   Result<Message> run(Task<Status> task) {
     RETURN_IF_ERROR(context_.run_task(std::move(task)));
     return Message{};
@@ -128,6 +156,8 @@ void add_session_commands(client::Context& context, CommandTable& table) {
   add_command("write", &SessionCommands::write_file);
   add_command("append", &SessionCommands::append_to_file);
   add_command("read", &SessionCommands::read_file);
+  add_command("write_pieces", &SessionCommands::write_pieces);
+  add_command("read_pieces", &SessionCommands::read_pieces);
   add_command("sync", &SessionCommands::sync_file);
   add_command("truncate", &SessionCommands::truncate_file);
   add_command("close", &SessionCommands::close_file);
