@@ -6,7 +6,7 @@ import graphlib
 import itertools
 
 from history.content import HOLE
-from history.file_history import is_overlapping, must_outrank
+from history.file_history import is_overlapping, must_outrank, precedes_locally
 
 
 def check_provenance(history):
@@ -50,6 +50,8 @@ def _list_required_ranges(history, read, seen_runs):
             yield ("saved-write" if write.is_saved else "atomic-commit"), write, write.offset, end
         elif read.is_writable and write.end < read.start:
             yield "writable-read", write, write.offset, end
+        elif precedes_locally(write, read):
+            yield "local-read", write, write.offset, end
     for offset, end, write_id in seen_runs:
         yield "monotonic-read", history.writes[write_id], offset, end
 

@@ -7,6 +7,7 @@ Adds these attributes to the operations:
   read.view_time      The start of the handle's last open, sync, lock or fstat.
   read.is_writable    True if the handle is open for writing.
   truncate.is_shrink  True if it certainly lowered the committed size.
+  call.instance_id    Identifies the library client or the mount of the call's handle.
 """
 
 import collections
@@ -27,7 +28,9 @@ class FileHistory:
         self.handles = collections.defaultdict(list)  # Each in program order, from its open.
         for operation in operations:
             if operation.handle or operation.kind == "open":
-                self.handles[operation.handle or operation.id].append(operation)
+                handle_operations = self.handles[operation.handle or operation.id]
+                handle_operations.append(operation)
+                operation.instance_id = handle_operations[0].instance_id
         for write in self.writes.values():
             write.committed_by = write.partly_committed_by = math.inf
         self._divisible_writes = [write for write in self.writes.values() if write.is_divisible]
@@ -129,6 +132,12 @@ class FileHistory:
 def is_overlapping(first, second):
     return (first.offset < second.offset + second.length
             and second.offset < first.offset + first.length)
+
+
+def precedes_locally(write, call):
+    """Returns true if `write` returned before `call` started, in one library client or mount."""
+    return (write.end < call.start and write.instance_id is not None
+            and write.instance_id == call.instance_id)
 
 
 def must_outrank(later, earlier):

@@ -3,6 +3,7 @@
 import fcntl
 import functools
 import os
+import socket
 
 ACCESS_FLAGS = {"r": os.O_RDONLY, "w": os.O_WRONLY | os.O_CREAT, "rw": os.O_RDWR | os.O_CREAT}
 
@@ -13,6 +14,7 @@ class PosixClient:
     def __init__(self, mount_point):
         self._mount_point = mount_point
         self._device = os.stat(mount_point).st_dev
+        self.instance_id = f"{socket.gethostname()}:{self._device}"  # One for each mount.
 
     def open_file(self, path, access="r", is_relaxed=False):
         assert not is_relaxed, "a mount has no relaxed ordering"

@@ -19,8 +19,8 @@ class RecordedFile:
         self._client = client
         self.path = path
         self.access = access
-        with log.record_operation(
-                "open", path=path, access=access, is_relaxed=is_relaxed, **labels) as results:
+        with log.record_operation("open", path=path, access=access, is_relaxed=is_relaxed,
+                                  instance_id=client.instance_id, **labels) as results:
             self._file = client.open_file(path, access, is_relaxed)
             results["size"] = self.size_at_open = self._file.size
         self._handle = results["id"]

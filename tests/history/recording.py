@@ -28,7 +28,8 @@ MIN_BYPASSED_SHARE = 0.25
 # By workload and interface.
 REQUIRED_COVERAGE = {
     ("mixed", "library"): ["write", "append", "read", "sync", "lock", "lock:shared", "lock:flock",
-                           "rename", "fetch", "replay:after recall", "replay:accepted while valid"],
+                           "open:additional", "rename", "fetch", "replay:after recall",
+                           "replay:accepted while valid"],
     ("mixed", "preload"): ["write:bypassed", "read:bypassed"],
     ("checkpoint", "library"): ["writev", "readv", "open:relaxed", "layout", "unlink"],
     ("checkpoint", "preload"): ["writev:bypassed", "readv:bypassed"],

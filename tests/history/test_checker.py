@@ -231,6 +231,23 @@ def write_appears_after_an_exclusive_layout(history, is_wrong):
     history.read(write_id)
 
 
+@violates("local-read")
+def read_misses_a_write_of_the_same_client(history, is_wrong):
+    handle = history.open("w", instance_id="first")
+    history.write(handle)
+    history.read(handle=history.open("r", instance_id="first" if is_wrong else "second"))
+    history.add("close", handle)
+
+
+@violates("write-order")
+def reads_imply_that_relaxed_writes_of_one_handle_are_reordered(history, is_wrong):
+    handle = history.open("w", is_relaxed=True)
+    first_id, second_id = history.write(handle), history.write(handle, offset=8)
+    other_id = history.save(length=16)
+    history.add("close", handle)
+    history.read(*((first_id, other_id) if is_wrong else (other_id, second_id)))
+
+
 @violates("ended-lease")
 def evicted_client_commits(history, is_wrong):
     history.add("evict", client_id=7)

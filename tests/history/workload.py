@@ -25,7 +25,7 @@ REPLAY_TIMEOUT = 0.25
 
 
 class Workload:
-    """Keeps at most one handle open, so that the sizes it is told include no uncommitted write."""
+    """Uses one file at a time, so a stat and the first open report no uncommitted write."""
 
     REFRESH_METHODS = ("sync", "fstat")  # For read-only handles.
 
@@ -77,19 +77,29 @@ class Workload:
 
     def _use_file(self, path, access):
         is_locked = path.endswith((".locked", ".flocked")) and access != "r"
-        file = RecordedFile(self._log, self._client, path, "rw" if is_locked else access,
-                            interface=self._interface)
+        file = self._open_file(path, "rw" if is_locked else access)
+        files = [file]
         try:
             if is_locked:
                 self._write_under_lock(file)
             else:
                 for _ in range(self._random.randint(1, 12)):
+                    if access != "r" and self._random.random() < 0.08:
+                        files.append(self._open_file(path, self._random.choice(["r", "w", "rw"]),
+                                                     is_additional=True, may_be_uncommitted=True))
+                    file = self._random.choice(files)
                     self._run_step(file)
         except OSError as error:
             time.sleep(0.05)
-            if error.errno == errno.EIO and access != "r":
+            if error.errno == errno.EIO and file.access != "r":
                 self._continue_after_loss(file)
-        self._finish_episode(file)
+        for file in self._random.sample(files, len(files)):
+            with contextlib.suppress(OSError):
+                self._finish_episode(file)
+
+    def _open_file(self, path, access, **labels):
+        return RecordedFile(self._log, self._client, path, access, interface=self._interface,
+                            **labels)
 
     def _continue_after_loss(self, file):
         with contextlib.suppress(OSError):

@@ -3,6 +3,7 @@
 import base64
 import enum
 import json
+import secrets
 import stat
 import subprocess
 
@@ -58,6 +59,7 @@ class Client:
         self.process = start_process(
             [TEST_CLIENT], stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options)
         self.client_id = None  # As of the last successful library call.
+        self.instance_id = secrets.token_hex(8)  # Unlike client_id, it outlives a lease.
 
     def run_command(self, command, payload=b"", **fields):
         """Returns the fields of the reply, with its bytes as "payload"."""
