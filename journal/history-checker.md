@@ -55,6 +55,23 @@ ran once (about 2.5 minutes on a loaded machine).
 
 The lease check at commit was not disabled: expiry removes the layout, so no single check stands for it.
 
+## Large calls and several handles
+
+The first histories had small writes, one handle per client and one process per mount. Checkpoint ranks add
+vectored calls of up to 3 MiB; each piece has its own id, so the existing rules apply after a call is split
+into its pieces. Decoding megabytes cell by cell needs NumPy. One file of every third generation is
+never removed: otherwise a large write was read only for about four seconds, and not after the final loss of a server.
+
+The ranking at first gave each write one rank, and reported a cycle: a library write had been stamped between
+two FUSE requests of one concurrent `pwritev`. That is legal. Exempting such calls would hide diverging mirrors
+for exactly the large writes, so they have one node per observed offset instead.
+
+To show that the new rules can fail, 26 single changes were made to the checker, each of which disables or widens one
+condition. `test_checker.py` detects all of them; two had needed a further scenario.
+
+A second handle found a defect in the first run: in the library, a truncate kept the uncommitted writes of the
+client's other handles unless the committed size shrank. The mount commits them first, and was right.
+
 ## Findings and wrong guesses
 
 - `scrub --wait` gave up during a cold start, because a new term reports every data server as down

@@ -14,8 +14,10 @@ from history.recorded_file import RecordedFile
 from history.workload import GENERATION_NS
 
 SUBDIRECTORY = "checkpoints"
+ARCHIVE_SUFFIX = ".archived"
 FILE_COUNT = 3
 KEPT_GENERATION_COUNT = 2
+ARCHIVE_INTERVAL = 3  # In generations. One file of each such generation stays for the final reads.
 MAX_CALL_SIZE = 3 << 20  # More than a batch, a FUSE request and the slice that a client copies.
 MAX_PIECE_COUNT = 32
 
@@ -34,14 +36,18 @@ class CheckpointWorkload:
         """Writes a checkpoint, reads from the kept ones and removes the oldest."""
         generation, age_ns = divmod(self._log.clock.get_earliest_time(), GENERATION_NS)
         time.sleep((GENERATION_NS - age_ns) / 1e9)
-        self._generations.append(
-            [f"{self._directory}/{generation}.{index}" for index in range(FILE_COUNT)])
+        paths = [f"{self._directory}/{generation}.{index}" for index in range(FILE_COUNT)]
+        if generation % ARCHIVE_INTERVAL == 0:
+            paths[0] += ARCHIVE_SUFFIX
+        self._generations.append(paths)
         self._write_files(self._generations[-1])
         for paths in self._generations:
             with contextlib.suppress(OSError):
                 self._read_file(self._random.choice(paths))
         if len(self._generations) > KEPT_GENERATION_COUNT:
             for path in self._generations.popleft():
+                if path.endswith(ARCHIVE_SUFFIX):
+                    continue
                 with contextlib.suppress(OSError), self._log.record_operation("unlink", path=path):
                     self._client.remove_file(path)
 

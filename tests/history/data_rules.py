@@ -1,12 +1,11 @@
 """Rules for the bytes that reads return. Each yields (rule, message) for its violations."""
 
 import bisect
-import collections
-import graphlib
 import itertools
 
 from history.content import HOLE
 from history.file_history import is_overlapping, must_outrank, precedes_locally
+from history.ranking import check_ranking
 
 
 def check_provenance(history):
@@ -30,14 +29,14 @@ def check_visibility(history):
     All reads must agree on one ranking, in which a write outranks those that returned before it.
     With relaxed ordering they must also have been committed, unless they belong to its handle.
     """
-    outranked_ids = collections.defaultdict(set)
+    overwrites = set()
     for operations in history.handles.values():
         seen_runs = set()
         for read in operations:
             if read.kind == "read" and read.is_successful:
-                yield from _check_read(history, read, seen_runs, outranked_ids)
+                yield from _check_read(history, read, seen_runs, overwrites)
                 seen_runs.update(tuple(run) for run in read.runs if run[2] in history.writes)
-    yield from _check_ranking(history, outranked_ids)
+    yield from check_ranking(history, overwrites)
 
 
 def _list_required_ranges(history, read, seen_runs):
@@ -56,7 +55,7 @@ def _list_required_ranges(history, read, seen_runs):
         yield "monotonic-read", history.writes[write_id], offset, end
 
 
-def _check_read(history, read, seen_runs, outranked_ids):
+def _check_read(history, read, seen_runs, overwrites):
     # Bytes beyond the end of the file hide a write just as a hole does.
     data_end = read.runs[-1][1] if read.runs else read.offset
     runs = [*read.runs, [data_end, read.offset + read.length, HOLE]]
@@ -73,27 +72,7 @@ def _check_read(history, read, seen_runs, outranked_ids):
                              f"in place of {write}")
                 return
             if visible and visible is not write:
-                outranked_ids[visible_id].add(write.id)
-
-
-def _check_ranking(history, outranked_ids):
-    """Looks for a cycle. One node per return time keeps the real-time edges linear in number."""
-    sorter = graphlib.TopologicalSorter(outranked_ids)
-    writes = sorted(history.writes.values(), key=lambda write: write.ordered_by)
-    end_times = [write.ordered_by for write in writes]
-    for index, write in enumerate(writes):
-        sorter.add(("returned", index), write.id, ("returned", index - 1))
-        sorter.add(write.id, ("returned", bisect.bisect_left(end_times, write.start) - 1))
-    for operations in history.handles.values():
-        handle_writes = [write for write in operations if write.kind == "write"]
-        for earlier, later in itertools.pairwise(handle_writes):
-            if must_outrank(later, earlier):
-                sorter.add(later.id, earlier.id)
-    try:
-        sorter.prepare()
-    except graphlib.CycleError as error:
-        cycle = [history.writes[node] for node in error.args[1] if node in history.writes]
-        yield "write-order", f"each of these writes is outranked by the next: {cycle}"
+                overwrites.add((visible, write, max(offset, run_offset), min(end, run_end)))
 
 
 def check_appends(history):

@@ -248,6 +248,34 @@ def reads_imply_that_relaxed_writes_of_one_handle_are_reordered(history, is_wron
     history.read(*((first_id, other_id) if is_wrong else (other_id, second_id)))
 
 
+@violates("write-order")
+def concurrent_write_ranks_between_the_parts_of_an_indivisible_call(history, is_wrong):
+    other_id = history.save(length=16, start=0)
+    handle = history.open("w", interface="library" if is_wrong else "mount")
+    [write_id] = history.write_pieces(handle, (0, 2 << 20), start=0)
+    history.add("close", handle)
+    history.read(other_id, write_id, length=16)
+
+
+@violates("write-order")
+def concurrent_write_ranks_between_reordered_pieces(history, is_wrong):
+    other_id = history.save(length=16, start=0)
+    handle = history.open("w", interface="library" if is_wrong else "mount")
+    first_id, _ = history.write_pieces(handle, (0, 8), (8, 2 << 20), start=0)
+    history.add("close", handle)
+    history.read(first_id, other_id, length=16)
+
+
+@violates("write-order")
+def mirrors_disagree_on_a_part_of_a_split_call(history, is_wrong):
+    other_id = history.save(length=16, start=0)
+    handle = history.open("w", interface="mount")
+    [write_id] = history.write_pieces(handle, (0, 2 << 20), start=0)
+    history.add("close", handle)
+    history.add("read", history.open("r"), offset=0, length=16, runs=[[0, 16, write_id]])
+    history.read(write_id, other_id if is_wrong else write_id, length=16)
+
+
 @violates("ended-lease")
 def evicted_client_commits(history, is_wrong):
     history.add("evict", client_id=7)
@@ -352,6 +380,19 @@ def committed_size_decreases(history, is_wrong):
 def size_lies_within_one_fuse_request(history, is_wrong):
     history.write_pieces(history.open("w", interface="mount"), (0, 8192 if is_wrong else 2 << 20))
     history.add("stat", size=4096)
+
+
+@violates("size-provenance")
+def size_lies_within_a_large_library_call(history, is_wrong):
+    handle = history.open("w", interface="library" if is_wrong else "mount")
+    history.write_pieces(handle, (0, 2 << 20))
+    history.add("stat", size=4096)
+
+
+@violates("size-provenance")
+def size_lies_beyond_a_split_call(history, is_wrong):
+    history.write_pieces(history.open("w", interface="mount"), (0, 2 << 20))
+    history.add("stat", size=3 << 20 if is_wrong else 1 << 20)
 
 
 @violates("size-provenance")
