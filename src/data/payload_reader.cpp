@@ -17,6 +17,8 @@ constexpr uint64_t kMaxCoalescedSize = 2 * kMiB;
 // Bounds on the disk reads of one plan that run at a time.
 constexpr size_t kMaxRunningReadCount = 256;
 constexpr uint64_t kMaxRunningReadBytes = 16 * kMiB;
+// Disk reads of at most this many bytes together do not queue behind larger ones for memory.
+constexpr uint64_t kMaxUnbudgetedReadBytes = 256 * kKiB;
 // Parts of this mean length or more are returned without a copy.
 constexpr uint64_t kMinUncopiedPartLength = 16 * kKiB;
 // After this many consecutive unreadable blocks, the rest of a failed read counts as unreadable.
@@ -56,14 +58,16 @@ class PlanExecution {
   // Replaces the reads with the next ones.
   std::vector<DiskRead>& plan_reads() {
     reads_.clear();
-    uint64_t byte_count = 0;
+    buffer_bytes_ = 0;
     while (has_unread_parts() && reads_.size() < kMaxRunningReadCount &&
-           byte_count < kMaxRunningReadBytes) {
+           buffer_bytes_ < kMaxRunningReadBytes) {
       const DiskRead& read = reads_.emplace_back(plan_read());
-      byte_count += read.range.end - read.range.offset;
+      buffer_bytes_ += round_up(read.range.end - read.range.offset, kBlockSize);
     }
     return reads_;
   }
+  // The memory that the planned reads need.
+  [[nodiscard]] uint64_t get_buffer_bytes() const { return buffer_bytes_; }
 
   // Verifies and collects the bytes of the reads; after the last ones, completes the outcome.
   void process_reads() {
@@ -151,6 +155,7 @@ class PlanExecution {
   size_t next_part_ = 0;
   uint64_t verified_end_ = 0;
   std::vector<DiskRead> reads_;
+  uint64_t buffer_bytes_ = 0;
   Buffer output_;                                    // Empty if the parts are not copied.
   std::vector<std::pair<uint64_t, Buffer>> slices_;  // The uncopied parts, with output offsets.
   ReadOutcome outcome_;
@@ -221,6 +226,10 @@ Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> 
   const auto execution = std::make_shared<PlanExecution>(std::move(plan));
   do {
     std::vector<DiskRead>& reads = execution->plan_reads();
+    Semaphore::Permit permit;
+    if (execution->get_buffer_bytes() > kMaxUnbudgetedReadBytes) {
+      permit = co_await storage.get_read_buffer_budget().acquire(execution->get_buffer_bytes());
+    }
     uint64_t byte_count = 0;
     if (!reads.empty()) byte_count = co_await run_reads(storage, *file, reads);
     co_await storage.run_computation(byte_count, [execution] { execution->process_reads(); });

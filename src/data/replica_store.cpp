@@ -18,6 +18,7 @@ constexpr uint64_t kMinEntriesPerSnapshot = 64;
 
 // Indexing or encoding one extent takes about as long as a checksum over this many bytes.
 constexpr uint64_t kWorkBytesPerExtent = 512;
+// The peak, while the index is built from batches or a snapshot.
 constexpr uint64_t kMemoryBytesPerExtent = 64;
 constexpr uint64_t kMemoryBytesPerEntry = 256;
 

@@ -18,6 +18,9 @@ class Storage {
   [[nodiscard]] Disk& get_disk() const { return disk_; }
   [[nodiscard]] LogRecycler& get_recycler() { return recycler_; }
   [[nodiscard]] WriteThrottle& get_write_throttle() { return write_throttle_; }
+  // In bytes, for the buffers of running disk reads. They can far exceed the replies that they
+  // serve.
+  [[nodiscard]] Semaphore& get_read_buffer_budget() { return read_buffer_budget_; }
 
   // Awaits a disk operation and counts it for get_stall_duration().
   template <typename T>
@@ -68,6 +71,7 @@ class Storage {
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;
   TaskScope directory_sync_scope_;
+  Semaphore read_buffer_budget_{runtime_, 64 * kMiB};
   WriteThrottle write_throttle_{runtime_};
   LogRecycler recycler_{*this};
 };

@@ -358,5 +358,23 @@ TEST(ReplicaStoreCrashTest, AcknowledgedBatchesAndDurableVersionsSurvive) {
   }
 }
 
+TEST_F(ReplicaStoreTest, ReadOfManySmallPartsWaitsForBufferMemory) {
+  commit_append(4 * kMiB);
+  Semaphore& budget = storage->get_read_buffer_budget();
+  Semaphore::Permit permit = simulator.run_task(budget.acquire(budget.get_capacity()));
+  EXPECT_EQ(get_value(read_bytes(0, 64 * kKiB)), content.substr(0, 64 * kKiB));
+
+  const auto index = simulator.run_task(store->get_view()).index;
+  ReadPlan plan;
+  for (uint64_t offset = 0; offset < content.size(); offset += 32 * kKiB) {
+    plan.add_range(*index, {offset, offset + 1});
+  }
+  const LocalTime start_time = node.get_time();
+  const Timer timer(node, 10s, [&] { permit = {}; });
+  EXPECT_TRUE(simulator.run_task(store->read(std::move(plan))));
+  EXPECT_GE(node.get_time() - start_time, 10s);
+  EXPECT_EQ(budget.get_used_count(), 0);
+}
+
 }  // namespace
 }  // namespace leasefs::data
