@@ -23,6 +23,7 @@ namespace {
 struct DiskWorkers {
   RealRuntime& runtime;
   std::unique_ptr<IoRing> ring;
+  bool is_in_memory = false;  // The directory is on tmpfs.
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
@@ -71,7 +72,6 @@ struct Descriptors {
   std::string name;
   int buffered = -1;
   int direct = -1;
-  bool is_in_memory = false;
 };
 
 template <typename T>
@@ -208,7 +208,7 @@ class RealFile final : public DiskFile {
   }
   Future<Status> allocate(uint64_t offset, uint64_t length) override {
     // On tmpfs it would take longer than the writes, and block them. See journal/memory-speed.md.
-    if (file_->is_in_memory) {
+    if (workers_.is_in_memory) {
       Promise<Status> promise(workers_.runtime);
       promise.set_value({});
       return promise.get_future();
@@ -296,7 +296,6 @@ class RealDisk final : public Disk {
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
     posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
-    file->is_in_memory = directory_->is_in_memory;
     struct stat status{};
     RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
     return OpenedFile{std::make_shared<RealFile>(*workers_, file),
@@ -336,14 +335,15 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
     return make_error(ErrorCode::kExists, "another data server is using {}", directory->name);
   }
   struct statfs file_system{};
-  directory->is_in_memory =
+  const bool is_in_memory =
       fstatfs(directory->buffered, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
   // A directory that was just created, copied or restored may exist only in the page cache.
   RETURN_IF_ERROR(check_call(syncfs(directory->buffered), "sync", directory->name));
 
   ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
-  return std::make_unique<RealDisk>(std::make_shared<DiskWorkers>(runtime, std::move(ring)),
-                                    std::move(directory), options);
+  return std::make_unique<RealDisk>(
+      std::make_shared<DiskWorkers>(runtime, std::move(ring), is_in_memory), std::move(directory),
+      options);
 }
 
 }  // namespace leasefs::data
