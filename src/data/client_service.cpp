@@ -188,6 +188,8 @@ Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   if (store->has_batch(get_batch_id(batch))) co_return Status();
   CO_RETURN_IF_ERROR(server_.storage.check_space(call.payload.size()));
+  store->get_log().get_size_estimate().record_batch(extents,
+                                                    {ticket.stripe_unit(), ticket.stripe_count()});
   co_return co_await store->append_batch(std::move(batch), std::move(extents),
                                          std::move(call.payload));
 }

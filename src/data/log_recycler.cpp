@@ -27,6 +27,21 @@ constexpr Duration kMaxDeferral = 1min;
 // So that a small log does not cause a large release.
 constexpr int64_t kMaxDeficitBytes = kMinSpareBytes;
 
+// A log takes a spare of at most this many times its LogSizeEstimate::min_size, because the unused
+// part must be freed later, possibly during a checkpoint that could have overwritten it.
+constexpr uint64_t kGrowthFactor = 3;
+constexpr uint64_t kAscendingGrowthFactor = 32;
+// The files of a checkpoint are equally large. So from this min_size, a log is presumed to become
+// as large as those that have taken spares, and need not move to one later.
+constexpr uint64_t kMinCheckpointLogSize = 512 * kKiB;
+
+uint64_t get_max_spare_size(LogSizeEstimate estimate, uint64_t max_claimant_size) {
+  const uint64_t size = std::min(estimate.min_size, kMaxSpareBytes) *
+                        (estimate.is_ascending ? kAscendingGrowthFactor : kGrowthFactor);
+  if (estimate.min_size < kMinCheckpointLogSize) return size;
+  return std::max(size, std::min(max_claimant_size, kMaxSpareBytes) * kGrowthFactor);
+}
+
 std::string get_spare_name(uint64_t id) {
   return fmt::format("{}{}{}", LogRecycler::kSparePrefix, id, kTemporarySuffix);
 }
@@ -43,6 +58,7 @@ Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration 
     const Promise<Status> erasure(storage_.get_runtime());
     spares_.emplace(id, Spare{size, erasure.get_future()});
     deficit_bytes_ = 0;
+    max_claimant_size_ = 0;
     deferral_end_time_ =
         storage_.get_runtime().get_time() + (age >= kMinDeferredAge ? kMaxDeferral : 0s);
     const Status status = co_await storage_.get_disk().rename_file(name, get_spare_name(id));
@@ -56,25 +72,39 @@ Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration 
   co_return co_await storage_.remove_file(std::move(name));
 }
 
-Task<bool> LogRecycler::claim_spare(std::string name) {
-  if (spares_.empty()) co_return false;
+LogRecycler::Spares::const_iterator LogRecycler::find_spare(LogSizeEstimate estimate) const {
+  const uint64_t max_size = get_max_spare_size(estimate, max_claimant_size_);
+  const auto largest = std::ranges::max_element(spares_, {}, [max_size](const auto& entry) {
+    return entry.second.size <= max_size ? entry.second.size : 0;
+  });
+  return largest != spares_.end() && largest->second.size <= max_size ? largest : spares_.end();
+}
+
+uint64_t LogRecycler::find_spare_size(LogSizeEstimate estimate) const {
+  const auto found = find_spare(estimate);
+  return found == spares_.end() ? 0 : found->second.size;
+}
+
+Task<bool> LogRecycler::claim_spare(LogSizeEstimate estimate,
+                                    std::function<Task<Status>(std::string)> rename_spare) {
+  const auto found = find_spare(estimate);
+  if (found == spares_.end()) co_return false;
   ++renewal_count_;
-  const auto spare = spares_.extract(spares_.begin());
+  max_claimant_size_ = std::max(max_claimant_size_, estimate.min_size);
+  const auto spare = spares_.extract(found);
   Status status = co_await spare.mapped().erasure;
-  if (status) {
-    status = co_await storage_.await_operation(
-        storage_.get_disk().rename_file(get_spare_name(spare.key()), std::move(name)));
-  }
+  if (status) status = co_await rename_spare(get_spare_name(spare.key()));
   if (!status) co_await remove_spare(spare.key());
   co_return status.has_value();
 }
 
-void LogRecycler::record_allocation(uint64_t byte_count) {
+void LogRecycler::record_allocation(uint64_t byte_count, LogSizeEstimate estimate) {
   if (storage_.get_runtime().get_time() < deferral_end_time_ &&
       storage_.get_free_bytes() >= kMinFreeBytes) {
     ++renewal_count_;
     return;
   }
+  if (!spares_.empty() && find_spare_size(estimate) == 0) return;
   deficit_bytes_ += static_cast<int64_t>(byte_count);
   while (deficit_bytes_ > kMaxDeficitBytes && !spares_.empty()) {
     const auto spare = spares_.extract(spares_.begin());

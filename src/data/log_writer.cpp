@@ -22,9 +22,29 @@ constexpr uint64_t kFreeBytesPerPreallocatedByte = 1024;
 constexpr Duration kMinIdleTime = 100ms;
 // A truncation blocks the reads and appends of its log until the freed blocks are discarded.
 constexpr uint64_t kMaxTruncationBytes = 16 * kMiB;
+// A log moves to a spare only while copying it costs less than freeing the spare would.
+constexpr uint64_t kMinSpareBytesPerCopiedByte = 8;
 
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
+
+// Durably overwrites the start of the file `target_name` with the bytes of `log`.
+Task<Status> copy_log(Storage& storage, LogFile log, std::string target_name) {
+  CO_ASSIGN_OR_RETURN(const OpenedFile target,
+                      co_await storage.await_operation(storage.get_disk().open_file(
+                          std::move(target_name), Disk::OpenMode::kExisting)));
+  for (uint64_t position = 0; position < log.size; position += kMaxGroupBytes) {
+    const uint64_t length = std::min(kMaxGroupBytes, log.size - position);
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await storage.await_operation(log.file->read(position, length)));
+    if (bytes.size() < length) {
+      co_return make_error(ErrorCode::kCorrupt, "log {} has fewer than {} bytes", log.name,
+                           log.size);
+    }
+    CO_RETURN_IF_ERROR(co_await storage.await_operation(target.file->write(position, {bytes})));
+  }
+  co_return co_await storage.await_operation(target.file->sync());
+}
 
 }  // namespace
 
@@ -63,38 +83,68 @@ bool LogWriter::can_start_write() const {
 Task<> LogWriter::dispatch_groups() {
   is_dispatching_ = true;
   const auto permit = co_await resize_mutex_.acquire();
-  if (status_ && !log_.file) {
-    if (const Status status = co_await create_file(); !status) handle_failure(status.error());
-  }
-  // Also for an existing file, which a compaction may have renamed without a successful sync.
-  if (status_ && !is_name_durable_ && !directory_sync_) directory_sync_ = storage_.sync_directory();
   while (!queue_.empty()) {
-    if (!can_start_write()) {
+    Status status;
+    if (!log_.file) {
+      status = co_await create_file();
+    } else if (needs_reopen_) {
+      status = co_await open_file(Disk::OpenMode::kExisting);
+    } else if (should_move_to_spare()) {
+      co_await claim_spare();
+    } else if (!can_start_write()) {
       co_await operation_finished_.wait();
-      continue;
+    } else {
+      // Also for an existing file, which a compaction may have renamed without a successful sync.
+      if (!is_name_durable_ && !directory_sync_) directory_sync_ = storage_.sync_directory();
+      GroupWrite write = form_group();
+      if (size_ > allocated_size_) co_await preallocate();
+      if (status_) scope_.spawn(write_group(std::move(write)));
     }
-    GroupWrite write = form_group();
-    if (size_ > allocated_size_) co_await preallocate();
-    if (status_) scope_.spawn(write_group(std::move(write)));
+    if (!status) handle_failure(status.error());
   }
   is_dispatching_ = false;
   operation_finished_.notify_all();
 }
 
 Task<Status> LogWriter::create_file() {
-  is_recycled_ = co_await storage_.get_recycler().claim_spare(log_.name);
-  CO_ASSIGN_OR_RETURN(OpenedFile opened,
-                      co_await storage_.await_operation(storage_.get_disk().open_file(
-                          log_.name, Disk::OpenMode::kCreateIfMissing)));
-  log_.file = std::move(opened.file);
-  if (is_recycled_) {
-    allocated_size_ = opened.size;
-    scope_.spawn(release_excess_on_deficit());
-  }
-  if (is_recycled_ || opened.size == 0) co_return Status();
+  co_await claim_spare();
+  CO_RETURN_IF_ERROR(co_await open_file(Disk::OpenMode::kCreateIfMissing));
+  if (is_recycled_ || allocated_size_ == 0) co_return Status();
   // The remains of a log whose removal failed.
   CO_RETURN_IF_ERROR(co_await storage_.await_operation(log_.file->truncate(0)));
+  allocated_size_ = 0;
   co_return co_await storage_.await_operation(log_.file->sync());
+}
+
+Task<Status> LogWriter::open_file(Disk::OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await storage_.await_operation(
+                                             storage_.get_disk().open_file(log_.name, mode)));
+  log_.file = std::move(opened.file);
+  allocated_size_ = opened.size;
+  needs_reopen_ = is_name_durable_ = false;
+  directory_sync_.reset();
+  if (is_recycled_) scope_.spawn(release_excess_on_deficit());
+  co_return Status();
+}
+
+bool LogWriter::should_move_to_spare() const {
+  return !is_recycled_ && storage_.get_recycler().find_spare_size(size_estimate_) >
+                              size_ * kMinSpareBytesPerCopiedByte;
+}
+
+Task<> LogWriter::claim_spare() {
+  is_recycled_ = co_await storage_.get_recycler().claim_spare(
+      size_estimate_, std::bind_front(&LogWriter::move_to_spare, this));
+}
+
+Task<Status> LogWriter::move_to_spare(std::string spare_name) {
+  while (!groups_.empty()) co_await operation_finished_.wait();
+  if (log_.size > 0) CO_RETURN_IF_ERROR(co_await copy_log(storage_, log_, spare_name));
+  CO_RETURN_IF_ERROR(status_);
+  // A rename that reports an error may have taken effect.
+  needs_reopen_ = true;
+  co_return co_await storage_.await_operation(
+      storage_.get_disk().rename_file(std::move(spare_name), log_.name));
 }
 
 LogWriter::GroupWrite LogWriter::form_group() {
@@ -131,7 +181,9 @@ Task<> LogWriter::preallocate() {
   const uint64_t start = std::exchange(allocated_size_, size_);
   if (excess < kMinPreallocatedLogSize) co_return;
   allocated_size_ += round_up(excess, kBlockSize);
-  if (!is_recycled_) storage_.get_recycler().record_allocation(allocated_size_ - start);
+  if (!is_recycled_) {
+    storage_.get_recycler().record_allocation(allocated_size_ - start, size_estimate_);
+  }
   // A failure is harmless: the write allocates its own space or reports the error.
   std::ignore =
       co_await storage_.await_operation(log_.file->allocate(start, allocated_size_ - start));

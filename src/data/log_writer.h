@@ -40,7 +40,9 @@ class LogWriter {
   // Waits until no disk operation of a closed writer is running.
   Task<> wait_until_stopped();
 
-  [[nodiscard]] const std::shared_ptr<DiskFile>& get_file() const { return log_.file; }
+  // The file holds the part of the log that is durable now. Later appends may go to another file.
+  [[nodiscard]] std::shared_ptr<DiskFile> get_file() const { return log_.file; }
+  [[nodiscard]] LogSizeEstimate& get_size_estimate() { return size_estimate_; }
   [[nodiscard]] const std::string& get_name() const { return log_.name; }
   // Includes the payloads that are still queued.
   [[nodiscard]] uint64_t get_size() const { return size_ + queued_bytes_; }
@@ -73,6 +75,11 @@ class LogWriter {
   [[nodiscard]] uint64_t get_written_size() const;
   Task<> dispatch_groups();
   Task<Status> create_file();
+  Task<Status> open_file(Disk::OpenMode mode);
+  [[nodiscard]] bool should_move_to_spare() const;
+  Task<> claim_spare();
+  // Copies the log to the spare `spare_name`, and renames that over the log.
+  Task<Status> move_to_spare(std::string spare_name);
   GroupWrite form_group();
   Task<> preallocate();
   // Needs resize_mutex_. Does nothing unless the log is idle.
@@ -95,7 +102,10 @@ class LogWriter {
   uint64_t queued_bytes_ = 0;
   std::deque<UnsyncedGroup> groups_;
   LocalTime last_append_time_;
+  LogSizeEstimate size_estimate_;
   bool is_recycled_ = false;
+  // The log's name may refer to another file than log_.file. Both hold the durable part.
+  bool needs_reopen_ = false;
   size_t running_write_count_ = 0;
   bool is_dispatching_ = false;
   bool is_syncing_ = false;

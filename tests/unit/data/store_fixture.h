@@ -33,6 +33,7 @@ class StoreFixture {
 
   Future<Status> start_write(uint64_t transaction, uint64_t offset, const std::string& bytes) {
     const TestBatch batch({1, transaction, 0}, offset, bytes, transaction);
+    store->get_log().get_size_estimate().record_batch(batch.extents, {});
     return store->append_batch(batch.message, batch.extents, batch.payload);
   }
   bool apply_commit(uint64_t transaction) {
