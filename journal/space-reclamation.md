@@ -169,3 +169,24 @@ A checkpoint of 4 GiB; 0.4 s after the command starts, 2 GiB that are 45 s old a
 
 The pairs differ by -2, 13 and 17%, which is no more than the range of the first row. A smaller file that takes the
 spares is still truncated when it is sealed, whatever runs then.
+
+## Chosen: a spare goes only to a log that is likely to fill it
+
+Every policy above decides when to free the excess of a small log in a large spare. The cause is that the log took
+the spare. A server is not told a file's final size, but the offsets of its WRITEs bound it from below: ranks that
+write segments start all over the file, so that bound is soon near the final size. Strided, grid and sequential
+writes ascend from the start and reveal little, so they get a larger factor. A log's first batch is often a header
+at offset 0, so a log must be able to move to a spare later. That copies at most an eighth of the spare.
+
+New clusters; checkpoints of 4 GiB, and then one with `--readers 4`, whose file of 1 GiB is written first. MiB/s, in
+the orders ABBAAB and ABBA:
+
+| Earlier checkpoints | Variant | Those checkpoints | With readers | Discarded during that command, MiB | Readers' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Two segmented | Any spare | 1,713, 2,276; 1,811, 2,384; 1,772, 2,217 | 1,522, 1,437, 1,343 | 3,456, 4,256, 3,888 | 53, 40, 52 |
+| | By size (chosen) | 1,872, 2,473; 1,767, 2,144; 1,797, 2,376 | 2,140, 1,942, 2,106 | 91, 331, 272 | 31, 38, 33 |
+| Two strided, two grid | Any spare | 1,465, 2,134, 1,927, 2,109; 1,752, 2,315, 2,002, 1,959 | 825, 1,275 | 7,964, 4,289 | 91, 69 |
+| | By size (chosen) | 1,411, 2,193, 1,965, 1,843; 1,400, 2,209, 1,905, 2,263 | 1,625, 2,440 | 1,904, 1,200 | 28, 38 |
+
+The factors 3 and 32 were not varied. A segmented file of more than a third of the deleted one's size, and an ascending
+one of more than a 32nd, still take its spares; their excess is freed as before.
