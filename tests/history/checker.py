@@ -34,7 +34,7 @@ class Report:
 
     def format_text(self, max_violation_count=10):
         lines = [f"{rule}: {message}" for rule, message in self.violations[:max_violation_count]]
-        lines += [f"{count} failed: {error}" for error, count in self.errors.most_common(20)]
+        lines += [f"{count} failed: {error}" for error, count in self.errors.most_common()]
         lines.append(f"coverage: {dict(sorted(self.coverage.items()))}")
         rule_counts = collections.Counter(rule for rule, _ in self.violations)
         lines.append(f"violations: {dict(rule_counts) or 'none'}")
