@@ -120,10 +120,15 @@ def test_restored_directory_survives_a_power_loss(cluster, attach_disk):
     files.verify_without_each_server()
 
 
-def test_committed_data_survives_power_loss_on_every_data_server(cluster, attach_disk, is_soak):
+@pytest.mark.parametrize("run_index", range(2))
+def test_committed_data_survives_power_loss_on_every_data_server(
+        cluster, attach_disk, is_soak, run_index):
+    """Each round waits for the lease of the last one's client, so a soak has two parallel runs."""
+    if run_index > 0 and not is_soak:
+        pytest.skip("runs with --soak")
     disks = {node: attach_disk(node) for node in cluster.list_nodes("ds")}
     files = ExpectedFiles(cluster)
-    for index in range(100 if is_soak else 8):
+    for index in range(50 if is_soak else 8):
         client = cluster.start_client()
         client.open_file("/uncommitted", "w").write(0, generate_bytes(16 * MIB))
         files.record_write("/uncommitted", 0, b"")
