@@ -73,12 +73,12 @@ class FileHistory:
     def is_discarded(self, write, offset, view_time):
         """Returns true if a truncate before `view_time` has certainly removed byte `offset`.
 
-        Only a shrinking truncate must affect the uncommitted writes of other handles.
+        Only a shrinking truncate must affect the uncommitted writes of other clients.
         """
         def precedes(truncate):
             if write.handle == truncate.handle:
                 return write.is_successful and write.id < truncate.id
-            return (write.committed_by < truncate.start
+            return (write.committed_by < truncate.start or precedes_locally(write, truncate)
                     or (truncate.is_shrink and write.end < truncate.start))
 
         return any(truncate.end < view_time and truncate.size <= offset and precedes(truncate)

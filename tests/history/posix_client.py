@@ -18,21 +18,21 @@ class PosixClient:
 
     def open_file(self, path, access="r", is_relaxed=False):
         assert not is_relaxed, "a mount has no relaxed ordering"
-        return PosixFile(os.open(self._resolve_path(path), ACCESS_FLAGS[access], 0o644))
+        return PosixFile(os.open(self.resolve_path(path), ACCESS_FLAGS[access], 0o644))
 
     def get_size(self, path):
-        return os.stat(self._resolve_path(path)).st_size
+        return os.stat(self.resolve_path(path)).st_size
 
     def rename_file(self, source, target):
-        os.rename(self._resolve_path(source), self._resolve_path(target))
+        os.rename(self.resolve_path(source), self._resolve_path(target))
 
     def remove_file(self, path):
-        os.unlink(self._resolve_path(path))
+        os.unlink(self.resolve_path(path))
 
     def disconnect(self):
         """The mount outlives this process."""
 
-    def _resolve_path(self, path):
+    def resolve_path(self, path):
         if os.stat(self._mount_point).st_dev != self._device:
             raise SystemExit(f"{self._mount_point} was unmounted")
         return f"{self._mount_point}{path}"

@@ -239,6 +239,15 @@ def read_misses_a_write_of_the_same_client(history, is_wrong):
     history.add("close", handle)
 
 
+@violates("truncated-data")
+def truncate_keeps_a_write_of_the_same_client(history, is_wrong):
+    handle = history.open("w", instance_id="first")
+    write_id = history.write(handle)
+    history.add("truncate", history.open("w", instance_id="first" if is_wrong else "other"), size=0)
+    history.add("close", handle)
+    history.read(write_id)
+
+
 @violates("write-order")
 def reads_imply_that_relaxed_writes_of_one_handle_are_reordered(history, is_wrong):
     handle = history.open("w", is_relaxed=True)
