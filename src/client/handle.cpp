@@ -113,6 +113,8 @@ Task<Status> Handle::sync() {
 Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
   const Writer::Pause pause(writer_);
   CO_RETURN_IF_ERROR(co_await writer_.commit());
+  // A truncate removes only committed bytes.
+  if (!request.grow_only()) co_await file_->commit_writes({request.size(), kMaxFileSize});
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await layout_.call<pb::SetAttributes>(std::move(request)));
   if (reply.attributes().change_count() > file_->view.get_change_count() ||

@@ -23,7 +23,8 @@ class ConnectedSession final : public Session {
 
   Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                            OpenOptions options) override {
-    return open_file(state_, std::move(request), options);
+    if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
+    co_return co_await open_file(state_, std::move(request), options);
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
@@ -62,12 +63,12 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::SetAttributes::Reply>> call(pb::SetAttributes::Request request) override {
-    if (request.location().path().empty()) {
-      if (const auto file = state_.find_file(request.location().base_id())) {
-        co_await file->commit_writes(kWholeFile);
-      }
-    }
     const bool changes_size = request.has_size();
+    if (changes_size) {
+      co_await commit_before_truncate(request);
+    } else if (request.location().path().empty()) {
+      co_await commit_writes(request.location().base_id());
+    }
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::SetAttributes>(std::move(request)));
     if (changes_size) co_await refresh_view(reply.attributes().file_id());
     include_own_writes(*reply.mutable_attributes());
@@ -80,6 +81,24 @@ class ConnectedSession final : public Session {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));
     include_own_writes(*reply.mutable_attributes());
     co_return reply;
+  }
+
+  Task<> commit_writes(FileId file_id) {
+    if (const auto file = state_.find_file(file_id)) co_await file->commit_writes(kWholeFile);
+  }
+
+  // A truncate removes only committed bytes.
+  template <typename Request>
+  Task<> commit_before_truncate(const Request& request) {
+    if (request.location().path().empty()) {
+      co_await commit_writes(request.location().base_id());
+    } else if (state_.has_uncommitted_writes()) {
+      pb::Stat::Request lookup;
+      *lookup.mutable_context() = request.context();
+      *lookup.mutable_location() = request.location();
+      const auto reply = co_await state_.call<pb::Stat>(std::move(lookup));
+      if (reply) co_await commit_writes(reply->attributes().file_id());
+    }
   }
 
   void include_own_writes(pb::Attributes& attributes) const {

@@ -128,7 +128,8 @@ class Session {
   virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;
   virtual Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) = 0;
   virtual Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) = 0;
-  // If the location is a file id, first commits this Session's writes to that file.
+  // If the location is a file id or the size is set, first commits this Session's writes to that
+  // file.
   virtual Task<Result<pb::SetAttributes::Reply>> call(pb::SetAttributes::Request request) = 0;
   virtual Task<Result<pb::GetExtendedAttributes::Reply>> call(
       pb::GetExtendedAttributes::Request request) = 0;

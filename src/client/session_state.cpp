@@ -146,6 +146,12 @@ std::shared_ptr<SharedFile> SessionState::find_file(FileId file_id) const {
   return found == files_.end() ? nullptr : found->second.lock();
 }
 
+bool SessionState::has_uncommitted_writes() const {
+  return std::ranges::any_of(handles_, [](const auto& entry) {
+    return !entry.second->get_writer().get_uncommitted_range().is_empty();
+  });
+}
+
 std::shared_ptr<SharedFile> SessionState::share_file(FileId file_id) {
   if (auto file = find_file(file_id)) return file;
   std::shared_ptr<SharedFile> file(new SharedFile{FileView(close_count_)},

@@ -40,6 +40,7 @@ class SessionState {
   Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
   // Null if the Session does not have the file open.
   [[nodiscard]] std::shared_ptr<SharedFile> find_file(FileId file_id) const;
+  [[nodiscard]] bool has_uncommitted_writes() const;
 
  private:
   std::shared_ptr<Lease> create_lease();
