@@ -67,7 +67,7 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   pb::Link::Request message;
   *message.mutable_source() = make_location(inode);
   *message.mutable_target() = make_location(parent, name);
-  ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
   return reply_entry(request, reply.attributes());
 }
 
