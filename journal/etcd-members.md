@@ -21,14 +21,34 @@ from that of a member that was merely down.
 
 The choice is the mark, plus a step for what it misses: if the others have a quorum, the starting
 member writes a key through them, which puts every forgotten entry on a majority that does not include
-it. Then it runs etcd on trial, and rejoins if etcd exits. What remains is a block-level rollback while
-the others have no quorum; the manual says to delete the directory in that case.
+it. Then it runs etcd on trial, and rejoins if etcd exits.
 
-`RestoredCopyDoesNotVoteWithALaggingMember` builds the scenario above. A rejoin of a small database
-takes 150 to 230 ms.
+`OldDiskTest` builds the scenario above. A rejoin of a small database takes 150 to 230 ms.
 
 `leasefs etcd run` ends in `exec`, so that the pid that systemd or a test signals is etcd's. Promotion
 needs a live client, so the learner runs as a child first and is then restarted.
+
+## A rolled-back block device while there is no quorum
+
+At first this case only logged a warning, and the manual said to delete the directory. The independent check showed
+what that costs: two closed files vanished. B's view is the same as in a healthy start with one member down, so
+every fix gives up that start.
+
+| Option | Result |
+| --- | --- |
+| Data servers remember the highest journal index | They hear of commits late, and of renames never. It would report the loss, after the stale quorum has overwritten A's log. Not built |
+| Wait until all three run | B and C can still elect each other first |
+| Compare revisions through etcd's API | An etcd that has had no quorum since its start serves no client, and the revision omits the last entries |
+| Compare the last entries of the write-ahead logs before etcd starts | Chosen |
+
+A waiting member answers on its peer port. It starts if each other one runs or waits with an earlier log, unless a majority
+runs already. So one of the first two starters has compared itself with the third, and the longest log is in the first
+quorum. That also holds if a slow waiter is mistaken for a running member. The first version answered on the client
+port, which filled the metadata servers' logs with TLS errors at every cold start.
+
+The cost is availability. With one machine dead, a restart of a second member now needs the first one back, or
+`leasefs etcd init`. That is a more common event than a rollback, but it costs time and the other costs data. The old
+test had restarted a member in just that state while it prepared its copy, and now does so before the other member stops.
 
 ## Ports of local clusters
 

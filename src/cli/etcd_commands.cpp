@@ -31,7 +31,7 @@ class EtcdCommand {
   Status initialize_directory() {
     settings_.restrict_to({"data_dir"});
     RETURN_IF_ERROR(settings_.load_values());
-    return etcd::mark_directory_current(options_.directory);
+    return etcd::initialize_directory(options_.directory);
   }
 
   Status run_member() {
@@ -56,7 +56,7 @@ void add_etcd_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("etcd", "Run a member of the journal's etcd cluster");
   group.require_subcommand(1);
   CLI::App& init = *group.add_subcommand(
-      "init", "Let a directory vote as it is: once for a new cluster, never after losing a disk");
+      "init", "Let a directory vote as it is, at once; for a new cluster, not for a lost disk");
   set_action(init, [state = std::make_shared<EtcdCommand>(init)] {
     return state->initialize_directory();
   });

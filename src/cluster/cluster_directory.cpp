@@ -168,7 +168,7 @@ Status ClusterDirectory::create_etcd_members() {
                                                         {"members", members},
                                                         {"data_dir", "data"},
                                                         {"key_file", "../server.key"}}));
-    RETURN_IF_ERROR(etcd::mark_directory_current(node.get_data_path()));
+    RETURN_IF_ERROR(etcd::initialize_directory(node.get_data_path()));
   }
   return {};
 }

@@ -52,7 +52,7 @@ Status wait_until_listening(const ClusterDirectory& cluster, const Node& node) {
   ASSIGN_OR_RETURN(std::string address, cluster.get_listen_address(node));
   return wait_until_ready(kStartTimeout, [&]() -> Status {
     ASSIGN_OR_RETURN(bool is_listening, node.is_listening(address));
-    if (is_listening) return {};
+    if (is_listening || node.is_waiting_for_members()) return {};
     return make_error(ErrorCode::kNotReady, "{} is still starting; {}", node.get_name(),
                       node.describe_log());
   });

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "cluster/loopback.h"
+#include "etcd/member.h"
 #include "system/process.h"
 
 namespace leasefs::cluster {
@@ -99,6 +100,11 @@ Result<bool> Node::is_listening(const std::string& address) const {
     }
   }
   return has_listener(address);
+}
+
+bool Node::is_waiting_for_members() const {
+  const auto name = system::read_file(fmt::format("/proc/{}/comm", find_process().value_or(0)));
+  return name && name->starts_with(etcd::kWaitingProcessName);
 }
 
 Status Node::check_running() const {

@@ -37,6 +37,8 @@ class Node {
   // True once the process has finished its start-up and listens on `address`. Fails, with the end
   // of the log, if it has exited.
   [[nodiscard]] Result<bool> is_listening(const std::string& address) const;
+  // True for an etcd member that cannot start until other members do.
+  [[nodiscard]] bool is_waiting_for_members() const;
   [[nodiscard]] Status check_running() const;
   // Returns the path and the last lines of the log.
   [[nodiscard]] std::string describe_log() const;

@@ -1,13 +1,17 @@
 #include "etcd/member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <regex>
 #include <thread>
 
+#include "etcd/start_order.h"
 #include "etcd/transaction.h"
+#include "etcd/wal.h"
 #include "system/files.h"
 #include "system/process.h"
 
@@ -17,7 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kRejoinRetryDelay = 1s;
+constexpr Duration kRetryDelay = 1s;
+// A start of all members together takes less.
+constexpr Duration kWaitReportDelay = 5s;
 
 std::string join_host_and_port(const std::string& host, uint16_t port) {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
@@ -27,6 +33,11 @@ std::string join_host_and_port(const std::string& host, uint16_t port) {
 // etcd keeps all its state below "member".
 fs::path get_mark_path(const fs::path& directory) {
   return directory / "member" / "current";
+}
+
+// While this file exists, the next start does not wait for the other members.
+fs::path get_exemption_path(const fs::path& directory) {
+  return directory / "member" / "exempt";
 }
 
 // Brings the directory to a state in which the member may vote.
@@ -44,54 +55,46 @@ class MemberStarter {
   }
 
   Status prepare_directory() {
-    if (is_directory_current(options_.directory)) {
-      if (const Status status = write_through_peers(); !status) {
-        if (peers_) {
-          spdlog::warn(
-              "{} starts on {} without a check for a rolled-back disk, which needs a quorum of the "
-              "other members: {}",
-              self_.name, options_.directory.string(), status.error().message);
-        }
-        return {};
-      }
-      // A majority without this member now has every entry. If the disk was rolled back below the
-      // file system, etcd exits when the leader refers to an entry that it lacks.
-      ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
-      if (wait_until_serving(etcd)) return {};
-      spdlog::warn("etcd exited on the data in {}", options_.directory.string());
-    } else if (!peers_) {
+    if (!peers_) {
+      if (is_directory_current(options_.directory)) return {};
       return make_error(ErrorCode::kNotReady,
                         "{} is empty or a copy, and there is no other member; to use it as it is, "
                         "run `leasefs etcd init`",
                         options_.directory.string());
     }
     while (true) {
+      ASSIGN_OR_RETURN(const bool has_quorum, wait_for_quorum_or_turn());
+      RETURN_IF_ERROR(system::remove_file(get_exemption_path(options_.directory)));
+      if (!has_quorum) return {};
+      if (is_directory_current(options_.directory)) {
+        // A majority without this member now has every entry. If the disk was rolled back below the
+        // file system, etcd exits when the leader refers to an entry that it lacks.
+        ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
+        if (wait_until_serving(etcd)) return {};
+        spdlog::warn("etcd exited on the data in {}", options_.directory.string());
+        RETURN_IF_ERROR(system::remove_file(get_mark_path(options_.directory)));
+      }
       Status status = rejoin_as_learner();
-      if (!status && status.error().code != ErrorCode::kTimeout &&
-          status.error().code != ErrorCode::kDisconnected) {
+      if (status) return mark_directory_current(options_.directory);
+      if (!has_error(status, ErrorCode::kTimeout) && !has_error(status, ErrorCode::kDisconnected)) {
         return status;
       }
-      if (status) return mark_directory_current(options_.directory);
-      spdlog::warn(
-          "{} is empty or old, and cannot rejoin yet (a new cluster needs "
-          "`leasefs etcd init`): {}",
-          options_.directory.string(), status.error().message);
-      std::this_thread::sleep_for(kRejoinRetryDelay);
+      spdlog::warn("{} is empty or old, and cannot rejoin yet: {}", options_.directory.string(),
+                   status.error().message);
+      std::this_thread::sleep_for(kRetryDelay);
     }
   }
 
   // `joined_members` is the membership that a learner joins; null for the configured one.
   [[nodiscard]] std::vector<std::string> build_command(
       const api::AddMember::Reply* joined_members = nullptr) const {
-    // etcd binds only IP addresses.
-    std::string bind_host = is_ip_address(self_.host) ? self_.host : "0.0.0.0";
     fs::path tls = options_.directory / "tls";
     std::vector<std::string> command = {
         options_.program,
         "--name=" + self_.name,
         "--data-dir=" + options_.directory.string(),
-        "--listen-client-urls=https://" + join_host_and_port(bind_host, self_.client_port),
-        "--listen-peer-urls=https://" + join_host_and_port(bind_host, self_.peer_port),
+        "--listen-client-urls=https://" + get_listen_address(self_.client_port),
+        "--listen-peer-urls=https://" + get_listen_address(self_.peer_port),
         "--advertise-client-urls=https://" + self_.get_client_address(),
         "--initial-advertise-peer-urls=" + self_.get_peer_url(),
         "--initial-cluster=" + format_initial_cluster(joined_members),
@@ -114,6 +117,50 @@ class MemberStarter {
   }
 
  private:
+  // etcd binds only IP addresses.
+  [[nodiscard]] std::string get_listen_address(uint16_t port) const {
+    return join_host_and_port(is_ip_address(self_.host) ? self_.host : "0.0.0.0", port);
+  }
+
+  Status offer_position(StartOrder& order) const {
+    std::optional<pb::LogPosition> position;
+    if (is_directory_current(options_.directory)) {
+      ASSIGN_OR_RETURN(position, read_log_position(options_.directory));
+    }
+    return order.offer_position(get_listen_address(self_.peer_port), position);
+  }
+
+  // Returns true after a write through a quorum of the others, and false if this member may start
+  // without one.
+  Result<bool> wait_for_quorum_or_turn() {
+    // Running members keep connecting to the peer port, and each refusal is a warning.
+    const absl::Cleanup restore = [level = spdlog::get_level()] {
+      spdlog::set_level(level);
+      prctl(PR_SET_NAME, program_invocation_short_name);
+    };
+    spdlog::set_level(spdlog::level::err);
+    StartOrder order(options_);
+    RETURN_IF_ERROR(offer_position(order));
+    const LocalTime start_time = runtime_.get_time();
+    for (std::string reported_reason;;) {
+      const Result<StartOrder::Step> step = order.find_next_step();
+      if (step == StartOrder::Step::kStart) return false;
+      const Status status = step.and_then([this](auto) { return write_through_peers(); });
+      if (status) return true;
+      if (exists(get_exemption_path(options_.directory)) &&
+          is_directory_current(options_.directory)) {
+        return false;
+      }
+      const bool is_delayed = runtime_.get_time() - start_time >= kWaitReportDelay;
+      if (is_delayed && reported_reason != status.error().message) {
+        reported_reason = status.error().message;
+        spdlog::error("{} cannot start yet: {}", self_.name, reported_reason);
+        prctl(PR_SET_NAME, kWaitingProcessName);
+      }
+      std::this_thread::sleep_for(is_delayed ? kRetryDelay : kPollInterval);
+    }
+  }
+
   [[nodiscard]] std::string format_initial_cluster(
       const api::AddMember::Reply* joined_members) const {
     std::vector<std::string> items;
@@ -139,7 +186,6 @@ class MemberStarter {
   }
 
   Status write_through_peers() {
-    if (!peers_) return make_error(ErrorCode::kDisconnected, "there is no other member");
     RETURN_IF_ERROR(runtime_.run_task(
         run_transaction(*peers_, {.on_success = {make_put("leasefs-member/start", self_.name)}})));
     return {};
@@ -193,7 +239,10 @@ class MemberStarter {
     promotion.set_id(added.member().id());
     while (!is_serving()) {
       if (etcd.has_exited()) return make_error(ErrorCode::kDisconnected, "the learner exited");
-      if (!call_peers<api::PromoteMember>(promotion)) std::this_thread::sleep_for(kPollInterval);
+      if (call_peers<api::PromoteMember>(promotion)) continue;
+      // Without a quorum the learner stops, or a restarting voter would count it as running.
+      RETURN_IF_ERROR(write_through_peers());
+      std::this_thread::sleep_for(kPollInterval);
     }
     spdlog::info("{} has caught up and votes again", self_.name);
     return {};
@@ -212,8 +261,12 @@ std::string MemberAddress::get_client_address() const {
   return join_host_and_port(host, client_port);
 }
 
+std::string MemberAddress::get_peer_address() const {
+  return join_host_and_port(host, peer_port);
+}
+
 std::string MemberAddress::get_peer_url() const {
-  return "https://" + join_host_and_port(host, peer_port);
+  return "https://" + get_peer_address();
 }
 
 Result<MemberAddress> parse_member_address(std::string_view text) {
@@ -240,6 +293,11 @@ Status mark_directory_current(const fs::path& directory) {
   RETURN_IF_ERROR(system::replace_file(path, ""));
   ASSIGN_OR_RETURN(std::string identity, system::get_file_identity(path));
   return system::overwrite_file(path, identity);
+}
+
+Status initialize_directory(const fs::path& directory) {
+  RETURN_IF_ERROR(mark_directory_current(directory));
+  return system::replace_file(get_exemption_path(directory), "");
 }
 
 bool is_directory_current(const fs::path& directory) {

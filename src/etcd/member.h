@@ -14,6 +14,7 @@ struct MemberAddress {
   uint16_t peer_port = 0;
 
   [[nodiscard]] std::string get_client_address() const;
+  [[nodiscard]] std::string get_peer_address() const;
   [[nodiscard]] std::string get_peer_url() const;
 };
 
@@ -32,10 +33,16 @@ struct MemberOptions {
 // purpose. The mark is bound to its own inode, so a copy of the directory does not have it.
 Status mark_directory_current(const std::filesystem::path& directory);
 bool is_directory_current(const std::filesystem::path& directory);
+// Marks `directory`, and lets the member start once without waiting for the others.
+Status initialize_directory(const std::filesystem::path& directory);
+
+// The name of the process while run_member() has waited for other members for several seconds.
+inline constexpr const char* kWaitingProcessName = "etcd-waiting";
 
 // Replaces this process with etcd, and returns only on an error. If the directory is not marked, or
 // the leader finds entries missing from it, the member first rejoins as a learner and is promoted;
-// that waits until the other members have a quorum.
+// that waits until the other members have a quorum. Without one, a marked directory waits for all
+// members; see StartOrder.
 Status run_member(const MemberOptions& options);
 
 }  // namespace leasefs::etcd

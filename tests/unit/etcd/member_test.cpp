@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "etcd/wal.h"
 #include "unit/etcd/etcd_fixture.h"
 
 namespace leasefs::etcd {
@@ -31,6 +32,13 @@ class MemberTest : public EtcdFixture {
     members[index].reset();
     fs::remove_all(data);
     fs::rename(directory / "copy", data);
+  }
+
+  void expect_no_quorum() {
+    for (LocalTime end = runtime.get_time() + 4s; runtime.get_time() < end;) {
+      ASSERT_FALSE(run_once([&] { return store->read_entries(1, 0s); }));
+      std::this_thread::sleep_for(100ms);
+    }
   }
 
   // The member must have a new identity, and its vote must count.
@@ -76,27 +84,76 @@ TEST_F(MemberTest, RollbackThatKeepsTheMarkRecovers) {
   EXPECT_TRUE(append_entry(2, "second"));
 }
 
+// The parameter is true for a rollback of the block device, which keeps the inode of the mark.
+struct OldDiskTest : MemberTest, testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(KeepsMark, OldDiskTest, testing::Bool());
+
 // Member 1 lacks entry 1, and member 0 has forgotten it. Together they would lose it.
-TEST_F(MemberTest, RestoredCopyDoesNotVoteWithALaggingMember) {
+TEST_P(OldDiskTest, DoesNotVoteWithALaggingMember) {
   members[0].reset();
-  members[1].reset();
   fs::copy(get_node(0).get_data_path(), directory / "copy", fs::copy_options::recursive);
   start_member(0);
+  wait_until_voting(0);
+  members[1].reset();
   ASSERT_TRUE(append_entry(1, "first"));
   members[0].reset();
   members[2].reset();
   fs::remove_all(get_node(0).get_data_path());
   fs::rename(directory / "copy", get_node(0).get_data_path());
+  if (GetParam()) ASSERT_TRUE(mark_directory_current(get_node(0).get_data_path()));
 
   start_member(0);
   start_member(1);
-  for (LocalTime end = runtime.get_time() + 4s; runtime.get_time() < end;) {
-    ASSERT_FALSE(run_once([&] { return store->read_entries(1, 0s); }));
-    std::this_thread::sleep_for(100ms);
-  }
+  expect_no_quorum();
   start_member(2);
   wait_until_voting(0);
   EXPECT_THAT(*read_entries(1), testing::ElementsAre("first"));
+}
+
+TEST_F(MemberTest, TwoMembersStartWithoutTheThirdOnlyAfterInitialization) {
+  ASSERT_TRUE(append_entry(1, "first"));
+  for (auto& member : members) member.reset();
+  start_member(0);
+  start_member(1);
+  expect_no_quorum();
+  for (const size_t index : {0, 1}) {
+    ASSERT_TRUE(initialize_directory(get_node(index).get_data_path()));
+  }
+  EXPECT_THAT(*read_entries(1), testing::ElementsAre("first"));
+}
+
+TEST_F(MemberTest, AllMembersStartTogetherWithOneEmptyDisk) {
+  ASSERT_TRUE(append_entry(1, "first"));
+  for (auto& member : members) member.reset();
+  fs::remove_all(get_node(2).get_data_path());
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  wait_until_voting(2);
+  EXPECT_THAT(*read_entries(1), testing::ElementsAre("first"));
+}
+
+TEST_F(MemberTest, LogPositionCountsEntriesAcrossFilesAndOmitsATornRecord) {
+  const fs::path data = get_node(0).get_data_path();
+  constexpr uint64_t kEntryCount = 70;  // Each file has 64 MB.
+  const uint64_t first_index = read_log_position(data).value().index();
+  for (uint64_t index = 1; index <= kEntryCount; ++index) {
+    ASSERT_TRUE(append_entry(index, std::string(1'000'000, 'x') + std::to_string(index)));
+  }
+  wait_until_voting(0);
+  members[0].reset();
+  const pb::LogPosition position = read_log_position(data).value();
+  EXPECT_GE(position.index(), first_index + kEntryCount);
+  EXPECT_GT(position.term(), 1);
+
+  for (const auto& file : fs::directory_iterator(data / "member" / "wal")) {
+    std::string content = system::read_file(file).value();
+    if (const size_t offset = content.rfind("xxxx70"); offset != std::string::npos) {
+      content[offset] = 0;
+      ASSERT_TRUE(system::overwrite_file(file, content));
+    }
+  }
+  const uint64_t torn_index = read_log_position(data).value().index();
+  EXPECT_LT(torn_index, position.index());
+  EXPECT_GE(torn_index, first_index + kEntryCount - 1);
 }
 
 TEST(MemberAddressTest, ParsesNamesAndAddresses) {
