@@ -70,7 +70,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   }
   pb::Heartbeat::Reply reply;
   reply.set_term(term_.number);
-  reply.set_serve_until(servers_.record_heartbeat(server_id, std::move(request)));
+  reply.set_serve_until(servers_.record_heartbeat(server_id, request));
   fences_.encode_pending_fences(server_id, *reply.mutable_fences());
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());

@@ -21,7 +21,7 @@ class ControlService {
 
   Result<pb::Register::Reply> register_server(const Caller& caller,
                                               const pb::Register::Request& request);
-  // Moves from `request`.
+  // Clears the lists of `request`.
   Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
                                                  pb::Heartbeat::Request& request);
 

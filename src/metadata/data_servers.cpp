@@ -125,7 +125,7 @@ Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const
   return static_cast<ServerId>(id);
 }
 
-ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request request) {
+ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& request) {
   DataServer& server = servers_[id - 1];
   const bool was_full = server.report.is_full();
   server.activity.add_heartbeat(server.report, request, term_.runtime.get_time());

@@ -52,8 +52,8 @@ class DataServers {
                                    const pb::Register::Request& request);
   // Fails unless `channel` is the one on which a server registered last.
   Result<ServerId> identify_server(const rpc::Channel& channel) const;
-  // Updates the server's health and returns its new serve_until.
-  ClusterTime record_heartbeat(ServerId id, pb::Heartbeat::Request request);
+  // Updates the server's health and returns its new serve_until. Clears the lists of `request`.
+  ClusterTime record_heartbeat(ServerId id, pb::Heartbeat::Request& request);
   void handle_closed_channel(const rpc::Channel& channel);
   // Keeps new replicas away from the server for `duration`, if other servers can take them.
   void suspect_server(ServerId id, Duration duration);
