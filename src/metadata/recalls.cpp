@@ -147,7 +147,12 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
 
 Task<> Recalls::deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel) {
   if (!channel) co_return;
-  co_await term_.wait_until_durable();
+  // Replies wait for the journal, and a holder discards a grant that its recall has overtaken. It
+  // can write without the only-writer status, so that recall, which delays every new writer, is
+  // sent at once. See journal/fixed-cost.md.
+  const bool may_overtake_replies = recall->terms.includes_only_writer &&
+                                    recall->terms.range.is_empty() && term_.has_leader_lease();
+  if (!may_overtake_replies) co_await term_.wait_until_durable();
   for (Duration delay = kFirstRetryDelay; !recall->is_finished && channel->is_open();
        delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (co_await send_callback(*recall, term_.number, *channel)) {

@@ -24,9 +24,10 @@ class Term {
   Task<> wait_until_durable() { return journal_.wait_until_durable(); }
   void run_when_durable(Callback callback) { journal_.run_when_durable(std::move(callback)); }
   [[nodiscard]] uint64_t get_pending_bytes() const { return journal_.get_pending_bytes(); }
+  [[nodiscard]] bool has_leader_lease() const { return journal_.has_leader_lease(); }
   // Returns null unless the leader lease holds, so that the durable state is the current one.
   [[nodiscard]] const PendingChanges* find_pending_changes() const {
-    return journal_.has_leader_lease() ? &pending_changes_ : nullptr;
+    return has_leader_lease() ? &pending_changes_ : nullptr;
   }
   // `observer` is called after each record and must not write one.
   void add_observer(std::function<void(const Effects&)> observer) {

@@ -57,6 +57,33 @@ TEST_F(RecallTest, SecondWriterWaitsForOnlyWriterWithoutFence) {
   EXPECT_THAT(data_servers_[0].fences, IsEmpty());
 }
 
+TEST_F(RecallTest, OnlyWriterRecallDoesNotWaitForTheJournal) {
+  const pb::Layout granted = first_.open_file("/file");
+  ASSERT_TRUE(granted.is_only_writer());
+  store_.set_available(false);
+  const auto creation = second_.start_call<pb::Open>(make_open_request("/unrelated"));
+  auto pending = second_.start_call<pb::Open>(make_open_request("/file"));
+  EXPECT_TRUE(is_blocked(pending, 20ms));
+  EXPECT_EQ(first_.recalls.size(), 1);
+  store_.set_available(true);
+  EXPECT_FALSE(get_value(second_.finish_call(std::move(pending))).layout().is_only_writer());
+}
+
+TEST_F(RecallTest, OnlyWriterRecallRequiresTheLeaderLease) {
+  ASSERT_TRUE(first_.open_file("/file").is_only_writer());
+  store_.set_available(false);
+  simulator_.run_for(1100ms);
+  EXPECT_TRUE(is_blocked(second_.start_call<pb::Open>(make_open_request("/file")), 20ms));
+  EXPECT_THAT(first_.recalls, IsEmpty());
+}
+
+TEST_F(RecallTest, SegmentRecallDoesNotOvertakeItsGrant) {
+  store_.set_available(false);
+  EXPECT_TRUE(is_blocked(start_get(first_, first_layout_, pb::IOMODE_EXCLUSIVE), 20ms));
+  EXPECT_TRUE(is_blocked(start_get(second_, second_layout_, pb::IOMODE_EXCLUSIVE), 20ms));
+  EXPECT_THAT(first_.recalls, IsEmpty());
+}
+
 TEST_F(RecallTest, ConflictingGrantWaitsForEveryFenceAcknowledgement) {
   acquire_first_exclusive();
   data_servers_[2].acknowledges_fences = false;
