@@ -20,6 +20,8 @@ constexpr Duration kSilenceBeforeFailure = 4900ms;
 // Under load many links are silent at once. Only a few are pinged early or reported as suspected.
 constexpr Duration kSilenceBeforeEarlyPing = 500ms;
 constexpr size_t kMaxOutlierCount = 2;
+// A missed probe only redirects READs to another replica, so its timeout can be short.
+constexpr Duration kProbeTimeout = 200ms;
 // A later timeout shows that this process was not running, so a reply may be unread.
 constexpr Duration kMaxTimerLateness = 250ms;
 constexpr Duration kUnreachableAfter = 2s;
@@ -71,6 +73,25 @@ bool DataServerLink::is_unreachable() const {
 
 size_t DataServerLink::get_pending_read_count() const {
   return read_channel_ ? read_channel_->get_pending_call_count() : 0;
+}
+
+void DataServerLink::probe_read_channel(Duration silence_duration) {
+  const LocalTime now = runtime_.get_time();
+  if (!read_channel_ || has_pending_probe() ||
+      now - read_channel_->get_last_receive_time() < silence_duration) {
+    return;
+  }
+  probe_time_ = now;
+  std::ignore = read_channel_->call<pb::Ping>({}, kProbeTimeout);
+}
+
+bool DataServerLink::has_pending_probe() const {
+  return probe_time_ && read_channel_->is_open() &&
+         read_channel_->get_last_receive_time() < *probe_time_;
+}
+
+bool DataServerLink::has_missed_probe() const {
+  return has_pending_probe() && runtime_.get_time() - *probe_time_ >= kProbeTimeout;
 }
 
 template <typename M>

@@ -34,6 +34,11 @@ class DataServerLink {
   // True if calls have failed in transport for long enough to justify a LAYOUTERROR.
   [[nodiscard]] bool is_unreachable() const;
   [[nodiscard]] size_t get_pending_read_count() const;
+  // Sends a PING if the read channel has received nothing for `silence_duration`, at most once per
+  // such silence. A server answers it at once, even while its READs wait for the disk.
+  void probe_read_channel(Duration silence_duration);
+  // True if that PING is overdue, and the read channel is still silent.
+  [[nodiscard]] bool has_missed_probe() const;
 
   // Hold the permit for the payload of a WRITE until its reply. Permits total at most the server's
   // credit and `max_credit`.
@@ -67,6 +72,7 @@ class DataServerLink {
   Task<> investigate_silence(LocalTime silent_since);
   [[nodiscard]] LocalTime get_silence_start() const;
   [[nodiscard]] bool has_pending_writes() const;
+  [[nodiscard]] bool has_pending_probe() const;
 
   Runtime& runtime_;
   rpc::Network& network_;
@@ -83,6 +89,7 @@ class DataServerLink {
   LocalTime unreserved_until_;
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
+  std::optional<LocalTime> probe_time_;
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
   TaskScope monitor_scope_;
 };

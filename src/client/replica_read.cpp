@@ -10,6 +10,8 @@ constexpr Duration kRepairDelay = 500ms;
 constexpr int kMaxCorruptPassCount = 3;
 // Earlier hedges are limited to a share of all READs.
 constexpr Duration kLateHedgeDelay = 1s;
+// How often a waiting scattered READ checks that its server still responds.
+constexpr Duration kProbeInterval = 100ms;
 // This many pending READs count as one unit of a server's load.
 constexpr size_t kLoadStep = 2;
 // The same for the replica that prefetches a scattered stripe.
@@ -59,7 +61,8 @@ Candidates rank_replicas(const Race& race) {
     if (race.corrupt_servers.contains(replica.server_id)) continue;
     const DataServerLink& link = race.layout.get_pool().get_link(replica.server_id);
     const size_t load_step = is_scattered && index == 0 ? kScatteredLoadStep : kLoadStep;
-    candidates.push_back({replica.state, link.is_failing() || !link.is_up(),
+    candidates.push_back({replica.state,
+                          link.is_failing() || !link.is_up() || link.has_missed_probe(),
                           link.get_pending_read_count() / load_step, index, replica.server_id});
   }
   std::ranges::sort(candidates);
@@ -122,20 +125,26 @@ bool are_all_corrupt(const Race& race, const Candidates& candidates) {
 }
 
 // Returns at once when an attempt succeeds or fails.
-Task<> wait_before_hedge(Race& race) {
+Task<> wait_before_hedge(Race& race, ServerId server_id) {
   DataServerPool& pool = race.layout.get_pool();
   Duration waited{};
   while (true) {
-    // A scattered READ that waits for a prefetch takes far longer than the mean of cached ones.
+    const bool is_scattered = is_presumed_scattered(race);
     const Duration interval =
-        is_presumed_scattered(race)
-            ? kLateHedgeDelay
-            : std::min(pool.get_hedge_delay(race.read.byte_count), kLateHedgeDelay);
+        is_scattered ? kProbeInterval
+                     : std::min(pool.get_hedge_delay(race.read.byte_count), kLateHedgeDelay);
     if (co_await race.changed.wait(interval) || race.outcome) break;
     waited += interval;
     // Under overload the delay grows meanwhile, and hedging every READ would double the load.
     if (waited < pool.get_hedge_delay(race.read.byte_count)) continue;
-    if (waited >= kLateHedgeDelay || pool.claim_early_hedge()) break;
+    if (waited >= kLateHedgeDelay) break;
+    if (is_scattered) {
+      // A READ that waits for a prefetch takes far longer than the mean of cached ones.
+      DataServerLink& link = pool.get_link(server_id);
+      link.probe_read_channel(kProbeInterval);
+      if (!link.has_missed_probe()) continue;
+    }
+    if (pool.claim_early_hedge()) break;
   }
 }
 
@@ -161,7 +170,7 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
       race.attempts.spawn(run_attempt(race, candidate.server_id));
       if (!race.outcome && race.failure_count == failure_count &&
           &candidate != &candidates.back()) {
-        co_await wait_before_hedge(race);
+        co_await wait_before_hedge(race, candidate.server_id);
       }
       if (race.outcome) break;
     }

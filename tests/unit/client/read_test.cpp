@@ -49,6 +49,33 @@ TEST_F(ReadTest, SilentReplicaIsHedged) {
   EXPECT_LT(simulator.get_time() - start_time, 20ms);
 }
 
+TEST_F(ReadTest, ScatteredReadsAvoidServerUntilItAnswersPing) {
+  get_server(1).has_scattered_reads = true;
+  const auto measure_read_latency = [this] {
+    const auto start_time = simulator.get_time();
+    expect_bytes(0, 100);
+    return simulator.get_time() - start_time;
+  };
+  expect_bytes(0, 100);
+  get_server(1).node.set_paused(true);
+  EXPECT_LT(measure_read_latency(), 500ms);
+  EXPECT_LT(measure_read_latency(), 20ms);
+  get_server(1).node.set_paused(false);
+  simulator.run_for(100ms);
+  EXPECT_EQ(get_server(1).count_requests<pb::Ping>(), 1);
+  const size_t previous_count = get_server(1).count_requests<pb::Read>();
+  expect_bytes(0, 100);
+  EXPECT_EQ(get_server(1).count_requests<pb::Read>(), previous_count + 1);
+}
+
+TEST_F(ReadTest, SlowScatteredReadIsNotHedgedWhileServerAnswersPing) {
+  for (ServerId id = 1; id <= kStripeCount; ++id) get_server(id).has_scattered_reads = true;
+  get_server(1).reply_delays[pb::Read::ID] = 900ms;
+  expect_bytes(0, kMiB);
+  EXPECT_GT(get_server(1).count_requests<pb::Ping>(), 0);
+  EXPECT_EQ(count_data_requests<pb::Read>(), kStripeCount);
+}
+
 TEST_F(ReadTest, ScatteredStripeIsReadFromItsFirstReplica) {
   const auto read_first_stripe = [this] {
     for (const uint64_t row : {8, 1, 6, 3}) expect_bytes(row * kStripeCount * kStripeUnit, 100);

@@ -35,7 +35,8 @@ class ScriptedServer {
   void close_channels() { server_.close_channels(); }
 
   simulation::Node& node;
-  std::map<int, ErrorCode> failures;  // By method; requests fail while it has an entry.
+  std::map<int, ErrorCode> failures;     // By method; requests fail while it has an entry.
+  std::map<int, Duration> reply_delays;  // By method.
 
  protected:
   template <typename M, typename Object>
@@ -43,9 +44,9 @@ class ScriptedServer {
     dispatcher_.add_handler<M>(rpc::Role::kClient, [this, function](rpc::Call<M> call) {
       request_log_.emplace_back(M::ID, call.request.SerializeAsString());
       if (failures.contains(M::ID)) {
-        return make_ready_task<M>(make_error(failures[M::ID], "scripted failure"));
+        return delay_response<M>(make_error(failures[M::ID], "scripted failure"));
       }
-      return make_ready_task<M>((static_cast<Object*>(this)->*function)(call));
+      return delay_response<M>((static_cast<Object*>(this)->*function)(call));
     });
   }
   template <typename M>
@@ -55,7 +56,8 @@ class ScriptedServer {
 
  private:
   template <typename M>
-  static Task<Result<rpc::Response<M>>> make_ready_task(Result<rpc::Response<M>> response) {
+  Task<Result<rpc::Response<M>>> delay_response(Result<rpc::Response<M>> response) {
+    if (reply_delays.contains(M::ID)) co_await sleep_for(node, reply_delays[M::ID]);
     co_return response;
   }
 
