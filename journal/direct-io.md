@@ -126,6 +126,51 @@ Not kept: on a machine with fragmented memory, a test program read at 848 to 992
 at 1,639 to 1,872 directly, and at 793 to 1,579 into huge pages of the cache (`MADV_HUGEPAGE` on a mapping). The
 last needs blocking threads, and new machines show no such gap.
 
+### Chosen: prefetch in the order of file offsets
+
+A batch holds records for many readers, so the ranks' first READs prefetch almost the whole file, and all ranks finish
+waiting together. The disk's rate, sampled every 50 ms, then halves at the end of each file. Now a log prefetches 16
+regions at a time, for the waiting READ with the lowest offset. All servers agree on that order, so the first ranks
+process their bytes and open the next file while the disks read for the last ones. The dips are gone. Strict order
+would starve high offsets in a large file, so only READs within 500 ms are reordered.
+
+The same 4 GiB, dropped from the cache before each read, alternating:
+
+| Series | Variant | Grid | Strided | Strided, one file |
+| --- | --- | --- | --- | --- |
+| 1 (a prototype) | Arrival order | 3,238, 3,882, 3,456 | 3,642, 3,523, 3,543 | |
+| | Offset order, 16 regions | 3,502, 3,670, 3,333 | 4,453, 4,103, 3,771 | |
+| | 4 regions | 3,630, 3,467, 3,693 | 3,931, 3,856, 4,292 | |
+| | 2 regions of 1 MiB | 3,620, 3,553, 3,737 | 3,884, 4,030, 3,702 | |
+| 2 | Arrival order | 2,494, 2,589, 2,549 | 2,654, 2,714, 2,788 | 2,349, 2,783, 2,760 |
+| | Offset order, 16 regions (chosen) | 2,650, 2,666, 2,827 | 2,931, 2,778, 3,364 | 2,814, 3,001, 2,773 |
+| | 4 regions | 2,708, 2,764, 2,531 | 2,604, 2,847, 3,312 | 3,016, 2,805, 2,902 |
+
+The means gain -1 to 15%. Sixteen regions leave a margin for a server with its own fast disk, which was not measured. First
+reads on new clusters vary more than that. fio read 3,205, 2,921 and 2,723 before the three rounds:
+
+| | Strided | Grid | Strided, 4,000 clients and 200 servers |
+| --- | --- | --- | --- |
+| Before | 2,704, 3,038, 3,097 | 2,693, 2,963, 3,103 | 2,202, 2,580 |
+| After | 2,925, 2,629, 3,399 | 3,705, 3,136, 3,086 | 2,403, 2,246 |
+
+So this machine almost met the target before, and 4,000 clients gain nothing.
+
+### Chosen: a PING tells a hung server from a prefetch
+
+Without early hedges, the first large READ to a hung server waited 1 s, and so did later READs of a scattered file. A
+server answers a PING even while its READs wait for the disk. So a READ whose channel has been silent for 100 ms sends
+one. If the silence lasts another 200 ms, the READ is hedged within the usual allowance, and later ones prefer another
+replica. `leasefs get` of 1 GiB, which takes 0.2 to 0.3 s, straight after one of 8 servers is stopped; seconds:
+
+| | Segmented | Strided |
+| --- | --- | --- |
+| Before | 1.32, 1.24, 1.26 | 3.28, 3.23, 3.27 |
+| With the PING | 0.37, 0.33, 0.34 | 0.61, 0.53, 0.55 |
+
+With 4,000 clients, the disks read no more than before: 4,679 and 4,673 MiB against 4,739 and 4,646. A server whose disk
+hangs still answers, and costs 1 s.
+
 ## Why new files stay below the best fio mode
 
 Nothing in this section was kept. A trace of `block_rq_issue` and `block_rq_complete` shows that this

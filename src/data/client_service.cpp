@@ -249,7 +249,8 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   LogRegions regions = find_scattered_regions(plan);
   const bool is_scattered = !regions.empty();
   if (is_scattered && request.may_prefetch()) {
-    co_await store->get_prefetcher().prefetch_regions(std::move(regions), byte_count);
+    co_await store->get_prefetcher().prefetch_regions(std::move(regions), request.offsets(0),
+                                                      byte_count);
   }
   CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await store->read(std::move(plan)));
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));

@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <map>
+
 #include "data/log_writer.h"
 #include "data/payload_reader.h"
 
@@ -17,18 +19,36 @@ LogRegions find_scattered_regions(const ReadPlan& plan);
 
 class Prefetcher {
  public:
-  Prefetcher(Storage& storage, const LogWriter& log) : storage_(storage), log_(log) {}
+  Prefetcher(Storage& storage, const LogWriter& log);
 
   // Starts to cache those `regions` of a READ of `byte_count` bytes that were not prefetched
-  // recently.
-  Task<> prefetch_regions(LogRegions regions, uint64_t byte_count);
+  // recently. READs with a lower `file_offset` go first on every server, so their ranks can process
+  // the cached bytes and open the next file while the disks still read for the other ranks.
+  Task<> prefetch_regions(LogRegions regions, uint64_t file_offset, uint64_t byte_count);
 
  private:
+  using Prefetches = std::vector<Future<Status>>;
+  struct Request {
+    LogRegions regions;
+    size_t max_region_count = 0;
+    Promise<Prefetches> dispatched;
+  };
+
+  Task<> dispatch_requests();
+  // Sets `started` once the disk has the request, and holds `permit` until `region` is cached.
+  Task<> load_region(uint64_t region, Promise<Status> started, Semaphore::Permit permit);
+
   Storage& storage_;
   const LogWriter& log_;
   // By region. If the cache is too small, prefetching thus adds at most one read of the log.
   std::vector<bool> is_prefetched_;
   LocalTime last_use_time_;
+  LocalTime round_start_time_;
+  // By the start time of their round, then by file offset.
+  std::multimap<std::pair<LocalTime, uint64_t>, Request> requests_;
+  Semaphore running_regions_;
+  TaskScope region_scope_;
+  TaskScope dispatch_scope_;
 };
 
 }  // namespace leasefs::data
