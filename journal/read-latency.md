@@ -108,3 +108,41 @@ ABCDDCBA twice, while the disk slowed:
 The third row halves the earlier cost, to about 6% for later checkpoints, but is neither free nor always within 20 ms.
 Caching large regions around each small read was not built: it lowers the p99 only if the readers soon have
 their whole file in the cache.
+
+## Where the slowest reads wait
+
+Temporary timestamps in the client and in the READ handler, a CPU profile and a block trace; new clusters, checkpoints
+of 4 GiB. The handler's time before the disk read (index, version, budget) was normally 0.1 ms and at most 3.4 ms.
+
+| Reads of | When | Where |
+| --- | --- | --- |
+| 30 to 150 ms | The first 0.5 s of a cluster's first checkpoint | Mostly before and after the handler. In one profile, 75% of all 32 cores cleared huge pages: the clients' write buffers, and the servers' receive buffers, on the I/O threads that also carry READs. This virtual machine returns free memory to its host, so a page takes milliseconds. A first READ also connects then, and a server that has seen no READ has no write limit. |
+| 20 to 40 ms | Throughout | Two batches of the device. Its queue has 256 descriptors, one per memory segment and two per request. About 30 writes of 1.5 MiB and the metadata of their syncs fill it, so a read waits one batch in the scheduler (p90 11.5 ms) and another in the device. |
+| Up to 109 ms | After a deletion | Runs with [discards of spares](space-reclamation.md) had a p99 of 40 to 91 ms, against 28 to 38 ms without most of them. |
+
+Tried against the first row, and not kept. Two runs each, against a p99 of 37 to 51 ms:
+
+| Variant | p99, ms | Reads with more than 10 ms outside the handler (unchanged: 7 to 12) |
+| --- | --- | --- |
+| A receive budget of 64 MiB instead of 256 | 35, 38 | 1, 2 |
+| A reservation lasts until its write is durable | 35, 38 | 2, 2 |
+| The read channel is connected in advance | 34, 35 | 9, 3 |
+
+They remove some outliers, but the device then sets the same p99. Without huge pages, the checkpoint ran at 916 MiB/s
+against 1,190 (one run, with other changes). A separate I/O thread for small READs was not built.
+
+## Chosen: form a group after its admission, and a limit of 6 MiB
+
+Groups were formed as soon as 1 MiB was queued, and then waited for the limit. A log now waits first, and takes what has
+accumulated, so the same bytes need fewer requests and syncs. Two checkpoints of 4 GiB, in the order ABCCBAACB:
+
+| Variant | First, MiB/s | Second | Median, ms | p99, ms | Reads above 20 ms |
+| --- | --- | --- | --- | --- | --- |
+| Formed early, 8 MiB | 1,119, 1,121, 1,073 | 1,587, 1,619, 1,835 | 11, 11, 11 | 35, 43, 42 | 19, 16, 16% |
+| Formed late, 8 MiB | 1,312, 1,206, 1,030 | 1,942, 1,912, 1,695 | 9, 8, 12 | 37, 46, 40 | 13, 13, 18% |
+| Formed late, 6 MiB (chosen) | 1,090, 1,073, 1,153 | 1,630, 1,568, 1,743 | 7, 8, 6 | 32, 33, 34 | 7, 9, 7% |
+
+Late groups alone gain 7 to 10% of the mean rate (4% in an earlier series), and the lower limit spends that on latency. The target is
+still missed: on this day the disk needed 20 ms for the 48 MiB of eight servers. With 4 MiB and other changes, single
+runs had a p99 of 25 and 30 ms. Returning the permit while a log preallocates was no better (1,198, 1,191
+against 1,221, 1,250).

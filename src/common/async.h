@@ -148,6 +148,11 @@ class Semaphore {
       if (semaphore_ != nullptr) semaphore_->release(count_);
     }
 
+    // Returns the units above `max_count`.
+    void reduce_to(uint64_t max_count) {
+      if (count_ > max_count) semaphore_->release(std::exchange(count_, max_count) - max_count);
+    }
+
    private:
     friend class Semaphore;
     Permit(Semaphore& semaphore, uint64_t count) : semaphore_(&semaphore), count_(count) {}

@@ -96,9 +96,7 @@ Task<> LogWriter::dispatch_groups() {
     } else {
       // Also for an existing file, which a compaction may have renamed without a successful sync.
       if (!is_name_durable_ && !directory_sync_) directory_sync_ = storage_.sync_directory();
-      GroupWrite write = form_group();
-      if (size_ > allocated_size_) co_await preallocate();
-      if (status_) scope_.spawn(write_group(std::move(write)));
+      co_await start_write();
     }
     if (!status) handle_failure(status.error());
   }
@@ -147,17 +145,28 @@ Task<Status> LogWriter::move_to_spare(std::string spare_name) {
       storage_.get_disk().rename_file(std::move(spare_name), log_.name));
 }
 
-LogWriter::GroupWrite LogWriter::form_group() {
+Task<> LogWriter::start_write() {
+  WriteThrottle& throttle = storage_.get_write_throttle();
+  const uint64_t max_bytes = std::min(kMaxGroupBytes, throttle.get_max_write_bytes());
+  // The group is formed after the wait, so that the throttle admits few large writes.
+  Semaphore::Permit permit =
+      co_await throttle.admit_write(std::max(max_bytes, queue_.front().payload.size()));
+  if (!status_) co_return;
+  GroupWrite write = form_group(max_bytes);
+  permit.reduce_to(write.payload_bytes);
+  if (size_ > allocated_size_) co_await preallocate();
+  if (status_) scope_.spawn(write_group(std::move(write), std::move(permit)));
+}
+
+LogWriter::GroupWrite LogWriter::form_group(uint64_t max_bytes) {
   GroupWrite write{.position = size_};
   Group group{.header = {.identity = log_.header.identity,
                          .position = std::max(size_, kFirstGroupPosition),
                          .durable_size = log_.size}};
   UnsyncedGroup& unsynced = groups_.emplace_back();
-  const uint64_t max_bytes =
-      std::min(kMaxGroupBytes, storage_.get_write_throttle().get_max_write_bytes());
-  while (!queue_.empty() && write.payload_bytes < max_bytes &&
-         write.payloads.size() < kMaxGroupEntryCount) {
+  while (!queue_.empty() && write.payloads.size() < kMaxGroupEntryCount) {
     QueuedEntry& queued = queue_.front();
+    if (!write.payloads.empty() && write.payload_bytes + queued.payload.size() > max_bytes) break;
     write.payload_bytes += queued.payload.size();
     *group.descriptor.add_entries() = std::move(queued.entry);
     write.payloads.push_back(std::move(queued.payload));
@@ -207,10 +216,9 @@ Task<> LogWriter::release_excess_on_deficit() {
   co_await release_excess();
 }
 
-Task<> LogWriter::write_group(GroupWrite write) {
+Task<> LogWriter::write_group(GroupWrite write, Semaphore::Permit /*permit*/) {
   const uint64_t end_position = write.position + get_total_size(write.blocks);
   ++running_write_count_;
-  const auto permit = co_await storage_.get_write_throttle().admit_write(write.payload_bytes);
   const Status status =
       co_await storage_.await_operation(log_.file->write(write.position, std::move(write.blocks)));
   --running_write_count_;

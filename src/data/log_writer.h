@@ -80,12 +80,14 @@ class LogWriter {
   Task<> claim_spare();
   // Copies the log to the spare `spare_name`, and renames that over the log.
   Task<Status> move_to_spare(std::string spare_name);
-  GroupWrite form_group();
+  Task<> start_write();
+  // Takes queued entries with at most `max_bytes` of payload, or else one entry.
+  GroupWrite form_group(uint64_t max_bytes);
   Task<> preallocate();
   // Needs resize_mutex_. Does nothing unless the log is idle.
   Task<> release_excess();
   Task<> release_excess_on_deficit();
-  Task<> write_group(GroupWrite write);
+  Task<> write_group(GroupWrite write, Semaphore::Permit permit);
   Task<> sync_groups();
   void complete_groups(uint64_t durable_size);
   void fail_appends(const Error& error);

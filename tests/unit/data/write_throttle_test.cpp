@@ -1,5 +1,6 @@
 // Small reads beside a backlog of writes, on a disk that transfers in order.
 #include "server_fixture.h"
+#include "store_fixture.h"
 
 namespace leasefs::data {
 namespace {
@@ -53,6 +54,34 @@ TEST_F(WriteThrottleTest, ReadOnIdleDiskBoundsQueueBriefly) {
 TEST_F(WriteThrottleTest, LargeReadDoesNotBoundQueue) {
   get_value(read_content(0));
   EXPECT_GT(measure_read_latency(), 200ms);
+}
+
+class ThrottledLogTest : public testing::Test, public StoreFixture {};
+
+TEST_F(ThrottledLogTest, EntriesThatWaitForThrottleShareOneGroup) {
+  commit_append(kMiB);
+  WriteThrottle& throttle = storage->get_write_throttle();
+  throttle.record_read(100, 0);
+  Semaphore::Permit permit = simulator.run_task(throttle.admit_write(kGiB));
+  const uint64_t previous_size = store->get_log().get_durable_size();
+  for (uint64_t transaction = 2; transaction <= 4; ++transaction) {
+    std::ignore = start_write(transaction, 0, std::string(kMiB, 'x'));
+  }
+  permit = {};
+  simulator.run_for(100ms);
+  EXPECT_EQ(store->get_log().get_durable_size() - previous_size, kBlockSize + 3 * kMiB);
+}
+
+TEST_F(ThrottledLogTest, SmallWriteHoldsOnlyItsOwnBytes) {
+  commit_append(100);
+  WriteThrottle& throttle = storage->get_write_throttle();
+  throttle.record_read(100, 0);
+  disk.set_hanging(true);
+  std::ignore = start_write(2, 0, "record");
+  const LocalTime start_time = node.get_time();
+  const auto permit =
+      simulator.run_task(throttle.admit_write(2 * throttle.get_max_write_bytes() - kKiB));
+  EXPECT_LT(node.get_time() - start_time, 100ms);
 }
 
 }  // namespace
