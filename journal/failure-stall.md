@@ -124,6 +124,22 @@ Packet headers take 1%, and spares up to 2%. The rest is a ramp and a tail of ab
 clients, moments in which no client has a batch for some server. A batch takes 125 ms at 8 MiB/s, which
 probably magnifies both. The processors do not suffice for 200 servers with faster links.
 
+The rate over time separates those losses. 50 servers at 32 MiB/s with 1,000 clients reached 88 and 89%: the links ran
+at 99% for two seconds and then at about 95%, and the busiest server received 4% more than an even share. With queues of
+seconds in place of 50 ms, 40 servers with 1,200 clients held 99% and reached 96%. So dropped packets are the likely cause
+of that lower plateau, although the two runs differ in more than the queue.
+
+4,000 separately connected clients on 200 servers at 8 MiB/s reached 69%, with 15 s of data. The links ran at 97 to 99% in
+the middle. Before that, all 32 cores were busy for about 5 s, above all with clearing new pages. And a file had only 15.2 units
+per stripe, while the busiest server received 12% more than an even share. Neither would matter at full size, but
+this machine cannot show that.
+
+### The rate of one copy
+
+A late failure waits for a copy, so its rate matters where links are fast. With 6 servers, two copies ran at about 350 MiB/s
+each on tmpfs, where the target's thread spent its time in the first touch of new pages, and at 450 to 750 MiB/s each on the
+disk, which also served their reads. No limit of the copy's own pipeline showed, and it was left as it is.
+
 ### Copies of different files
 
 Four files need eight copies of 1.3 s each, and two on one link take twice as long. With independent random

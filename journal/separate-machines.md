@@ -161,4 +161,5 @@ eight submissions in a row it never did, at the same rate (363, 308, 360 against
 has not run on separate machines.
 
 The missing heartbeats are not explained. One candidate: reservations admit 96 MiB, which is 1.6 s of such a
-link, and a heartbeat's TCP acknowledgements wait in the same queue.
+link, and a heartbeat's TCP acknowledgements wait in the same queue. Network namespaces did not reproduce it: with
+queues of 3 and 4 s, 10 servers with 400 clients and 40 servers with 1,200 missed no heartbeat, in one run each.

@@ -33,11 +33,7 @@ bool accepts_connections(const MemberAddress& member) {
 
 StartOrder::StartOrder(const MemberOptions& options)
     : options_(options), network_(rpc::create_tcp_network(runtime_, options.server_key)) {
-  dispatcher_.add_handler<pb::GetLogPosition>(
-      rpc::Role::kServer,
-      [this](rpc::Call<pb::GetLogPosition>) -> Task<Result<rpc::Response<pb::GetLogPosition>>> {
-        co_return own_reply_;
-      });
+  dispatcher_.add_handler(rpc::Role::kServer, this, &StartOrder::serve_position);
 }
 
 StartOrder::~StartOrder() {
@@ -53,6 +49,11 @@ Status StartOrder::offer_position(const std::string& listen_address,
       [&] { address = server_.emplace(runtime_, dispatcher_).listen(*network_, listen_address); });
   RETURN_IF_ERROR(address);
   return {};
+}
+
+Task<Result<rpc::Response<pb::GetLogPosition>>> StartOrder::serve_position(
+    rpc::Call<pb::GetLogPosition> /*call*/) {
+  co_return own_reply_;
 }
 
 Task<Result<pb::GetLogPosition::Reply>> StartOrder::fetch_position(std::string address) {

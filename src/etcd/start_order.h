@@ -24,6 +24,8 @@ class StartOrder {
   Result<Step> find_next_step();
 
  private:
+  Task<Result<rpc::Response<pb::GetLogPosition>>> serve_position(
+      rpc::Call<pb::GetLogPosition> call);
   Task<Result<pb::GetLogPosition::Reply>> fetch_position(std::string address);
 
   const MemberOptions& options_;
