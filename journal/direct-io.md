@@ -156,6 +156,11 @@ reads on new clusters vary more than that. fio read 3,205, 2,921 and 2,723 befor
 
 So this machine almost met the target before, and 4,000 clients gain nothing.
 
+A checkpoint that overwrote spares reads more slowly straight afterwards: strided at 2,186, 2,154, 1,935 and 1,958, against
+2,039, 2,047, 1,912 and 2,118 before this change. The device has 60 to 250 requests queued throughout, and fio also slows
+after an overwrite (one run: 2,398, against 2,801 for new files and 3,000 after a pause of 5 s). After such a pause, strided
+and grid files read at 2,975 and 2,850, and fio read the same logs at 2,691 to 3,024.
+
 ### Chosen: a PING tells a hung server from a prefetch
 
 Without early hedges, the first large READ to a hung server waited 1 s, and so did later READs of a scattered file. A
