@@ -131,7 +131,7 @@ Tried against the first row, and not kept. Two runs each, against a p99 of 37 to
 They remove some outliers, but the device then sets the same p99. Without huge pages, the checkpoint ran at 916 MiB/s
 against 1,190 (one run, with other changes). A separate I/O thread for small READs was not built.
 
-## Chosen: form a group after its admission, and a limit of 6 MiB
+## Chosen: form a group after its admission
 
 Groups were formed as soon as 1 MiB was queued, and then waited for the limit. A log now waits first, and takes what has
 accumulated, so the same bytes need fewer requests and syncs. Two checkpoints of 4 GiB, in the order ABCCBAACB:
@@ -139,10 +139,10 @@ accumulated, so the same bytes need fewer requests and syncs. Two checkpoints of
 | Variant | First, MiB/s | Second | Median, ms | p99, ms | Reads above 20 ms |
 | --- | --- | --- | --- | --- | --- |
 | Formed early, 8 MiB | 1,119, 1,121, 1,073 | 1,587, 1,619, 1,835 | 11, 11, 11 | 35, 43, 42 | 19, 16, 16% |
-| Formed late, 8 MiB | 1,312, 1,206, 1,030 | 1,942, 1,912, 1,695 | 9, 8, 12 | 37, 46, 40 | 13, 13, 18% |
-| Formed late, 6 MiB (chosen) | 1,090, 1,073, 1,153 | 1,630, 1,568, 1,743 | 7, 8, 6 | 32, 33, 34 | 7, 9, 7% |
+| Formed late, 8 MiB (chosen) | 1,312, 1,206, 1,030 | 1,942, 1,912, 1,695 | 9, 8, 12 | 37, 46, 40 | 13, 13, 18% |
+| Formed late, 6 MiB (`577df81`) | 1,090, 1,073, 1,153 | 1,630, 1,568, 1,743 | 7, 8, 6 | 32, 33, 34 | 7, 9, 7% |
 
-Late groups alone gain 7 to 10% of the mean rate (4% in an earlier series), and the lower limit spends that on latency. The target is
-still missed: on this day the disk needed 20 ms for the 48 MiB of eight servers. With 4 MiB and other changes, single
+Late groups alone gain 7 to 10% of the mean rate (4% in an earlier series), and the lower limit spends that on latency. It
+was committed first and then reverted, because the stall matters most and the target is missed either way: on this day the disk needed 20 ms for the 48 MiB of eight servers. With 4 MiB and other changes, single
 runs had a p99 of 25 and 30 ms. Returning the permit while a log preallocates was no better (1,198, 1,191
 against 1,221, 1,250).

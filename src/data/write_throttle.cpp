@@ -8,8 +8,8 @@ namespace {
 constexpr uint64_t kMaxSmallReadBytes = 256 * kKiB;
 // The limit is what the disk writes in this time, and at least kMinLimitBytes.
 constexpr Duration kMaxQueueTime = 5ms;
-// A lower limit shortens reads further, but adds to the stall of a checkpoint.
-constexpr uint64_t kMinLimitBytes = 6 * kMiB;
+// A lower limit shortens reads further, but 6 MiB adds about 10% to the stall of a checkpoint.
+constexpr uint64_t kMinLimitBytes = 8 * kMiB;
 constexpr Duration kLimitDuration = 5s;
 // After a read on a disk without writes, so that a restart does not slow the next checkpoint.
 constexpr Duration kIdleLimitDuration = 250ms;
