@@ -151,3 +151,55 @@ Alternating, three verified checkpoints per run, as root:
 
 The later commit also has the benchmark's cheaper barriers. The removal of their yields was never timed by itself, so
 the product's share of this gain is not known.
+
+## Recalls behind the journal
+
+Wrong guess, in all tables above: that two or three runs can show a gain of 5%. Seven runs of one binary, seven
+checkpoints each, had means from 0.43 to 0.66 s. So temporary switches in shared memory now selected a random half of the
+variants for each of 72 to 120 checkpoints on one cluster. A regression of the stall's logarithm, with terms for the
+host's drift, gives each change's own effect. Only the series marked * read the data back. The standard errors are 1.2
+to 2.4 points.
+
+| Change, by itself | Stall, % in each series | Verdict |
+| --- | --- | --- |
+| A recall of just the only-writer status does not wait for the journal | -6.2 | Kept |
+| No recall waits if the holder has no running request | -2.3, -0.4*, -3.0 | The holder is usually opening another file |
+| LAYOUTRETURN overtakes the MDS's queue | -1.7, +1.4*, +0.2, -2.2, -1.4 | Also reorders a connection's frames |
+| Clients that were just answered overtake that queue | -0.4 | |
+| The MDS's logic always runs on the dedicated thread | -2.0, -1.6*, -1.7, -1.4, +0.3 | Adds a wakeup to every call when idle |
+| That thread polls for 300 us before it releases the lock | +0.9*, +0.6 | |
+| The MDS prefetches sessions, clients and queued replies | -0.6, -0.1* | |
+| The MDS's I/O threads pause for 0.3 ms between rounds | -0.2 | |
+| The clients' pause for 0.5 ms | +0.5 | |
+| The data servers' pause for 1.5 ms | +4.3 | |
+| A client's logic always runs on the dedicated thread | +2.5 | 5% less client CPU time |
+| A client's I/O threads wake the callers in place of that thread | +4.3 | |
+| Fewer probes when there are many clients | +0.1 | |
+| The ordering wait spins instead of yielding | -0.3 | |
+| Turning to another file does not send the batches | +1.7 | |
+| No RESERVE up to 8 KiB | +2.0* | |
+| Four times the initial send window | -0.2* | |
+| Six times the interval between stream updates in a burst | +0.5* | |
+| An append waits for returning clients ([small-operations.md](small-operations.md)) | +0.2, +0.3* | |
+| Nice -10 for etcd's scheduling group | +10.2 | |
+| Nice 10 for those of the data servers | +2.5 | |
+
+Each file's creator is its only writer, so the first other OPEN recalls that status and all later ones wait. The callback
+used to wait for the journal, behind thousands of opens of the previous file, in appends of 4 to 17 ms.
+
+The kept change on an idle machine, ten alternating runs of three verified checkpoints on new clusters:
+
+| | Worst of three, s | Median of those | Mean of all 30 |
+| --- | --- | --- | --- |
+| 244bb4c | 0.60, 0.51, 0.55, 0.52, 0.56, 0.58, 0.56, 0.54, 0.53, 0.57 | 0.551 | 0.515 |
+| 33e6cb7 | 0.50, 0.53, 0.54, 0.56, 0.59, 0.52, 0.53, 0.49, 0.54, 0.51 | 0.526 | 0.492 |
+
+The target is still missed in eight runs of ten. In a profile of a stall of 0.48 s, the clients took 4.5 s of CPU time,
+the data servers 2.5 s, the active MDS 1.2 s and etcd 0.5 s, and the cores were idle for 40% of the time. The MDS's logic
+thread is saturated only for the first 100 ms. In a scheduler trace, disturbed by other processes, the clients' logic and I/O threads ran for 3.0 s, were
+preempted 28,000 times and waited for a core for 14 s. A data server spends about 80 us per WRITE of 4 KiB.
+
+`GOMAXPROCS` of 2 or 4 for etcd gained nothing in four alternations: medians of 0.52, 0.41, 0.42, 0.39 and 0.53, 0.43,
+0.40, 0.38 s, against 0.52, 0.41, 0.40, 0.39 s. The largest remaining lead is the ordering wait. Omitting it, which breaks
+I3, gave a mean of 0.43 s in nine checkpoints, against 0.43 to 0.50 s for the eight other variants of that series. A clock
+sample in each OPEN reply would shorten it, and was not built.
