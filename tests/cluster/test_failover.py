@@ -170,7 +170,7 @@ def test_deposed_server_reports_no_stale_size(start_cluster):
                 session.protocol.call_server(address, method, request, timeout=2)
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("disk", ["empty", "old", "rolled_back"])
 def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     """Only etcd0 and etcd1 acknowledge /file0, so etcd0 and etcd2 alone must form no quorum."""
     files = ExpectedFiles(cluster)
@@ -180,7 +180,9 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     cluster.kill_nodes("etcd2")
     files.write_files(count=2)
     cluster.kill_nodes("etcd1", *cluster.list_nodes("mds"))
-    (cluster.wipe_disk if disk == "empty" else cluster.restore_disk)("etcd0")
+    replace_disk = {"empty": cluster.wipe_disk, "old": cluster.restore_disk,
+                    "rolled_back": cluster.roll_back_disk}[disk]
+    replace_disk("etcd0")
     cluster.start_nodes(["etcd2", *cluster.list_nodes("mds")])
     rejoining = concurrent.futures.ThreadPoolExecutor(1).submit(cluster.start_node, "etcd0")
     time.sleep(8)
