@@ -198,6 +198,25 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     files.verify_files()
 
 
+def test_rolled_back_etcd_member_does_not_vote_with_a_running_lagging_member(start_cluster):
+    """etcd2 lacks /file0 and never restarts, so only the start check of etcd0 prevents a quorum."""
+    cluster = start_cluster(is_partitionable=True)
+    files = ExpectedFiles(cluster)
+    cluster.copy_disk("etcd0")
+    cluster.start_node("etcd0")
+    cluster.wait_until_etcd_is_healthy()
+    with cluster.isolate_node("etcd2"):
+        files.write_files(count=2)
+        cluster.kill_nodes("etcd0", "etcd1", *cluster.list_nodes("mds"))
+    cluster.roll_back_disk("etcd0")
+    cluster.start_node("etcd0")
+    time.sleep(8)
+    assert cluster.run_etcdctl("get", "any").returncode != 0
+    cluster.start_nodes(["etcd1", *cluster.list_nodes("mds")])
+    cluster.get_active_metadata_server()
+    files.verify_files()
+
+
 def test_etcd_member_that_is_rolled_back_in_place_rejoins(cluster):
     files = ExpectedFiles(cluster)
     cluster.copy_disk("etcd0")
