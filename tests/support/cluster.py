@@ -199,8 +199,14 @@ class Cluster:
         self.run_command("cluster", "start", "--dir", self.directory, node,
                          group=self.get_group_id(node))
         if self.firewall:
-            self.firewall.set_ports(node, wait_until(
-                lambda: list_listening_ports(self.get_pid(node)), f"{node} listens"))
+            self.firewall.set_ports(node, self._list_node_ports(node))
+
+    def _list_node_ports(self, node):
+        if not node.startswith("etcd"):
+            return wait_until(lambda: list_listening_ports(self.get_pid(node)), f"{node} listens")
+        # A member that waits for the others does not listen on its client port yet.
+        members = dict(member.split("=") for member in self.read_node_config(node)["members"])
+        return [int(port) for port in members[node].split(":")[-2:]]
 
     def kill_nodes(self, *nodes):
         pids = [pid for pid in map(self.get_pid, nodes) if pid]
