@@ -46,9 +46,15 @@ runs already. So one of the first two starters has compared itself with the thir
 quorum. That also holds if a slow waiter is mistaken for a running member. The first version answered on the client
 port, which filled the metadata servers' logs with TLS errors at every cold start.
 
+A review of that version found two more defects. A member with a damaged database kept its place in the order and crashed
+again and again, so the third never started; now every start has the trial run, and a member that fails it offers no
+position. And `leasefs etcd init` on a running member left its exemption in every later snapshot; now the exemption
+names the log's position, and ends with the next entry.
+
 The cost is availability. With one machine dead, a restart of a second member now needs the first one back, or
 `leasefs etcd init`. That is a more common event than a rollback, but it costs time and the other costs data. The old
 test had restarted a member in just that state while it prepared its copy, and now does so before the other member stops.
+That made its lagging member wait too, which is a weaker test, so `tests/cluster` has the case with a running one.
 
 ## Ports of local clusters
 

@@ -35,9 +35,13 @@ fs::path get_mark_path(const fs::path& directory) {
   return directory / "member" / "current";
 }
 
-// While this file exists, the next start does not wait for the other members.
+// While the log ends at the position in this file, a start does not wait for the other members.
 fs::path get_exemption_path(const fs::path& directory) {
   return directory / "member" / "exempt";
+}
+
+std::string format_position(const pb::LogPosition& position) {
+  return fmt::format("{} {}\n", position.term(), position.index());
 }
 
 // Brings the directory to a state in which the member may vote.
@@ -63,17 +67,17 @@ class MemberStarter {
                         options_.directory.string());
     }
     while (true) {
-      ASSIGN_OR_RETURN(const bool has_quorum, wait_for_quorum_or_turn());
-      RETURN_IF_ERROR(system::remove_file(get_exemption_path(options_.directory)));
-      if (!has_quorum) return {};
+      ASSIGN_OR_RETURN(const Permission permission, wait_for_permission());
+      if (permission == Permission::kExemption) return {};
       if (is_directory_current(options_.directory)) {
-        // A majority without this member now has every entry. If the disk was rolled back below the
-        // file system, etcd exits when the leader refers to an entry that it lacks.
+        // etcd exits if its files are damaged. After a rollback below the file system, it also does
+        // when the leader refers to an entry that it lacks.
         ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
         if (wait_until_serving(etcd)) return {};
         spdlog::warn("etcd exited on the data in {}", options_.directory.string());
-        RETURN_IF_ERROR(system::remove_file(get_mark_path(options_.directory)));
+        has_failed_trial_ = true;
       }
+      if (permission != Permission::kQuorum) continue;
       Status status = rejoin_as_learner();
       if (status) return mark_directory_current(options_.directory);
       if (!has_error(status, ErrorCode::kTimeout) && !has_error(status, ErrorCode::kDisconnected)) {
@@ -117,40 +121,41 @@ class MemberStarter {
   }
 
  private:
+  enum class Permission {
+    kQuorum,  // A majority without this member has every entry.
+    kTurn,    // See StartOrder.
+    kExemption
+  };
+
   // etcd binds only IP addresses.
   [[nodiscard]] std::string get_listen_address(uint16_t port) const {
     return join_host_and_port(is_ip_address(self_.host) ? self_.host : "0.0.0.0", port);
   }
 
-  Status offer_position(StartOrder& order) const {
-    std::optional<pb::LogPosition> position;
-    if (is_directory_current(options_.directory)) {
-      ASSIGN_OR_RETURN(position, read_log_position(options_.directory));
-    }
-    return order.offer_position(get_listen_address(self_.peer_port), position);
-  }
-
-  // Returns true after a write through a quorum of the others, and false if this member may start
-  // without one.
-  Result<bool> wait_for_quorum_or_turn() {
+  Result<Permission> wait_for_permission() {
     // Running members keep connecting to the peer port, and each refusal is a warning.
     const absl::Cleanup restore = [level = spdlog::get_level()] {
       spdlog::set_level(level);
       prctl(PR_SET_NAME, program_invocation_short_name);
     };
     spdlog::set_level(spdlog::level::err);
+    ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(options_.directory));
+    const bool may_vote = !has_failed_trial_ && is_directory_current(options_.directory);
     StartOrder order(options_);
-    RETURN_IF_ERROR(offer_position(order));
+    RETURN_IF_ERROR(order.offer_position(get_listen_address(self_.peer_port),
+                                         may_vote ? std::optional(position) : std::nullopt));
     const LocalTime start_time = runtime_.get_time();
     for (std::string reported_reason;;) {
       const Result<StartOrder::Step> step = order.find_next_step();
-      if (step == StartOrder::Step::kStart) return false;
-      const Status status = step.and_then([this](auto) { return write_through_peers(); });
-      if (status) return true;
-      if (exists(get_exemption_path(options_.directory)) &&
-          is_directory_current(options_.directory)) {
-        return false;
+      Status status = step.map([](auto) {});
+      if (step == StartOrder::Step::kUseQuorum && (status = write_through_peers())) {
+        return Permission::kQuorum;
       }
+      if (system::read_file(get_exemption_path(options_.directory)) == format_position(position) &&
+          is_directory_current(options_.directory)) {
+        return Permission::kExemption;
+      }
+      if (status) return Permission::kTurn;
       const bool is_delayed = runtime_.get_time() - start_time >= kWaitReportDelay;
       if (is_delayed && reported_reason != status.error().message) {
         reported_reason = status.error().message;
@@ -253,6 +258,8 @@ class MemberStarter {
   RealRuntime runtime_{1};
   Client own_client_;
   std::optional<Client> peers_;
+  // Not stored, because the cause may be transient, and two such members could never start.
+  bool has_failed_trial_ = false;
 };
 
 }  // namespace
@@ -297,7 +304,8 @@ Status mark_directory_current(const fs::path& directory) {
 
 Status initialize_directory(const fs::path& directory) {
   RETURN_IF_ERROR(mark_directory_current(directory));
-  return system::replace_file(get_exemption_path(directory), "");
+  ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(directory));
+  return system::replace_file(get_exemption_path(directory), format_position(position));
 }
 
 bool is_directory_current(const fs::path& directory) {
@@ -325,6 +333,8 @@ Status run_member(const MemberOptions& options) {
     RETURN_IF_ERROR(starter.prepare_directory());
     command = starter.build_command();
   }
+  // That of a new cluster would apply again if the log were lost.
+  fs::remove(get_exemption_path(options.directory));
   lock.keep_across_exec();
   return system::replace_process(command);
 }

@@ -33,7 +33,7 @@ struct MemberOptions {
 // purpose. The mark is bound to its own inode, so a copy of the directory does not have it.
 Status mark_directory_current(const std::filesystem::path& directory);
 bool is_directory_current(const std::filesystem::path& directory);
-// Marks `directory`, and lets the member start once without waiting for the others.
+// Marks `directory`, and lets the member start without the others until its log has changed.
 Status initialize_directory(const std::filesystem::path& directory);
 
 // The name of the process while run_member() has waited for other members for several seconds.

@@ -82,9 +82,10 @@ Result<StartOrder::Step> StartOrder::find_next_step() {
   }
   if (2 * running_count > options_.members.size()) return Step::kUseQuorum;
   if (own_reply_.has_position()) return step;
-  return make_error(ErrorCode::kNotReady,
-                    "its directory is empty or a copy, and the others have no quorum (a new "
-                    "cluster needs `leasefs etcd init`)");
+  return make_error(
+      ErrorCode::kNotReady,
+      "its directory is empty, damaged or a copy, and the others have no quorum (a new "
+      "cluster needs `leasefs etcd init`)");
 }
 
 }  // namespace leasefs::etcd

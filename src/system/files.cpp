@@ -51,17 +51,6 @@ Result<std::string> read_file(const fs::path& path) {
   return content;
 }
 
-namespace {
-
-Status sync_parent_directory(const fs::path& path) {
-  ASSIGN_OR_RETURN(FileDescriptor directory,
-                   FileDescriptor::open_file(fs::absolute(path).parent_path(), O_RDONLY));
-  if (fsync(directory.get_number()) != 0) return make_system_error(errno, path.string());
-  return {};
-}
-
-}  // namespace
-
 Status replace_file(const fs::path& path, std::string_view content, Durability durability) {
   fs::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
   Status status = overwrite_file(temporary_path, content, durability);
@@ -70,12 +59,10 @@ Status replace_file(const fs::path& path, std::string_view content, Durability d
   }
   if (!status) unlink(temporary_path.c_str());
   if (!status || durability == Durability::kCached) return status;
-  return sync_parent_directory(path);
-}
-
-Status remove_file(const fs::path& path) {
-  if (unlink(path.c_str()) == 0) return sync_parent_directory(path);
-  return errno == ENOENT ? Status() : make_system_error(errno, path.string());
+  ASSIGN_OR_RETURN(FileDescriptor directory,
+                   FileDescriptor::open_file(fs::absolute(path).parent_path(), O_RDONLY));
+  if (fsync(directory.get_number()) != 0) return make_system_error(errno, path.string());
+  return {};
 }
 
 Status overwrite_file(const fs::path& path, std::string_view content, Durability durability) {

@@ -51,9 +51,6 @@ Status replace_file(const std::filesystem::path& path, std::string_view content,
 Status overwrite_file(const std::filesystem::path& path, std::string_view content,
                       Durability durability = Durability::kSynced);
 
-// Durably removes `path`, if it exists.
-Status remove_file(const std::filesystem::path& path);
-
 // Returns text that survives a rename of `path`, and that a copy does not have.
 Result<std::string> get_file_identity(const std::filesystem::path& path);
 

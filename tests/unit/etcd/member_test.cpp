@@ -131,6 +131,36 @@ TEST_F(MemberTest, AllMembersStartTogetherWithOneEmptyDisk) {
   EXPECT_THAT(*read_entries(1), testing::ElementsAre("first"));
 }
 
+TEST_F(MemberTest, AllMembersStartTogetherWhenTheLongestLogHasADamagedDatabase) {
+  ASSERT_TRUE(append_entry(1, "first"));
+  wait_until_voting(2);  // Its name wins a tie.
+  for (auto& member : members) member.reset();
+  ASSERT_TRUE(system::overwrite_file(get_node(2).get_data_path() / "member/snap/db",
+                                     std::string(64 * kKiB, 0)));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  EXPECT_THAT(*read_entries(1), testing::ElementsAre("first"));
+  wait_until_voting(2);
+}
+
+TEST_F(MemberTest, InitializationEndsWithTheNextEntry) {
+  for (const size_t index : {0, 1}) {
+    ASSERT_TRUE(initialize_directory(get_node(index).get_data_path()));
+  }
+  ASSERT_TRUE(append_entry(1, "first"));
+  for (const size_t index : {0, 1}) wait_until_voting(index);
+  for (auto& member : members) member.reset();
+  start_member(0);
+  start_member(1);
+  expect_no_quorum();
+}
+
+TEST_F(MemberTest, CopyOfADirectoryIsNotCurrent) {
+  members[0].reset();
+  fs::copy(get_node(0).get_data_path(), directory / "copy", fs::copy_options::recursive);
+  EXPECT_TRUE(is_directory_current(get_node(0).get_data_path()));
+  EXPECT_FALSE(is_directory_current(directory / "copy"));
+}
+
 TEST_F(MemberTest, LogPositionCountsEntriesAcrossFilesAndOmitsATornRecord) {
   const fs::path data = get_node(0).get_data_path();
   constexpr uint64_t kEntryCount = 70;  // Each file has 64 MB.
