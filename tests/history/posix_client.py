@@ -24,7 +24,7 @@ class PosixClient:
         return os.stat(self.resolve_path(path)).st_size
 
     def rename_file(self, source, target):
-        os.rename(self.resolve_path(source), self._resolve_path(target))
+        os.rename(self.resolve_path(source), self.resolve_path(target))
 
     def remove_file(self, path):
         os.unlink(self.resolve_path(path))
