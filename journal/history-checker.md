@@ -71,6 +71,25 @@ condition. `test_checker.py` detects all of them; two had needed a further scena
 
 A second handle found a defect in the first run: in the library, a truncate kept the uncommitted writes of the
 client's other handles unless the committed size shrank. The mount commits them first, and was right.
+The fix commits the other handles before a truncate, and `truncated-data` now covers a client's own writes.
+
+## Defects in the start of etcd members
+
+The histories found none of these, because they fault one member at a time. Each came from reading the start logic
+against the promises, followed by a scenario written for it. [etcd-members.md](etcd-members.md) has the fixes.
+
+| Scenario | Result |
+| --- | --- |
+| One member lags, one is down, and the third is rolled back in place | The two stale members formed a quorum, and closed files were lost. Fixed by the start order |
+| A cold start with the first 8 KiB of one member's database zeroed | A regression of that fix: no quorum after 40 s and 34 crashes, against 1.5 s before. Fixed by a trial run at every start |
+| `etcd init` on a running member, then a rollback to a later snapshot | The exemption was in the snapshot, and files were lost as in the first row. It now ends with the next entry; a snapshot from before that entry still has it |
+| A cold start with one lagging and one rolled-back member, and the current member's trial run killed once | A regression of the second fix: the current member withdraws its position, and an acknowledged key was lost. Open at `52a0ad4` |
+
+## Logs that move to a spare
+
+`test_log_reuse` reached the copy of a live log only incidentally, and not at the time of its fault. Its second scenario
+commits before any spare exists, and stops all servers as soon as one log has changed its inode. In 20 rounds, 12 to 30
+of the 32 logs had not moved yet, and nothing was lost. A private build without the copy fails both scenarios.
 
 ## Findings and wrong guesses
 
