@@ -47,8 +47,9 @@ quorum. That also holds if a slow waiter is mistaken for a running member. The f
 port, which filled the metadata servers' logs with TLS errors at every cold start.
 
 A review of that version found two more defects. A member with a damaged database kept its place in the order and crashed
-again and again, so the third never started; now every start has the trial run, and a member that fails it offers no
-position. And `leasefs etcd init` on a running member left its exemption in every later snapshot; now the exemption
+again and again, so the third never started; now every start has the trial run, and a member that fails it three times offers no
+position. At first one failure sufficed, and the next check lost a key by killing that run; a signal now only ends
+`leasefs etcd run`, for its supervisor to restart. And `leasefs etcd init` on a running member left its exemption in every later snapshot; now the exemption
 names the log's position, and ends with the next entry.
 
 The cost is availability. With one machine dead, a restart of a second member now needs the first one back, or

@@ -83,7 +83,7 @@ against the promises, followed by a scenario written for it. [etcd-members.md](e
 | One member lags, one is down, and the third is rolled back in place | The two stale members formed a quorum, and closed files were lost. Fixed by the start order |
 | A cold start with the first 8 KiB of one member's database zeroed | A regression of that fix: no quorum after 40 s and 34 crashes, against 1.5 s before. Fixed by a trial run at every start |
 | `etcd init` on a running member, then a rollback to a later snapshot | The exemption was in the snapshot, and files were lost as in the first row. It now ends with the next entry; a snapshot from before that entry still has it |
-| A cold start with one lagging and one rolled-back member, and the current member's trial run killed once | A regression of the second fix: the current member withdraws its position, and an acknowledged key was lost. Open at `52a0ad4` |
+| A cold start with one lagging and one rolled-back member, and the current member's trial run killed once | A regression of the second fix: the current member withdraws its position, and an acknowledged key was lost. Now only three exits without a signal count |
 
 ## Logs that move to a spare
 

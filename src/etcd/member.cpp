@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryDelay = 1s;
+// Then the member counts as damaged, and the others start without its entries.
+constexpr int kMaxFailedTrialCount = 3;
 // A start of all members together takes less.
 constexpr Duration kWaitReportDelay = 5s;
 
@@ -74,10 +76,15 @@ class MemberStarter {
         // when the leader refers to an entry that it lacks.
         ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
         if (wait_until_serving(etcd)) return {};
+        if (etcd.was_killed())
+          return make_error(ErrorCode::kIo, "etcd was killed during its start");
         spdlog::warn("etcd exited on the data in {}", options_.directory.string());
-        has_failed_trial_ = true;
+        ++failed_trial_count_;
       }
-      if (permission != Permission::kQuorum) continue;
+      if (permission != Permission::kQuorum) {
+        std::this_thread::sleep_for(kRetryDelay);
+        continue;
+      }
       Status status = rejoin_as_learner();
       if (status) return mark_directory_current(options_.directory);
       if (!has_error(status, ErrorCode::kTimeout) && !has_error(status, ErrorCode::kDisconnected)) {
@@ -140,7 +147,8 @@ class MemberStarter {
     };
     spdlog::set_level(spdlog::level::err);
     ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(options_.directory));
-    const bool may_vote = !has_failed_trial_ && is_directory_current(options_.directory);
+    const bool may_vote =
+        failed_trial_count_ < kMaxFailedTrialCount && is_directory_current(options_.directory);
     StartOrder order(options_);
     RETURN_IF_ERROR(order.offer_position(get_listen_address(self_.peer_port),
                                          may_vote ? std::optional(position) : std::nullopt));
@@ -259,7 +267,7 @@ class MemberStarter {
   Client own_client_;
   std::optional<Client> peers_;
   // Not stored, because the cause may be transient, and two such members could never start.
-  bool has_failed_trial_ = false;
+  int failed_trial_count_ = 0;
 };
 
 }  // namespace

@@ -55,7 +55,7 @@ ChildProcess::~ChildProcess() {
 }
 
 bool ChildProcess::has_exited() {
-  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  if (pid_ != 0 && waitpid(pid_, &wait_status_, WNOHANG) != 0) pid_ = 0;
   return pid_ == 0;
 }
 

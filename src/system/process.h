@@ -1,7 +1,7 @@
 // Starting and identifying local processes. The first element of a command is looked up in PATH.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/wait.h>
 
 #include <vector>
 
@@ -18,12 +18,15 @@ class ChildProcess {
 
   [[nodiscard]] pid_t get_pid() const { return pid_; }
   bool has_exited();
+  // Valid once has_exited() has returned true.
+  [[nodiscard]] bool was_killed() const { return WIFSIGNALED(wait_status_); }
   void send_signal(int signal_number) const;
 
  private:
   explicit ChildProcess(pid_t pid) : pid_(pid) {}
 
   pid_t pid_;  // 0 once reaped.
+  int wait_status_ = 0;
 };
 
 // Starts `command` in its own session, with its output appended to `log_path`.

@@ -142,6 +142,26 @@ TEST_F(MemberTest, AllMembersStartTogetherWhenTheLongestLogHasADamagedDatabase) 
   wait_until_voting(2);
 }
 
+// Otherwise the others would start without the longest log.
+TEST_F(MemberTest, KilledTrialRunDoesNotCountAsDamage) {
+  for (auto& member : members) member.reset();
+  fs::remove_all(get_node(0).get_data_path());
+  fs::remove_all(get_node(1).get_data_path());
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  const std::string path = fmt::format("/proc/{0}/task/{0}/children", members[2]->get_pid());
+  const LocalTime deadline = runtime.get_time() + 60s;
+  std::string child_id;
+  while ((child_id = system::read_file(path).value()).empty()) {
+    ASSERT_LT(runtime.get_time(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+  kill(std::stoi(child_id), SIGKILL);
+  while (!members[2]->has_exited()) {
+    ASSERT_LT(runtime.get_time(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 TEST_F(MemberTest, InitializationEndsWithTheNextEntry) {
   for (const size_t index : {0, 1}) {
     ASSERT_TRUE(initialize_directory(get_node(index).get_data_path()));
