@@ -85,6 +85,17 @@ against the promises, followed by a scenario written for it. [etcd-members.md](e
 | `etcd init` on a running member, then a rollback to a later snapshot | The exemption was in the snapshot, and files were lost as in the first row. It now ends with the next entry; a snapshot from before that entry still has it |
 | A cold start with one lagging and one rolled-back member, and the current member's trial run killed once | A regression of the second fix: the current member withdraws its position, and an acknowledged key was lost. Now only three exits without a signal count |
 
+## The append offset of an evicted client
+
+At `2a6da75`, simulator seed 1799412957190 failed the size rule of P3; the other 4,999 passed, as had 5,000 different
+seeds at `52a0ad4`. The only writer was evicted, another client truncated the file from 80 to 177 bytes, and 0.2 s later
+the evicted client's append returned offset 140. With real processes, the evicted client and another one both get the
+same offset. An append takes its offset from the cached size and only buffers its bytes, so no fence reveals the eviction.
+The close fails and the file is correct. 0.1.0 computes the offset in the same way.
+
+This is open, and the rule is unchanged. Either the promise covers only the offsets of committed appends, or each append
+needs a round trip.
+
 ## Logs that move to a spare
 
 `test_log_reuse` reached the copy of a live log only incidentally, and not at the time of its fault. Its second scenario
