@@ -190,3 +190,17 @@ the orders ABBAAB and ABBA:
 
 The factors 3 and 32 were not varied. A segmented file of more than a third of the deleted one's size, and an ascending
 one of more than a 32nd, still take its spares; their excess is freed as before.
+
+### What the moves cost
+
+Three alternating pairs on an idle machine made the new code look 6 to 7% slower for plain segmented checkpoints, and five
+local pairs 5%. The suspects were the moves, which copy and discard 40 to 140 MiB in two or three checkpoints. Seven
+further rounds of three checkpoints, in alternating order, did not confirm it. Means, MiB/s:
+
+| Variant | First checkpoint | Later ones | Discarded, MiB |
+| --- | --- | --- | --- |
+| Any spare (`2715932`) | 1,192 | 1,859 | 0 |
+| By size (chosen) | 1,266 | 1,878 | 85 to 139 |
+| Any spare from a minimum size of 512 KiB, so that only headers move | 1,224 | 1,935 | 0 |
+
+Single checkpoints scatter by about 6%. The last variant may be 3% faster, but lets a medium file take the spares again.
