@@ -156,8 +156,9 @@ class MemberStarter {
     for (std::string reported_reason;;) {
       const Result<StartOrder::Step> step = order.find_next_step();
       Status status = step.map([](auto) {});
-      if (step == StartOrder::Step::kUseQuorum && (status = write_through_peers())) {
-        return Permission::kQuorum;
+      if (step == StartOrder::Step::kUseQuorum) {
+        status = write_through_peers();
+        if (status) return Permission::kQuorum;
       }
       if (system::read_file(get_exemption_path(options_.directory)) == format_position(position) &&
           is_directory_current(options_.directory)) {
