@@ -36,5 +36,7 @@ without this budget, and a quarter less read rate in that one run.
 
 ## What remains
 
+The full volume with 4,000 clients now peaks at 890, 979 and 1,001 MiB, which leaves little room.
+
 Buffers take about 340 MiB while reading and up to 470 MiB while writing, idle ones included. Batches keep 24 bytes
 per extent until the index is built, and loading a snapshot still parses it as a whole.

@@ -204,3 +204,7 @@ further rounds of three checkpoints, in alternating order, did not confirm it. M
 | Any spare from a minimum size of 512 KiB, so that only headers move | 1,224 | 1,935 | 0 |
 
 Single checkpoints scatter by about 6%. The last variant may be 3% faster, but lets a medium file take the spares again.
+
+Wrong guess: that alternating pairs on an idle machine are free of bias. With the order swapped, the new code's first
+checkpoints reached 97, 85, 85 and 93% of the limit and the old code's 92, 86, 75 and 85%. In the first order it had been
+84, 89 and 81% against 99, 93 and 92%. The checkout that runs first wins in six of seven pairs, for an unknown reason.
