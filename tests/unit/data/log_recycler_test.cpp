@@ -24,6 +24,11 @@ class RecyclerFixture : public StoreFixture {
     return storage->get_recycler().recycle_log(kKey.get_log_name(), size, age);
   }
   void remove_log(Duration age = 0s) { get_value(simulator.run_task(recycle_log(age))); }
+  void restart_with_files_of(RecyclerFixture& original) {
+    kill_process();
+    disk.restore_snapshot(original.disk.take_snapshot());
+    open_store();
+  }
   bool has_spare() { return disk.take_snapshot().contains(kSpareName); }
   // Returns another log, which is too large to move to the spare of a later remove_log().
   std::unique_ptr<LogWriter> create_other_log() {
@@ -228,9 +233,7 @@ TEST(LogRecyclerCrashTest, PowerLossLeavesOldLogOrNewLog) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     RecyclerFixture fixture(seed + 2);
-    fixture.kill_process();
-    fixture.disk.restore_snapshot(original.disk.take_snapshot());
-    fixture.open_store();
+    fixture.restart_with_files_of(original);
     fixture.disk.get_options().error_probability = seed % 2 == 0 ? 0 : 0.1;
     Status status;
     std::optional<TaskScope> scope(std::in_place);
@@ -259,9 +262,7 @@ TEST(LogRecyclerCrashTest, MoveToSpareKeepsAcknowledgedWritesDespiteErrorsAndPow
   for (uint64_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
     RecyclerFixture fixture(seed + 2);
-    fixture.kill_process();
-    fixture.disk.restore_snapshot(original.disk.take_snapshot());
-    fixture.open_store();
+    fixture.restart_with_files_of(original);
     fixture.remove_log();
     fixture.commit_append(64 * kKiB);
     const bool has_errors = seed % 2 == 1;
