@@ -24,7 +24,9 @@ In three alternating pairs the stall was 3.5, 2.9 and 2.7 s before and 3.6, 3.6 
 relative to their predecessors, and a table that numbers the payloads. Appending is cheap; an insertion inside a
 page encodes that page again. So the extents of all waiting commits are now sorted together, where there had been
 rounds of two million, and a full page splits at the insertion point, so that a copy's transfers append even when
-they complete out of order. Entries of a fixed 28 or 32 bytes were considered: they save only a third.
+they complete out of order. Entries of a fixed 28 or 32 bytes were considered: they save only a third. An index of a million
+synthetic grid rows, from 16 or 4,000 interleaved ranks, takes 14.0 bytes of heap per extent without its payloads; the
+B-tree of extents had taken 56.
 
 **Snapshots** were one Protocol Buffers message with 36 bytes per extent, in arrays that double. A concatenation of
 messages parses as their merge, so parts of 16,384 extents need no new format.
