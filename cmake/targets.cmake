@@ -1,8 +1,21 @@
+# Sets `output` to the files that match `pattern` below the current directory, except those in
+# subdirectories that have their own CMakeLists.txt.
+function(leasefs_find_sources output pattern)
+  file(GLOB_RECURSE paths CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/${pattern})
+  file(GLOB nested_lists ${CMAKE_CURRENT_LIST_DIR}/*/CMakeLists.txt)
+  foreach(nested_list ${nested_lists})
+    cmake_path(GET nested_list PARENT_PATH nested_directory)
+    file(GLOB_RECURSE nested_paths ${nested_directory}/${pattern})
+    list(REMOVE_ITEM paths ${nested_paths})
+  endforeach()
+  set(${output} ${paths} PARENT_SCOPE)
+endfunction()
+
 # Builds the static library leasefs_<name> from the .cpp and .proto files of the current directory.
 # The remaining arguments are its link dependencies.
 function(leasefs_add_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  leasefs_find_sources(sources *.cpp)
+  leasefs_find_sources(protos *.proto)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   file(GLOB shared_protos ${PROJECT_SOURCE_DIR}/src/protocol/*.proto)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
@@ -25,7 +38,7 @@ endfunction()
 # Builds the GoogleTest program <name>_test from the .cpp files of the current directory.
 # The remaining arguments are its link dependencies.
 function(leasefs_add_test name)
-  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/*.cpp)
+  leasefs_find_sources(sources *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck ${ARGN})

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/context.h"
+#include "client/session/context.h"
 #include "protocol/admin.pb.h"
 #include "rpc/metadata_link.h"
 

@@ -1,7 +1,7 @@
 // Blocking wrappers of client::Session and client::File, for tools with one thread per client.
 #pragma once
 
-#include "client/context.h"
+#include "client/session/context.h"
 
 namespace leasefs::admin {
 

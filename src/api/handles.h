@@ -6,7 +6,7 @@
 
 #include <atomic>
 
-#include "client/context.h"
+#include "client/session/context.h"
 
 struct leasefs_client {
   explicit leasefs_client(leasefs::client::ClientConfig config) : context(std::move(config)) {}

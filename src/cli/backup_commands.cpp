@@ -4,10 +4,10 @@
 #include "cli/metadata_settings.h"
 #include "cli/output.h"
 #include "cluster/key_directory.h"
-#include "etcd/store.h"
+#include "etcd/store/store.h"
 #include "journal/backup.h"
 #include "journal/format.h"
-#include "metadata/backup.h"
+#include "metadata/state/backup.h"
 #include "system/files.h"
 
 namespace leasefs::cli {

@@ -1,7 +1,7 @@
 // `leasefs data-server`.
 #include "cli/server_process.h"
 #include "data/data_server.h"
-#include "data/real_disk.h"
+#include "data/disk/real_disk.h"
 #include "rpc/address.h"
 
 namespace leasefs::cli {

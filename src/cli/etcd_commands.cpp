@@ -1,7 +1,7 @@
 // `leasefs etcd init` and `leasefs etcd run`.
 #include "cli/server_process.h"
 #include "cluster/key_directory.h"
-#include "etcd/member.h"
+#include "etcd/member/member.h"
 #include "system/process.h"
 
 namespace leasefs::cli {

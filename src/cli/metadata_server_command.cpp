@@ -1,6 +1,6 @@
 // `leasefs metadata-server`.
 #include "cli/metadata_settings.h"
-#include "etcd/store.h"
+#include "etcd/store/store.h"
 
 namespace leasefs::cli {
 namespace {

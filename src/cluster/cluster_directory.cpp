@@ -5,7 +5,7 @@
 
 #include "cluster/key_directory.h"
 #include "cluster/loopback.h"
-#include "etcd/member.h"
+#include "etcd/member/member.h"
 #include "system/files.h"
 
 namespace leasefs::cluster {

@@ -1,6 +1,6 @@
 #include "cluster/key_directory.h"
 
-#include "etcd/certificates.h"
+#include "etcd/store/certificates.h"
 #include "system/files.h"
 
 namespace leasefs::cluster {

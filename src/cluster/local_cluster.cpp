@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "common/real_runtime.h"
-#include "etcd/member.h"
+#include "etcd/member/member.h"
 #include "protocol/admin.pb.h"
 #include "rpc/metadata_link.h"
 #include "rpc/tcp_network.h"

@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "cluster/loopback.h"
-#include "etcd/member.h"
+#include "etcd/member/member.h"
 #include "system/process.h"
 
 namespace leasefs::cluster {

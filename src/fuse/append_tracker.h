@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "client/session.h"
+#include "client/session/session.h"
 
 namespace leasefs::fuse {
 

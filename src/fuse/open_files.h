@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "fuse/append_tracker.h"
 #include "fuse/delegations.h"
 #include "fuse/page_baseline.h"

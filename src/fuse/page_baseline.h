@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "system/files.h"
 
 namespace leasefs::fuse {

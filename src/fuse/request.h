@@ -6,7 +6,7 @@
 
 #include <fuse_lowlevel.h>
 
-#include "client/context.h"
+#include "client/session/context.h"
 #include "fuse/lookup_cache.h"
 #include "fuse/open_files.h"
 #include "fuse/request_loop.h"

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/context.h"
+#include "client/session/context.h"
 
 namespace leasefs::fuse {
 

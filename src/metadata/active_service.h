@@ -1,16 +1,16 @@
 // Everything that exists only while this server is active. One instance serves one term.
 #pragma once
 
-#include "metadata/abort_flusher.h"
-#include "metadata/attribute_service.h"
-#include "metadata/commit_service.h"
-#include "metadata/control_service.h"
-#include "metadata/layout_service.h"
-#include "metadata/lock_service.h"
-#include "metadata/namespace_service.h"
+#include "metadata/layout/abort_flusher.h"
+#include "metadata/namespace/attribute_service.h"
+#include "metadata/layout/commit_service.h"
+#include "metadata/servers/control_service.h"
+#include "metadata/layout/layout_service.h"
+#include "metadata/layout/lock_service.h"
+#include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
 #include "metadata/status_service.h"
-#include "metadata/sync_read_service.h"
+#include "metadata/layout/sync_read_service.h"
 
 namespace leasefs::metadata {
 

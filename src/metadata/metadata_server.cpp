@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/active_service.h"
-#include "metadata/snapshot.h"
+#include "metadata/state/snapshot.h"
 #include "protocol/link.pb.h"
 #include "rpc/server.h"
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/path_resolution.h"
+#include "metadata/namespace/path_resolution.h"
 
 namespace leasefs::metadata {
 

@@ -1,9 +1,9 @@
 // The actions of operators: recall, evict, drain, rebalance and scrub.
 #pragma once
 
-#include "metadata/arbiter.h"
-#include "metadata/lease_service.h"
-#include "metadata/repair.h"
+#include "metadata/layout/conflict_queue.h"
+#include "metadata/layout/lease_service.h"
+#include "metadata/placement/repair.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::metadata {

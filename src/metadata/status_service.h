@@ -1,8 +1,8 @@
 // The methods that describe the cluster, and the gauges that do the same.
 #pragma once
 
-#include "metadata/lease_service.h"
-#include "metadata/rebalancer.h"
+#include "metadata/layout/lease_service.h"
+#include "metadata/placement/rebalancer.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::metadata {

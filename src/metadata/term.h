@@ -5,9 +5,9 @@
 
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
-#include "metadata/pending_changes.h"
-#include "metadata/server_ring.h"
-#include "metadata/state.h"
+#include "metadata/state/pending_changes.h"
+#include "metadata/placement/server_ring.h"
+#include "metadata/state/state.h"
 
 namespace leasefs::metadata {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <shared_mutex>
 
-#include "client/context.h"
+#include "client/session/context.h"
 #include "fuse/delegation_protocol.h"
 
 namespace leasefs::preload {

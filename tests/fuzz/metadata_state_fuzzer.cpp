@@ -1,7 +1,7 @@
 // Decodes arbitrary bytes as a metadata record and as a snapshot. A state that they build must
 // survive its own snapshot.
-#include "metadata/snapshot.h"
-#include "metadata/state.h"
+#include "metadata/state/snapshot.h"
+#include "metadata/state/state.h"
 
 namespace leasefs::metadata {
 namespace {

@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "common/checksum.h"
-#include "data/replica_store.h"
+#include "data/replica/replica_store.h"
 #include "simulation/disk.h"
 
 namespace leasefs::data {

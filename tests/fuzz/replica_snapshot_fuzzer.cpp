@@ -1,6 +1,6 @@
 // An index snapshot that decodes refers only to bytes inside the log, and survives a round trip.
 #include "common/checksum.h"
-#include "data/snapshot.h"
+#include "data/log/snapshot.h"
 
 namespace leasefs::data {
 namespace {

@@ -6,7 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "client/context.h"
+#include "client/session/context.h"
 
 namespace leasefs::testing {
 

@@ -4,7 +4,7 @@
 
 #include <prometheus/registry.h>
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "data/data_server.h"
 #include "metadata/metadata_server.h"
 #include "rpc/metadata_link.h"

@@ -1,7 +1,7 @@
 // Checks that namespace calls take effect exactly once, in a directory that one task owns.
 #pragma once
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "simulation/checkers/report.h"
 
 namespace leasefs::simulation {

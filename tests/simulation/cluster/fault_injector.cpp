@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "data/peer.pb.h"
+#include "data/copy/peer.pb.h"
 
 namespace leasefs::simulation {
 namespace {

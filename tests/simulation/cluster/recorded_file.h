@@ -2,7 +2,7 @@
 // LEASEFS_SIMULATION_LOG=debug prints each call with the ticks that violations refer to.
 #pragma once
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "simulation/checkers/file_history.h"
 
 namespace leasefs::simulation {

@@ -21,18 +21,18 @@ class Mutation:
 MUTATIONS = {
     # A data server admits tickets of an earlier epoch.
     "fence_check": Mutation(
-        [Edit("src/data/admission.cpp", "ticket.epoch() < epoch)", "false)")], "FENCE_CHECK"
+        [Edit("src/data/service/admission.cpp", "ticket.epoch() < epoch)", "false)")], "FENCE_CHECK"
     ),
     # A client adopts a layout state that a recall or a return has overtaken.
     "stale_grant_barrier": Mutation(
-        [Edit("src/client/layout.cpp", "if (version < barrier_)", "if (false)")], "BARRIER"
+        [Edit("src/client/session/layout.cpp", "if (version < barrier_)", "if (false)")], "BARRIER"
     ),
     # The commit of an expired client or a revoked layout is acknowledged.
     "commit_lease_check": Mutation(
         [
             Edit("src/metadata/sessions.cpp", "RETURN_IF_ERROR(check_caller(caller));", ""),
             Edit(
-                "src/metadata/commit_service.cpp",
+                "src/metadata/layout/commit_service.cpp",
                 "CO_RETURN_IF_ERROR(sessions_.check_caller(caller));",
                 "if (term_.state.find_layout(request.layout_id()) == nullptr) break;",
             ),
@@ -43,7 +43,7 @@ MUTATIONS = {
     "grace_period": Mutation(
         [
             Edit(
-                "src/metadata/lease_service.cpp",
+                "src/metadata/layout/lease_service.cpp",
                 ": term.get_ticket_horizon();",
                 ": term.get_time();",
             )
@@ -52,23 +52,23 @@ MUTATIONS = {
     ),
     # Clients stamp in a new term while other writers may still use the old term's clock.
     "grace_stamp_rule": Mutation(
-        [Edit("src/metadata/grace.h", "!unreclaimed_writer_counts_.contains(file_id)", "true")],
+        [Edit("src/metadata/layout/grace.h", "!unreclaimed_writer_counts_.contains(file_id)", "true")],
         "GRACE_STAMP",
     ),
     # A fence counts as complete before the data servers have acknowledged it.
     "fence_wait": Mutation(
-        [Edit("src/metadata/fences.h", "fence_id <= complete_id_", "true")], "FENCE_WAIT"
+        [Edit("src/metadata/layout/fences.h", "fence_id <= complete_id_", "true")], "FENCE_WAIT"
     ),
     # A commit counts acknowledgements from an earlier run of a data server.
     "commit_incarnation_check": Mutation(
-        [Edit("src/metadata/commit_service.cpp", "is_current ?", "true ?")]
+        [Edit("src/metadata/layout/commit_service.cpp", "is_current ?", "true ?")]
     ),
     # A write returns before every later stamp is known to outrank it.
     "write_ordering_wait": Mutation(
-        [Edit("src/client/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
+        [Edit("src/client/write/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
     ),
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(
-        [Edit("src/data/client_service.cpp", "< request.min_version()", "< 0")]
+        [Edit("src/data/service/client_service.cpp", "< request.min_version()", "< 0")]
     ),
 }

@@ -1,4 +1,4 @@
-#include "client_fixture.h"
+#include "unit/client/client_fixture.h"
 
 namespace leasefs::client {
 

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "client/session.h"
-#include "scripted_servers.h"
+#include "client/session/session.h"
+#include "unit/client/scripted_servers.h"
 
 namespace leasefs::client {
 

@@ -1,4 +1,4 @@
-#include "scripted_servers.h"
+#include "unit/client/scripted_servers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // One data server's admission, reads, writes, space and directory.
 #include "protocol/segments.h"
-#include "server_fixture.h"
+#include "unit/data/server_fixture.h"
 
 namespace leasefs::data {
 namespace {

@@ -1,4 +1,4 @@
-#include "fake_metadata_server.h"
+#include "unit/data/fake_metadata_server.h"
 
 #include "protocol/link.pb.h"
 

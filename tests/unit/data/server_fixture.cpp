@@ -1,4 +1,4 @@
-#include "server_fixture.h"
+#include "unit/data/server_fixture.h"
 
 #include "protocol/segments.h"
 

@@ -4,11 +4,11 @@
 #include <prometheus/registry.h>
 
 #include "data/data_server.h"
-#include "fake_metadata_server.h"
+#include "unit/data/fake_metadata_server.h"
 #include "protocol/admin.pb.h"
 #include "simulation/disk.h"
 #include "simulation/network.h"
-#include "test_data.h"
+#include "unit/data/test_data.h"
 
 namespace leasefs::data {
 

@@ -1,9 +1,9 @@
 // One replica's store on a simulated disk.
 #pragma once
 
-#include "data/replica_store.h"
+#include "data/replica/replica_store.h"
 #include "simulation/disk.h"
-#include "test_data.h"
+#include "unit/data/test_data.h"
 
 namespace leasefs::data {
 

@@ -7,7 +7,7 @@
 
 #include "cluster/cluster_directory.h"
 #include "cluster/key_directory.h"
-#include "etcd/store.h"
+#include "etcd/store/store.h"
 #include "journal/replayer.h"
 #include "system/process.h"
 

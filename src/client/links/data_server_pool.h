@@ -1,0 +1,67 @@
+// What the Sessions of one Runtime know about the data servers.
+#pragma once
+
+#include "client/links/data_server_link.h"
+#include "client/links/isolation_probe.h"
+#include "client/links/send_window.h"
+#include "protocol/layout.pb.h"
+#include "protocol/placement.h"
+
+namespace leasefs::client {
+
+class DataServerPool {
+ public:
+  // Of reads, and of batches. Each has tasks and timers, which outweigh the bytes of a tiny one.
+  static constexpr uint64_t kMaxRunningTransferCount = 4096;
+
+  DataServerPool(Runtime& runtime, rpc::Network& network)
+      : runtime_(runtime),
+        network_(network),
+        send_window_(runtime),
+        read_permits_(runtime, kMaxRunningTransferCount),
+        shipment_permits_(runtime, kMaxRunningTransferCount),
+        suspicions_{Condition(runtime)} {}
+
+  // The reference stays valid as long as the pool.
+  DataServerLink& get_link(ServerId server_id);
+  Task<> connect_to_servers();
+  SendWindow& get_send_window() { return send_window_; }
+  Semaphore& get_read_permits() { return read_permits_; }
+  Semaphore& get_shipment_permits() { return shipment_permits_; }
+  Suspicions& get_suspicions() { return suspicions_; }
+  IsolationProbe& get_isolation_probe() { return isolation_probe_; }
+
+  [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
+  void set_server_map(const pb::GetServers::Reply& server_map);
+  // Returns true if the caller should fetch the server map, which limits the rate of fetches.
+  bool claim_server_map_fetch();
+
+  // Decodes `message`, unless another handle already holds that epoch of the file.
+  Result<std::shared_ptr<const Placement>> share_placement(FileId file_id,
+                                                           const pb::Placement& message);
+
+  // Returns how long to wait for a READ of `byte_count` bytes before asking another replica too.
+  [[nodiscard]] Duration get_hedge_delay(uint64_t byte_count) const;
+  // Returns true if another replica may be asked that early. Successful reads earn the right, so
+  // that hedging cannot double the load on servers that are all slow.
+  bool claim_early_hedge();
+  void record_read_latency(uint64_t byte_count, Duration latency);
+
+ private:
+  Runtime& runtime_;
+  rpc::Network& network_;
+  SendWindow send_window_;
+  Semaphore read_permits_;
+  Semaphore shipment_permits_;
+  Suspicions suspicions_;
+  std::map<ServerId, DataServerLink> links_;
+  IsolationProbe isolation_probe_{runtime_, links_};
+  uint64_t server_map_version_ = 0;
+  std::optional<LocalTime> last_fetch_time_;
+  std::map<FileId, std::weak_ptr<const Placement>> placements_;
+  size_t prune_threshold_ = 64;
+  std::array<Duration, 2> mean_read_latencies_ = {2ms, 50ms};  // Of small and of large reads.
+  int hedge_debt_ = 0;                                         // In successful reads.
+};
+
+}  // namespace leasefs::client

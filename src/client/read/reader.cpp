@@ -1,0 +1,135 @@
+#include "client/read/reader.h"
+
+#include <cstring>
+
+#include "client/copy_limits.h"
+#include "client/read/replica_read.h"
+#include "common/checksum.h"
+
+namespace leasefs::client {
+namespace {
+
+size_t count_chunks(size_t byte_count) {
+  return round_up(byte_count, kChecksumChunkSize) / kChecksumChunkSize;
+}
+
+// Owns everything that verify_and_scatter() touches, apart from the destinations.
+struct ReceivedPayload {
+  rpc::Response<pb::Read> response;
+  std::vector<std::span<char>> destinations;
+  bool is_intact = false;
+
+  // Copies no byte that it has not verified.
+  void verify_and_scatter() {
+    const std::string_view bytes = response.payload.front().get_view();
+    const std::span checksums(response.reply.chunk_checksums().data(),
+                              response.reply.chunk_checksums_size());
+    auto destination = destinations.begin();
+    for (size_t offset = 0; offset < bytes.size(); offset += kCopyStepSize) {
+      std::string_view step = bytes.substr(offset, kCopyStepSize);
+      is_intact = verify_chunk_checksums(
+          step, checksums.subspan(offset / kChecksumChunkSize, count_chunks(step.size())));
+      if (!is_intact) return;
+      while (!step.empty() && destination != destinations.end()) {
+        const size_t length = step.copy(destination->data(), destination->size());
+        step.remove_prefix(length);
+        *destination = destination->subspan(length);
+        if (destination->empty()) ++destination;
+      }
+    }
+  }
+};
+
+// Returns false if `response` is not a valid reply to `read`.
+Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb::Read> response) {
+  if (response.payload.size() != 1 || response.payload.front().size() != read.byte_count ||
+      std::cmp_not_equal(response.reply.chunk_checksums_size(), count_chunks(read.byte_count)) ||
+      response.reply.version() < read.request.min_version()) {
+    co_return false;
+  }
+  auto payload =
+      std::make_shared<ReceivedPayload>(ReceivedPayload{std::move(response), read.destinations});
+  if (read.byte_count < kMinParallelBytes) {
+    payload->verify_and_scatter();
+  } else {
+    co_await run_in_parallel(runtime, [payload] { payload->verify_and_scatter(); });
+  }
+  if (read.destinations.empty()) read.payload = payload->response.payload.front();
+  co_return payload->is_intact;
+}
+
+Task<Status> read_stripe(Layout& layout, StripeRead& read) {
+  const uint32_t stripe = read.request.stripe();
+  CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
+  if (min_version == 0) {
+    if (read.destinations.empty()) {
+      read.payload = Buffer::allocate(read.byte_count);
+      std::memset(read.payload.data(), 0, read.byte_count);
+    }
+    for (const std::span<char> destination : read.destinations) std::ranges::fill(destination, 0);
+    co_return Status();
+  }
+  read.request.set_min_version(min_version);
+  CorruptionHistory corruption;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corruption));
+    const uint64_t version = reply.response.reply.version();
+    if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
+      layout.get_view().observe_version(stripe, version);
+      co_return Status();
+    }
+    corruption.server_ids.insert(reply.server_id);
+  }
+}
+
+// The concurrent READs of one call.
+struct ReadGroup {
+  Status status;
+  Condition finished;
+  TaskScope scope;
+};
+
+Task<> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*byte_permit*/,
+                Semaphore::Permit /*call_permit*/, ReadGroup& group) {
+  const Status status = co_await read_stripe(layout, read);
+  if (!status && group.status) {
+    group.status =
+        make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
+                   read.range.offset, read.range.end, layout.get_file_id(), status.error().message);
+  }
+  if (group.scope.get_task_count() == 1) group.finished.notify_all();
+}
+
+}  // namespace
+
+Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan) {
+  ReadGroup group{.finished = Condition(layout.get_runtime())};
+  for (StripeRead& read : plan.get_reads()) {
+    auto byte_permit = co_await window.acquire(read.byte_count);
+    auto call_permit = co_await layout.get_pool().get_read_permits().acquire();
+    if (!group.status) break;
+    group.scope.spawn(
+        run_read(layout, read, std::move(byte_permit), std::move(call_permit), group));
+  }
+  while (group.scope.get_task_count() > 0) co_await group.finished.wait();
+  co_return std::move(group.status);
+}
+
+Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,
+                                   std::span<const ReadPiece> pieces) {
+  while (true) {
+    const uint64_t epoch = layout.get_epoch();
+    const uint64_t file_size = layout.get_view().get_size();
+    ReadPlan plan(layout.get_placement()->get_striping(), file_size);
+    for (const ReadPiece& piece : pieces) {
+      plan.add_range(piece.offset, piece.destination.size(), piece.destination.data());
+    }
+    CO_RETURN_IF_ERROR(co_await execute_plan(layout, window, plan));
+    // A truncate changes the epoch, and may have removed bytes that were then read as a hole.
+    if (layout.get_epoch() == epoch || layout.get_view().get_size() == file_size) {
+      co_return plan.get_byte_count();
+    }
+  }
+}
+
+}  // namespace leasefs::client

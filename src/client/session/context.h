@@ -1,0 +1,65 @@
+// The real runtime, network and configuration that the clients of one process share.
+#pragma once
+
+#include <filesystem>
+
+#include "client/session/session.h"
+#include "common/real_runtime.h"
+#include "rpc/keys.h"
+
+namespace leasefs::client {
+
+// From a TOML file:
+//   metadata_servers = ["host:port", ...]
+//   key_file = "client.key"      # Relative to the configuration file.
+//   write_buffer = "128MiB"      # Optional, as are the following.
+//   operation_timeout = "120s"
+//   io_threads = 2
+struct ClientConfig {
+  SessionOptions session;  // With the process's credentials, and "host:pid" as the name.
+  rpc::Key key;
+  size_t io_thread_count = 2;
+};
+
+// An empty `path` selects the file that LEASEFS_CONFIG names.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+// Thread-safe. Release Sessions and Files with release(), and before the Context.
+class Context {
+ public:
+  explicit Context(ClientConfig config);
+  ~Context();
+
+  // With `share_connections`, the Session uses the Context's pool of data server connections.
+  Result<std::unique_ptr<Session>> connect_session(bool share_connections = true);
+
+  // Blocks the calling thread until `task` completes.
+  template <typename T>
+  T run_task(Task<T> task) {
+    return runtime_.run_task(std::move(task));
+  }
+  // Like run_task(file.write(pieces)), but spends the ordering wait on the calling thread, which
+  // saves the two wake-ups of a timer.
+  Status write_pieces(File& file, std::span<const WritePiece> pieces);
+  // Resets a smart pointer to an object of the runtime.
+  template <typename Pointer>
+  void release(Pointer& pointer) {
+    runtime_.run_locked([&] { pointer.reset(); });
+  }
+  // Like release(), but may return before `file` is destroyed.
+  void release_without_waiting(std::shared_ptr<File> file) {
+    runtime_.submit_callback([file = std::move(file)]() mutable { file.reset(); });
+  }
+
+  RealRuntime& get_runtime() { return runtime_; }
+  rpc::Network& get_network() { return *network_; }
+  [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+
+ private:
+  ClientConfig config_;
+  RealRuntime runtime_;
+  std::unique_ptr<rpc::Network> network_;
+  std::shared_ptr<DataServerPool> shared_pool_;
+};
+
+}  // namespace leasefs::client

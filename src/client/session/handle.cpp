@@ -1,0 +1,159 @@
+#include "client/session/handle.h"
+
+#include "client/read/reader.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr uint64_t kMinReadBudget = 4 * kMiB;
+constexpr uint64_t kMaxReadBudget = 32 * kMiB;
+
+// False for a hole or the end of the file, where no fence would tell an only writer that it has
+// been evicted and that others may have written.
+bool is_read_from_data_server(const Layout& layout, uint64_t offset) {
+  const uint32_t stripe = layout.get_placement()->get_striping().get_stripe(offset);
+  const FileView& view = layout.get_view();
+  return offset < view.get_size() && view.get_min_version(stripe).value_or(0) > 0;
+}
+
+}  // namespace
+
+uint64_t SharedFile::get_size() const {
+  return std::max({view.get_size(), view.get_unseen_end(), get_uncommitted_end()});
+}
+
+uint64_t SharedFile::get_uncommitted_end() const {
+  uint64_t end = 0;
+  for (Handle* handle : handles) {
+    end = std::max(end, handle->get_writer().get_uncommitted_range().end);
+  }
+  return end;
+}
+
+bool SharedFile::has_uncommitted_writes(ByteRange range) const {
+  return std::ranges::any_of(handles, [&](Handle* handle) {
+    return handle->get_writer().get_uncommitted_range().overlaps(range);
+  });
+}
+
+Task<> SharedFile::commit_writes(ByteRange range) const {
+  std::vector<std::shared_ptr<Handle>> writers;
+  for (Handle* handle : handles) {
+    if (handle->get_writer().get_uncommitted_range().overlaps(range)) {
+      writers.push_back(handle->shared_from_this());
+    }
+  }
+  for (const auto& handle : writers) std::ignore = co_await handle->get_writer().commit();
+}
+
+MemoryBudgets::MemoryBudgets(Runtime& runtime, uint64_t write_buffer_bytes, SendWindow& send_window)
+    : write_buffer(runtime, write_buffer_bytes, send_window),
+      read_window(runtime, std::clamp(write_buffer_bytes / 2, kMinReadBudget, kMaxReadBudget)),
+      read_ahead(runtime, std::min(write_buffer_bytes / 2, kMaxReadBudget)) {}
+
+Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
+    : file_(std::move(parameters.file)),
+      budgets_(parameters.budgets),
+      is_writable_(parameters.is_writable),
+      on_retired_(std::move(parameters.on_retired)),
+      open_time_(parameters.runtime.get_time()),
+      layout_(parameters.runtime, parameters.pool, std::move(parameters.lease), file_->view,
+              parameters.operation_timeout, file_id, layout_id),
+      writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_settled(); }),
+      read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
+  file_->handles.push_back(this);
+  layout_.set_change_callback([this] { handle_layout_change(); });
+  layout_.set_idle_predicate([this] { return writer_.get_uncommitted_range().is_empty(); });
+}
+
+Handle::~Handle() {
+  layout_.end({ErrorCode::kBadHandle, "the handle was released without close"});
+  retire();
+}
+
+void Handle::handle_layout_change() {
+  writer_.handle_layout_change();
+  retire_if_settled();
+}
+
+// Readers must keep waiting for a running commit: it may succeed although the layout has ended.
+void Handle::retire_if_settled() {
+  if (!layout_.get_status() && !writer_.is_commit_running()) retire();
+}
+
+void Handle::retire() {
+  if (std::erase(file_->handles, this) > 0) on_retired_(*this);
+}
+
+Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange range) {
+  // Writes beyond the range decide whether its tail is a hole or the end of the file.
+  const ByteRange dependency{range.offset,
+                             range.end > file_->view.get_size() ? kMaxFileSize : range.end};
+  if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
+  CO_RETURN_IF_ERROR(layout_.get_status());
+  if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  if (!is_writable_) {
+    if (pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize) {
+      co_return co_await read_ahead_.read(pieces.front());
+    }
+  } else if (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
+             !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset)) {
+    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+  }
+  co_return co_await read_pieces(layout_, budgets_.read_window, pieces);
+}
+
+Task<Status> Handle::sync() {
+  const bool sends_commit = writer_.has_unsealed_writes();
+  CO_RETURN_IF_ERROR(co_await writer_.commit());
+  if (sends_commit && file_->view.get_unseen_end() == 0) co_return Status();
+  co_return co_await layout_.refresh();
+}
+
+Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
+  const Writer::Pause pause(writer_);
+  CO_RETURN_IF_ERROR(co_await writer_.commit());
+  // A truncate removes only committed bytes.
+  if (!request.grow_only()) co_await file_->commit_writes({request.size(), kMaxFileSize});
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await layout_.call<pb::SetAttributes>(std::move(request)));
+  if (reply.attributes().change_count() > file_->view.get_change_count() ||
+      reply.attributes().size() != file_->get_size()) {
+    // The truncate has happened. If the layout has ended, the next one brings the new view.
+    if (Status status = co_await layout_.refresh(); !status) layout_.end(std::move(status.error()));
+  }
+  co_return Status();
+}
+
+Task<Status> Handle::return_range(ByteRange range) {
+  return release_rights({range, pb::IOMODE_NONE, false});
+}
+
+Task<> Handle::accept_recall(pb::LayoutRecall::Request recall) {
+  co_await layout_.raise_barrier({recall.term(), recall.seqid()});
+  recall_scope_.spawn(complete_recall(
+      {decode_range(recall.range()), recall.retained_iomode(), recall.recall_only_writer()}));
+}
+
+Task<> Handle::complete_recall(LayoutRelease release) {
+  co_await writer_.wait_for_appended_record();
+  // A failure ends the layout, which the next call on the handle reports.
+  std::ignore = co_await release_rights(release);
+}
+
+Task<Status> Handle::release_rights(LayoutRelease release) {
+  layout_.begin_release(release);
+  if (!release.range.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await writer_.commit(Writer::CommitMode::kUrgent));
+  }
+  co_await writer_.wait_for_last_stamp();
+  co_return co_await layout_.finish_release(release);
+}
+
+Task<> Handle::flush_range(ByteRange range) {
+  if (writer_.get_uncommitted_range().overlaps(range)) {
+    std::ignore = co_await writer_.commit(Writer::CommitMode::kUrgent);
+  }
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,88 @@
+// One layout together with its writer and reader.
+#pragma once
+
+#include "client/read/read_ahead.h"
+#include "client/write/writer.h"
+
+namespace leasefs::client {
+
+class Handle;
+
+// What the handles of one file in one Session share.
+struct SharedFile {
+  FileView view;
+  std::vector<Handle*> handles;  // Those that are not retired.
+  uint64_t lock_loss_count = 0;  // Increases when locks on the file end with their lease.
+
+  // The committed size, extended by the handles' uncommitted writes.
+  [[nodiscard]] uint64_t get_size() const;
+  // The end of the handles' uncommitted writes; 0 if there are none.
+  [[nodiscard]] uint64_t get_uncommitted_end() const;
+  [[nodiscard]] bool has_uncommitted_writes(ByteRange range) const;
+  // Commits each handle that has uncommitted writes in `range`. A failure stays with that handle.
+  Task<> commit_writes(ByteRange range) const;
+};
+
+// The limits on the memory of one Session.
+struct MemoryBudgets {
+  MemoryBudgets(Runtime& runtime, uint64_t write_buffer_bytes, SendWindow& send_window);
+
+  WriteBuffer write_buffer;
+  Semaphore read_window;
+  Semaphore read_ahead;
+};
+
+// Hold a reference during each call. A File replaces its Handle if the layout ends with no loss.
+class Handle : public std::enable_shared_from_this<Handle> {
+ public:
+  struct Parameters {
+    Runtime& runtime;
+    DataServerPool& pool;
+    MemoryBudgets& budgets;
+    std::shared_ptr<Lease> lease;
+    std::shared_ptr<SharedFile> file;
+    Duration operation_timeout;
+    bool is_writable;
+    OpenOptions options;
+    // Invoked once, when the layout has ended and the outcome of its commits is known.
+    std::function<void(Handle&)> on_retired;
+  };
+
+  Handle(Parameters parameters, FileId file_id, LayoutId layout_id);
+  ~Handle();
+
+  Layout& get_layout() { return layout_; }
+  Writer& get_writer() { return writer_; }
+  [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
+  [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
+
+  // `range` is the hull of `pieces`, and is not empty.
+  Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces, ByteRange range);
+  Task<Status> sync();
+  Task<Status> truncate(pb::SetAttributes::Request request);
+  Task<Status> return_range(ByteRange range);
+
+  // Returns once the recall may be acknowledged; the commit and the return follow.
+  Task<> accept_recall(pb::LayoutRecall::Request recall);
+  // Returns once the writes to `range` are committed or lost.
+  Task<> flush_range(ByteRange range);
+
+ private:
+  void handle_layout_change();
+  void retire_if_settled();
+  void retire();
+  Task<Status> release_rights(LayoutRelease release);
+  Task<> complete_recall(LayoutRelease release);
+
+  std::shared_ptr<SharedFile> file_;
+  MemoryBudgets& budgets_;
+  bool is_writable_;
+  std::function<void(Handle&)> on_retired_;
+  LocalTime open_time_;
+  Layout layout_;
+  Writer writer_;
+  ReadAhead read_ahead_;
+  TaskScope recall_scope_;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,123 @@
+#include "client/session/lease.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kConnectTimeout = 10s;
+constexpr Duration kServerMapTimeout = 5s;
+constexpr Duration kMinLeaseDuration = 10ms;
+// One failed data server changes every open file. If all clients fetched all their layouts at once,
+// renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.
+constexpr uint64_t kMaxIdleRefreshCount = 4;
+
+}  // namespace
+
+Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
+             const SessionOptions& options, rpc::Dispatcher& dispatcher, Callbacks callbacks)
+    : runtime_(runtime),
+      pool_(pool),
+      options_(options),
+      callbacks_(std::move(callbacks)),
+      verifier_(runtime.generate_random()),
+      link_(runtime, network,
+            {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this)}),
+      clock_(runtime, link_),
+      refresh_permits_(runtime, kMaxIdleRefreshCount) {}
+
+void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const {
+  if (!context.has_credentials()) *context.mutable_credentials() = options_.credentials;
+  context.set_request_id(request_id);
+  context.set_completed_below(*outstanding_ids_.begin());
+}
+
+Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
+  clock_.advance_term(term);
+  pb::Connect::Request request;
+  request.set_client_id(client_id_);
+  request.set_verifier(verifier_);
+  request.set_connection_number(++connection_count_);
+  request.set_name(options_.name);
+  const LocalTime request_time = runtime_.get_time();
+  auto response = co_await channel->call<pb::Connect>(request, kConnectTimeout);
+  if (has_error(response, ErrorCode::kExpired)) mark_expired();
+  if (!response) co_return tl::unexpected(std::move(response.error()));
+  if (response->reply.is_expired()) {
+    mark_expired();
+    co_return Status();
+  }
+  const bool is_new = client_id_ == 0;
+  client_id_ = response->reply.lease().client_id();
+  apply_state(*response->reply.mutable_lease(), request_time);
+  if (is_new) {
+    renewal_scope_.spawn(renew_periodically());
+  } else if (response->reply.lease().server_map_version() != pool_.get_server_map_version()) {
+    request_server_map();
+  }
+  co_return Status();
+}
+
+Task<> Lease::renew_periodically() {
+  LocalTime request_time = runtime_.get_time();
+  while (true) {
+    const Duration jitter(runtime_.generate_random() % (duration_.count() / 16));
+    // From the last request, because the lease also runs while its reply waits to be processed.
+    const Duration delay = request_time + duration_ / 4 - jitter - runtime_.get_time();
+    co_await sleep_for(runtime_, std::max(delay, 0ns), TimerPriority::kHigh);
+    if (is_expired_) co_return;
+    request_time = runtime_.get_time();
+    auto reply = co_await link_.call<pb::Renew>({}, kNoTimeout);
+    if (has_error(reply, ErrorCode::kExpired)) mark_expired();
+    if (!reply) continue;
+    apply_state(*reply->mutable_lease(), request_time);
+    if (reply->lease().server_map_version() != pool_.get_server_map_version()) request_server_map();
+  }
+}
+
+void Lease::apply_state(pb::Lease& state, LocalTime request_time) {
+  duration_ = std::max(Duration(state.duration_ns()), kMinLeaseDuration);
+  server_map_version_ = state.server_map_version();
+  if (!is_expired_) callbacks_.on_renewed(*this, state, request_time);
+}
+
+Task<Status> Lease::wait_until_connected(Duration timeout) {
+  const LocalTime deadline = runtime_.get_time() + timeout;
+  CO_RETURN_IF_ERROR(co_await link_.wait_until_established(timeout));
+  const uint64_t known_version = pool_.get_server_map_version();  // 0 before the first fetch.
+  if (known_version != 0 && known_version == server_map_version_) co_return Status();
+  co_return co_await fetch_server_map(deadline - runtime_.get_time());
+}
+
+Task<Status> Lease::fetch_server_map(Duration timeout) {
+  CO_ASSIGN_OR_RETURN(auto reply, co_await link_.call<pb::GetServers>({}, timeout));
+  pool_.set_server_map(reply);
+  co_return Status();
+}
+
+void Lease::request_server_map() {
+  if (server_map_scope_.get_task_count() == 0 && pool_.claim_server_map_fetch()) {
+    server_map_scope_.spawn(refresh_server_map());
+  }
+}
+
+Task<> Lease::refresh_server_map() {
+  // After a failure, the next renewal or unreachable data server requests it again.
+  std::ignore = co_await fetch_server_map(kServerMapTimeout);
+}
+
+Task<Status> Lease::disconnect() {
+  if (std::exchange(is_expired_, true)) co_return Status();
+  callbacks_.on_expired(*this);
+  auto reply = co_await call<pb::Disconnect>({});
+  if (reply || reply.error().code == ErrorCode::kExpired) co_return Status();
+  co_return tl::unexpected(std::move(reply.error()));
+}
+
+void Lease::mark_expired() {
+  if (std::exchange(is_expired_, true)) return;
+  spdlog::warn("the lease of client {} has expired, or the client was evicted", client_id_);
+  callbacks_.on_expired(*this);
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,86 @@
+// One client id at the metadata server: its connection, renewals and request ids.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <set>
+
+#include "client/links/data_server_pool.h"
+#include "client/session/session.h"
+#include "client/write/stamp_clock.h"
+
+namespace leasefs::client {
+
+// An expired Lease stays connected while it is referenced, so that outstanding requests learn
+// their outcome. Hold a reference during each call.
+class Lease {
+ public:
+  // Neither callback may destroy the Lease.
+  struct Callbacks {
+    // After each CONNECT and RENEW, with the time at which the request was sent.
+    std::function<void(const Lease&, pb::Lease& state, LocalTime request_time)> on_renewed;
+    std::function<void(const Lease&)> on_expired;
+  };
+
+  // Starts to connect. `dispatcher` serves the metadata server's callbacks.
+  Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
+        const SessionOptions& options, rpc::Dispatcher& dispatcher, Callbacks callbacks);
+
+  // 0 until the first CONNECT has succeeded.
+  [[nodiscard]] ClientId get_client_id() const { return client_id_; }
+  [[nodiscard]] bool is_expired() const { return is_expired_; }
+  [[nodiscard]] Duration get_duration() const { return duration_; }
+  StampClock& get_clock() { return clock_; }
+  // Limits the concurrent LAYOUTGET calls of idle layouts.
+  Semaphore& get_refresh_permits() { return refresh_permits_; }
+
+  // Fills in the request's context and sends it, with one request id, until it has an outcome.
+  template <typename M>
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
+    const uint64_t request_id = next_request_id_++;
+    outstanding_ids_.insert(request_id);
+    const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
+    if constexpr (requires { request.mutable_context(); }) {
+      fill_context(*request.mutable_context(), request_id);
+    }
+    auto reply = co_await link_.call<M>(std::move(request), options_.operation_timeout);
+    if (has_error(reply, ErrorCode::kExpired)) mark_expired();
+    co_return reply;
+  }
+
+  // Also fetches the server map, unless the pool has the current one.
+  Task<Status> wait_until_connected(Duration timeout);
+  // Fetches the server map in the background, unless the pool has just done so.
+  void request_server_map();
+  // Ends the lease, which then counts as expired.
+  Task<Status> disconnect();
+
+ private:
+  void fill_context(pb::RequestContext& context, uint64_t request_id) const;
+  Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
+  Task<> renew_periodically();
+  void apply_state(pb::Lease& state, LocalTime request_time);
+  Task<Status> fetch_server_map(Duration timeout);
+  Task<> refresh_server_map();
+  void mark_expired();
+
+  Runtime& runtime_;
+  DataServerPool& pool_;
+  const SessionOptions& options_;
+  Callbacks callbacks_;
+  ClientId client_id_ = 0;
+  uint64_t verifier_;
+  uint64_t connection_count_ = 0;
+  Duration duration_{};
+  uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
+  bool is_expired_ = false;
+  uint64_t next_request_id_ = 1;
+  std::set<uint64_t> outstanding_ids_;
+  rpc::MetadataLink link_;
+  StampClock clock_;
+  Semaphore refresh_permits_;
+  TaskScope server_map_scope_;
+  TaskScope renewal_scope_;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,260 @@
+#include "client/session/open_file.h"
+
+#include "client/session/locking.h"
+
+namespace leasefs::client {
+namespace {
+
+Result<ByteRange> get_hull(std::span<const WritePiece> pieces) {
+  ByteRange hull;
+  for (const WritePiece& piece : pieces) {
+    if (piece.bytes.empty()) continue;
+    if (piece.offset > kMaxFileSize || piece.bytes.size() > kMaxFileSize - piece.offset) {
+      return make_error(ErrorCode::kFileTooLarge, "writing {} bytes at offset {} exceeds {}",
+                        piece.bytes.size(), piece.offset, kMaxFileSize);
+    }
+    hull = hull.get_hull({piece.offset, piece.offset + piece.bytes.size()});
+  }
+  return hull;
+}
+
+ByteRange get_hull(std::span<const ReadPiece> pieces) {
+  ByteRange hull;
+  for (const ReadPiece& piece : pieces) {
+    if (piece.offset >= kMaxFileSize) continue;
+    hull = hull.get_hull(
+        kWholeFile.intersect({piece.offset, piece.offset + piece.destination.size()}));
+  }
+  return hull;
+}
+
+pb::Open::Request make_reopen_request(pb::Open::Request request, FileId file_id) {
+  request.clear_location();
+  request.mutable_location()->set_base_id(file_id);
+  request.clear_create();
+  request.clear_must_create();
+  request.clear_truncate();
+  return request;
+}
+
+class OpenFile final : public File {
+ public:
+  OpenFile(SessionState& session, pb::Open::Request request, OpenOptions options,
+           SessionState::OpenResult opened)
+      : session_(session),
+        reopen_request_(make_reopen_request(std::move(request), opened.attributes.file_id())),
+        options_(options),
+        attributes_(std::move(opened.attributes)),
+        handle_(std::move(opened.handle)),
+        file_(handle_->get_file()),
+        lock_loss_count_(file_->lock_loss_count),
+        reopen_mutex_(session.get_runtime(), 1) {}
+  ~OpenFile() override {
+    handle_->get_layout().end({ErrorCode::kBadHandle, "the handle was released without close"});
+  }
+
+  [[nodiscard]] FileId get_file_id() const override { return attributes_.file_id(); }
+  [[nodiscard]] uint64_t get_uncommitted_end() const override {
+    return handle_->get_writer().get_uncommitted_range().end;
+  }
+  [[nodiscard]] bool is_only_writer() const override {
+    return handle_->get_layout().is_only_writer();
+  }
+  [[nodiscard]] std::string get_ticket() const override {
+    return handle_->get_layout().get_ticket();
+  }
+  [[nodiscard]] pb::Attributes get_attributes() const override {
+    pb::Attributes attributes = attributes_;
+    attributes.set_size(file_->get_size());
+    attributes.set_change_count(file_->view.get_change_count());
+    return attributes;
+  }
+
+  Task<Status> write(std::span<const WritePiece> pieces, LocalTime* return_time) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
+    co_return co_await run_on_handle<Status>([&](Handle& handle) {
+      return range.is_empty() ? do_nothing()
+                              : handle.get_writer().write(pieces, range, return_time);
+    });
+  }
+
+  Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    co_return co_await run_on_handle<Result<uint64_t>>(
+        [&](Handle& handle) { return handle.get_writer().append(bytes, options); });
+  }
+
+  Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_READ));
+    const ByteRange range = get_hull(pieces);
+    if (range.is_empty()) co_return 0;
+    co_return co_await run_on_handle<Result<uint64_t>>(
+        [&](Handle& handle) { return handle.read(pieces, range); });
+  }
+
+  Task<Status> sync() override {
+    return run_on_handle<Status>([](Handle& handle) { return handle.sync(); });
+  }
+
+  Task<Status> flush() override {
+    CO_RETURN_IF_ERROR(check_open());
+    const std::shared_ptr<Handle> handle = handle_;
+    CO_RETURN_IF_ERROR(co_await handle->get_writer().commit());
+    co_return check_locks();
+  }
+
+  Task<Status> truncate(uint64_t size, bool grow_only) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    if (size > kMaxFileSize) {
+      co_return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", size, kMaxFileSize);
+    }
+    pb::SetAttributes::Request request;
+    *request.mutable_context() = reopen_request_.context();
+    request.mutable_location()->set_base_id(get_file_id());
+    request.set_size(size);
+    request.set_grow_only(grow_only);
+    co_return co_await run_on_handle<Status>(
+        [&](Handle& handle) { return handle.truncate(request); });
+  }
+
+  Task<Status> close() override {
+    CO_RETURN_IF_ERROR(check_open());
+    is_closed_ = true;
+    const auto permit = co_await reopen_mutex_.acquire();
+    if (reopen_request_.write()) {
+      CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit(Writer::CommitMode::kClose));
+    } else {
+      // The Session closes the layout in the background. Its journal record changes no result.
+      handle_->get_layout().end({ErrorCode::kBadHandle, "the handle is closed"});
+    }
+    co_return check_locks();
+  }
+
+  Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
+    range = range.intersect(kWholeFile);
+    if (range.is_empty() || iomode < pb::IOMODE_READ || iomode > pb::IOMODE_EXCLUSIVE) {
+      co_return make_error(ErrorCode::kInvalidArgument, "invalid iomode {} or range {} to {}",
+                           +iomode, range.offset, range.end);
+    }
+    if (iomode != pb::IOMODE_READ) CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    co_return co_await run_on_handle<Status>(
+        [&](Handle& handle) { return handle.get_layout().acquire_segment(range, range, iomode); });
+  }
+
+  Task<Status> return_layout(ByteRange range) override {
+    return run_on_handle<Status>(
+        [range](Handle& handle) { return handle.return_range(range.intersect(kWholeFile)); });
+  }
+
+  Task<Status> set_lock(pb::FileLock lock, bool wait,
+                        std::function<bool()> is_interrupted) override {
+    pb::SetLock::Request request = make_lock_request<pb::SetLock>(std::move(lock));
+    if (request.lock().type() == pb::LOCK_TYPE_UNLOCKED) {
+      if (!session_.get_locks().has_locks(get_file_id(), request.lock())) co_return check_locks();
+      const std::shared_ptr<Handle> handle = handle_;
+      const Status committed = co_await handle->get_writer().commit();
+      CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));
+      co_return committed ? check_locks() : committed;
+    }
+    request.set_wait(wait);
+    co_return co_await run_on_handle<Status>(
+        [&](Handle& handle) { return acquire_lock(session_, handle, request, is_interrupted); });
+  }
+
+  Task<Result<std::optional<pb::FileLock>>> test_lock(pb::FileLock lock) override {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await session_.call<pb::TestLock>(
+                                        make_lock_request<pb::TestLock>(std::move(lock))));
+    if (!reply.has_conflict()) co_return std::nullopt;
+    co_return std::move(*reply.mutable_conflict());
+  }
+
+  // Replaces the handle if its layout has ended. Fails for good if that has lost writes.
+  Task<Status> reopen_handle() {
+    const auto permit = co_await reopen_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_open());
+    if (handle_->get_layout().get_status()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit());
+    CO_RETURN_IF_ERROR(check_locks());
+    auto opened = co_await session_.open_handle(reopen_request_, options_);
+    if (!opened) {
+      const Error& error = opened.error();
+      co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
+                           "cannot reopen file {}: {}", get_file_id(), error.message);
+    }
+    handle_ = std::move(opened->handle);
+    co_return Status();
+  }
+
+ private:
+  static Task<Status> do_nothing() { co_return Status(); }
+
+  template <typename M>
+  [[nodiscard]] typename M::Request make_lock_request(pb::FileLock lock) const {
+    typename M::Request request;
+    *request.mutable_context() = reopen_request_.context();
+    request.set_file_id(get_file_id());
+    *request.mutable_lock() = std::move(lock);
+    return request;
+  }
+
+  [[nodiscard]] Status check_open() const {
+    if (!is_closed_) return {};
+    return make_error(ErrorCode::kBadHandle, "the handle of file {} is closed", get_file_id());
+  }
+
+  [[nodiscard]] Status check_access(pb::Iomode iomode) const {
+    const bool is_read = iomode == pb::IOMODE_READ;
+    if (is_read ? reopen_request_.read() : reopen_request_.write()) return {};
+    return make_error(ErrorCode::kBadHandle, "file {} is not open for {}", get_file_id(),
+                      is_read ? "reading" : "writing");
+  }
+
+  [[nodiscard]] Status check_locks() const {
+    if (file_->lock_loss_count == lock_loss_count_) return {};
+    return make_error(ErrorCode::kDataLost, "locks on file {} ended with the client's lease",
+                      get_file_id());
+  }
+
+  // Runs `operation`, and again on a new layout if it failed because its layout had ended.
+  template <typename Outcome, typename Operation>
+  Task<Outcome> run_on_handle(Operation operation) {
+    while (true) {
+      if (!handle_->get_layout().get_status()) CO_RETURN_IF_ERROR(co_await reopen_handle());
+      CO_RETURN_IF_ERROR(check_open());
+      CO_RETURN_IF_ERROR(check_locks());
+      const std::shared_ptr<Handle> handle = handle_;
+      Outcome outcome = co_await operation(*handle);
+      if (outcome || handle->get_layout().get_status() || !Layout::is_revocation(outcome.error())) {
+        co_return outcome;
+      }
+    }
+  }
+
+  SessionState& session_;
+  pb::Open::Request reopen_request_;
+  OpenOptions options_;
+  pb::Attributes attributes_;
+  std::shared_ptr<Handle> handle_;
+  std::shared_ptr<SharedFile> file_;
+  uint64_t lock_loss_count_;  // Of file_, at open.
+  bool is_closed_ = false;
+  Semaphore reopen_mutex_;
+};
+
+}  // namespace
+
+Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::Request request,
+                                              OpenOptions options) {
+  if (request.iomode() == pb::IOMODE_NONE) {
+    request.set_iomode(request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ);
+  }
+  CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
+  const bool has_layout_ended = !opened.handle->get_layout().get_status();
+  auto file = std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
+  // The OPEN has taken effect, so it succeeds. Each later call tries again and reports a failure.
+  if (has_layout_ended) std::ignore = co_await file->reopen_handle();
+  co_return file;
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,144 @@
+#include "client/session/session.h"
+
+#include "client/session/open_file.h"
+
+namespace leasefs::client {
+namespace {
+
+class ConnectedSession final : public Session {
+ public:
+  ConnectedSession(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
+                   SessionOptions options)
+      : state_(runtime, network, std::move(pool), std::move(options)) {}
+
+  Task<Status> wait_until_connected(Duration timeout) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, state_.get_lease());
+    co_return co_await lease->wait_until_connected(timeout);
+  }
+
+  [[nodiscard]] ClientId get_client_id() const override { return state_.get_client_id(); }
+  [[nodiscard]] Duration get_lease_duration() const override { return state_.get_lease_duration(); }
+  Task<Status> disconnect() override { return state_.disconnect(); }
+  Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
+
+  Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
+                                           OpenOptions options) override {
+    if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
+    co_return co_await open_file(state_, std::move(request), options);
+  }
+
+  Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
+    return call_for_attributes<pb::Stat>(std::move(request));
+  }
+  Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) override {
+    return state_.call<pb::MakeNode>(std::move(request));
+  }
+  Task<Result<pb::Link::Reply>> call(pb::Link::Request request) override {
+    return call_for_attributes<pb::Link>(std::move(request));
+  }
+  Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) override {
+    return state_.call<pb::Remove>(std::move(request));
+  }
+  Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) override {
+    return state_.call<pb::Rename>(std::move(request));
+  }
+  Task<Result<pb::GetExtendedAttributes::Reply>> call(
+      pb::GetExtendedAttributes::Request request) override {
+    return state_.call<pb::GetExtendedAttributes>(std::move(request));
+  }
+  Task<Result<pb::SetExtendedAttribute::Reply>> call(
+      pb::SetExtendedAttribute::Request request) override {
+    return state_.call<pb::SetExtendedAttribute>(std::move(request));
+  }
+  Task<Result<pb::StatFileSystem::Reply>> call(pb::StatFileSystem::Request request) override {
+    return state_.call<pb::StatFileSystem>(std::move(request));
+  }
+
+  Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) override {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::ReadDirectory>(std::move(request)));
+    for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
+      include_own_writes(*entry.mutable_attributes());
+    }
+    co_return reply;
+  }
+
+  Task<Result<pb::SetAttributes::Reply>> call(pb::SetAttributes::Request request) override {
+    const bool changes_size = request.has_size();
+    if (changes_size) {
+      co_await commit_before_truncate(request);
+    } else if (request.location().path().empty()) {
+      co_await commit_writes(request.location().base_id());
+    }
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::SetAttributes>(std::move(request)));
+    if (changes_size) co_await refresh_view(reply.attributes().file_id());
+    include_own_writes(*reply.mutable_attributes());
+    co_return reply;
+  }
+
+ private:
+  template <typename M>
+  Task<Result<typename M::Reply>> call_for_attributes(typename M::Request request) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));
+    include_own_writes(*reply.mutable_attributes());
+    co_return reply;
+  }
+
+  Task<> commit_writes(FileId file_id) {
+    if (const auto file = state_.find_file(file_id)) co_await file->commit_writes(kWholeFile);
+  }
+
+  // A truncate removes only committed bytes.
+  template <typename Request>
+  Task<> commit_before_truncate(const Request& request) {
+    if (request.location().path().empty()) {
+      co_await commit_writes(request.location().base_id());
+    } else if (state_.has_uncommitted_writes()) {
+      pb::Stat::Request lookup;
+      *lookup.mutable_context() = request.context();
+      *lookup.mutable_location() = request.location();
+      const auto reply = co_await state_.call<pb::Stat>(std::move(lookup));
+      if (reply) co_await commit_writes(reply->attributes().file_id());
+    }
+  }
+
+  void include_own_writes(pb::Attributes& attributes) const {
+    const auto file = state_.find_file(attributes.file_id());
+    if (!file) return;
+    // A commit may have overtaken the reply.
+    if (file->view.get_change_count() > attributes.change_count()) {
+      attributes.set_size(file->view.get_size());
+    }
+    attributes.set_size(std::max(attributes.size(), file->get_uncommitted_end()));
+  }
+
+  Task<> refresh_view(FileId file_id) {
+    const auto file = state_.find_file(file_id);
+    if (!file) co_return;
+    const auto found = std::ranges::find_if(file->handles, [](Handle* handle) {
+      return handle->get_layout().get_status().has_value();
+    });
+    if (found == file->handles.end()) co_return;
+    const std::shared_ptr<Handle> handle = (*found)->shared_from_this();
+    // If the layout has ended, the handle gets the view when it reopens.
+    std::ignore = co_await handle->get_layout().refresh();
+  }
+
+  SessionState state_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Session>>> Session::connect(Runtime& runtime, rpc::Network& network,
+                                                        std::shared_ptr<DataServerPool> pool,
+                                                        SessionOptions options, Duration timeout) {
+  if (options.metadata_addresses.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "metadata_addresses is empty");
+  }
+  if (!pool) pool = create_data_server_pool(runtime, network);
+  auto session =
+      std::make_unique<ConnectedSession>(runtime, network, std::move(pool), std::move(options));
+  CO_RETURN_IF_ERROR(co_await session->wait_until_connected(timeout));
+  co_return std::move(session);
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,236 @@
+#include "client/session/session_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/open_request.h"
+
+namespace leasefs::client {
+namespace {
+
+// How long a callback waits for the reply to an OPEN that it may have overtaken.
+constexpr Duration kOvertakenOpenTimeout = 50ms;
+
+}  // namespace
+
+SessionState::SessionState(Runtime& runtime, rpc::Network& network,
+                           std::shared_ptr<DataServerPool> pool, SessionOptions options)
+    : runtime_(runtime),
+      network_(network),
+      pool_(std::move(pool)),
+      options_(std::move(options)),
+      budgets_(runtime, options_.write_buffer_bytes, pool_->get_send_window()),
+      open_finished_(runtime),
+      dispatcher_(std::in_place) {
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
+  lease_ = create_lease();
+}
+
+SessionState::~SessionState() {
+  dispatcher_.reset();  // Its tasks may hold the last references to handles, which use the rest.
+}
+
+std::shared_ptr<Lease> SessionState::create_lease() {
+  return std::make_shared<Lease>(
+      runtime_, network_, *pool_, options_, *dispatcher_,
+      Lease::Callbacks{std::bind_front(&SessionState::apply_renewal, this),
+                       std::bind_front(&SessionState::handle_expiry, this)});
+}
+
+Result<std::shared_ptr<Lease>> SessionState::get_lease() {
+  if (is_disconnected_) return make_error(ErrorCode::kBadHandle, "the client is disconnected");
+  if (lease_->is_expired()) lease_ = create_lease();
+  return lease_;
+}
+
+Task<Status> SessionState::disconnect() {
+  is_disconnected_ = true;
+  co_return co_await lease_->disconnect();
+}
+
+void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time) {
+  if (&lease != lease_.get()) return;
+  lease_duration_ = Duration(state.duration_ns());
+  std::set<LayoutId> listed_layouts;
+  for (pb::Layout& layout : *state.mutable_layouts()) {
+    const LayoutId layout_id = layout.layout_id();
+    listed_layouts.insert(layout_id);
+    if (const auto handle = find_handle(layout_id)) {
+      handle->get_layout().apply_state(layout);
+    } else if (!discarding_layouts_.contains(layout_id)) {
+      // The first listing may predate a close. A second means that an OPEN or a close timed out.
+      const bool is_repeated = unknown_layouts_.contains(layout_id);
+      if (!may_be_opening(layout_id) && is_repeated) {
+        scope_.spawn(discard_layout(lease_, layout_id, true));
+      }
+    }
+  }
+  std::erase_if(unknown_layouts_,
+                [&](const auto& entry) { return !listed_layouts.contains(entry.first); });
+  std::vector<std::shared_ptr<Handle>> missing_handles;
+  for (const auto& [layout_id, handle] : handles_) {
+    if (!listed_layouts.contains(layout_id) && handle->get_open_time() < request_time) {
+      missing_handles.push_back(handle->shared_from_this());
+    }
+  }
+  for (const auto& handle : missing_handles) handle->get_layout().request_refresh();
+}
+
+// For a layout without a handle: true while an OPEN that began before its first mention is running.
+bool SessionState::may_be_opening(LayoutId layout_id) {
+  return has_open_below(unknown_layouts_.try_emplace(layout_id, next_open_number_).first->second);
+}
+
+bool SessionState::has_open_below(uint64_t open_number) const {
+  return !outstanding_opens_.empty() && *outstanding_opens_.begin() < open_number;
+}
+
+void SessionState::handle_expiry(const Lease& lease) {
+  for (const FileId file_id : locks_.clear_locks()) {
+    if (const auto file = find_file(file_id)) ++file->lock_loss_count;
+  }
+  const Error cause{ErrorCode::kExpired,
+                    fmt::format("the lease of client {} has ended", lease.get_client_id())};
+  for (const auto& [layout_id, handle] : std::map(handles_)) handle->get_layout().end(cause);
+}
+
+Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Request request,
+                                                                 OpenOptions options) {
+  const uint64_t close_count = close_count_;
+  const uint64_t open_number = next_open_number_++;
+  outstanding_opens_.insert(open_number);
+  const absl::Cleanup on_exit = [&] {
+    outstanding_opens_.erase(open_number);
+    while (!retained_files_.empty() && !has_open_below(retained_files_.front().first)) {
+      retained_files_.pop_front();
+    }
+    open_finished_.notify_all();
+  };
+  std::shared_ptr<Lease> lease;
+  Result<pb::Open::Reply> reply;
+  do {
+    CO_ASSIGN_OR_RETURN(lease, get_lease());
+    reply = co_await lease->call<pb::Open>(request);
+  } while (has_error(reply, ErrorCode::kExpired) ||
+           (has_error(reply, ErrorCode::kBadStateid) && is_repeatable(request)));
+  if (!reply) co_return tl::unexpected(std::move(reply.error()));
+
+  const FileId file_id = reply->attributes().file_id();
+  const bool has_ended = !reply->has_layout() && !is_repeatable(request);
+  const LayoutId layout_id = reply->layout().layout_id();
+  if (!has_ended && (handles_.contains(layout_id) || !reply->layout().has_view())) {
+    co_return make_error(ErrorCode::kIo, "malformed layout {} in the reply to OPEN", layout_id);
+  }
+  auto handle = std::make_shared<Handle>(
+      Handle::Parameters{runtime_, *pool_, budgets_, lease, share_file(file_id),
+                         options_.operation_timeout, request.write(), options,
+                         std::bind_front(&SessionState::retire_handle, this)},
+      file_id, layout_id);
+  Layout& layout = handle->get_layout();
+  if (!has_ended) {
+    handles_.emplace(layout_id, handle.get());
+    layout.get_view().clear_unseen(close_count);
+    layout.apply_state(*reply->mutable_layout());
+    CO_RETURN_IF_ERROR(layout.get_status());
+  }
+  // The OPEN has taken effect, so it is not repeated; the File reopens by id.
+  if (has_ended || lease->is_expired()) {
+    layout.end({ErrorCode::kExpired, "the layout ended during OPEN"});
+  }
+  co_return OpenResult{std::move(handle), std::move(*reply->mutable_attributes())};
+}
+
+std::shared_ptr<SharedFile> SessionState::find_file(FileId file_id) const {
+  const auto found = files_.find(file_id);
+  return found == files_.end() ? nullptr : found->second.lock();
+}
+
+bool SessionState::has_uncommitted_writes() const {
+  return std::ranges::any_of(handles_, [](const auto& entry) {
+    return !entry.second->get_writer().get_uncommitted_range().is_empty();
+  });
+}
+
+std::shared_ptr<SharedFile> SessionState::share_file(FileId file_id) {
+  if (auto file = find_file(file_id)) return file;
+  std::shared_ptr<SharedFile> file(new SharedFile{FileView(close_count_)},
+                                   [this, file_id](SharedFile* unused_file) {
+                                     files_.erase(file_id);
+                                     delete unused_file;
+                                   });
+  files_[file_id] = file;
+  return file;
+}
+
+void SessionState::retire_handle(Handle& handle) {
+  const Layout& layout = handle.get_layout();
+  handles_.erase(layout.get_id());
+  if (!outstanding_opens_.empty())
+    retained_files_.emplace_back(next_open_number_, handle.get_file());
+  const Error& cause = layout.get_status().error();
+  if (Layout::is_revocation(cause)) return;
+  const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
+  if (has_lost_writes) {
+    spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
+  }
+  scope_.spawn(discard_layout(layout.get_lease(), layout.get_id(), has_lost_writes));
+}
+
+Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id,
+                                    bool has_lost_writes) {
+  discarding_layouts_.insert(layout_id);
+  co_await sleep_for(runtime_, 0s);  // A Session that is destroyed with its Files sends nothing.
+  pb::LayoutCommit::Request request;
+  request.set_layout_id(layout_id);
+  request.set_close(true);
+  request.set_abort(has_lost_writes);
+  // After a failure, renewals keep listing the layout and it is discarded again.
+  std::ignore = co_await lease->call<pb::LayoutCommit>(std::move(request));
+  discarding_layouts_.erase(layout_id);
+}
+
+std::shared_ptr<Handle> SessionState::find_handle(LayoutId layout_id) const {
+  const auto found = handles_.find(layout_id);
+  return found == handles_.end() ? nullptr : found->second->shared_from_this();
+}
+
+Task<std::shared_ptr<Handle>> SessionState::wait_for_handle(LayoutId layout_id) {
+  const LocalTime deadline = runtime_.get_time() + kOvertakenOpenTimeout;
+  while (!handles_.contains(layout_id) && may_be_opening(layout_id) &&
+         runtime_.get_time() < deadline) {
+    co_await open_finished_.wait(deadline - runtime_.get_time());
+  }
+  co_return find_handle(layout_id);
+}
+
+Task<Result<rpc::Response<pb::LayoutRecall>>> SessionState::serve_recall(
+    rpc::Call<pb::LayoutRecall> call) {
+  const LayoutId layout_id = call.request.layout_id();
+  if (const auto handle = co_await wait_for_handle(layout_id)) {
+    co_await handle->accept_recall(std::move(call.request));
+    co_return pb::LayoutRecall::Reply();
+  }
+  if (may_be_opening(layout_id) || discarding_layouts_.contains(layout_id)) {
+    co_return make_error(ErrorCode::kRetryLater, "layout {} may be opening or closing", layout_id);
+  }
+  co_return make_error(ErrorCode::kNoMatchingLayout, "layout {} is unknown", layout_id);
+}
+
+Task<Result<rpc::Response<pb::LayoutChanged>>> SessionState::serve_change(
+    rpc::Call<pb::LayoutChanged> call) {
+  if (const auto handle = co_await wait_for_handle(call.request.layout_id())) {
+    handle->get_layout().request_refresh(call.request.epoch());
+  }
+  co_return pb::LayoutChanged::Reply();
+}
+
+Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
+    rpc::Call<pb::LayoutFlush> call) {
+  if (const auto handle = find_handle(call.request.layout_id())) {
+    co_await handle->flush_range(decode_range(call.request.range()));
+  }
+  co_return pb::LayoutFlush::Reply();
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,85 @@
+// The lease, handles and locks of one Session, and the metadata server's callbacks on them.
+#pragma once
+
+#include "client/session/handle.h"
+#include "client/session/held_locks.h"
+
+namespace leasefs::client {
+
+class SessionState {
+ public:
+  struct OpenResult {
+    std::shared_ptr<Handle> handle;
+    pb::Attributes attributes;
+  };
+
+  SessionState(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
+               SessionOptions options);
+  ~SessionState();
+
+  Runtime& get_runtime() { return runtime_; }
+  DataServerPool& get_pool() { return *pool_; }
+  LockTable& get_locks() { return locks_; }
+  [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
+  [[nodiscard]] Duration get_lease_duration() const { return lease_duration_; }
+  // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
+  Result<std::shared_ptr<Lease>> get_lease();
+  Task<Status> disconnect();
+
+  // Sends a request that depends on no earlier state, under a new lease if necessary.
+  template <typename M>
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, get_lease());
+      auto reply = co_await lease->call<M>(request);
+      if (!has_error(reply, ErrorCode::kExpired)) co_return reply;
+    }
+  }
+
+  // The handle's layout may have ended since the request took effect.
+  Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
+  // Null if the Session does not have the file open.
+  [[nodiscard]] std::shared_ptr<SharedFile> find_file(FileId file_id) const;
+  [[nodiscard]] bool has_uncommitted_writes() const;
+
+ private:
+  std::shared_ptr<Lease> create_lease();
+  void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
+  [[nodiscard]] bool has_open_below(uint64_t open_number) const;
+  bool may_be_opening(LayoutId layout_id);
+  void handle_expiry(const Lease& lease);
+  std::shared_ptr<SharedFile> share_file(FileId file_id);
+  void retire_handle(Handle& handle);
+  Task<> discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id, bool has_lost_writes);
+
+  [[nodiscard]] std::shared_ptr<Handle> find_handle(LayoutId layout_id) const;
+  Task<std::shared_ptr<Handle>> wait_for_handle(LayoutId layout_id);
+  Task<Result<rpc::Response<pb::LayoutRecall>>> serve_recall(rpc::Call<pb::LayoutRecall> call);
+  Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
+  Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
+
+  Runtime& runtime_;
+  rpc::Network& network_;
+  std::shared_ptr<DataServerPool> pool_;
+  SessionOptions options_;
+  MemoryBudgets budgets_;
+  LockTable locks_;
+  uint64_t close_count_ = 0;  // See FileView.
+  std::map<FileId, std::weak_ptr<SharedFile>> files_;
+  std::map<LayoutId, Handle*> handles_;  // Those that are not retired.
+  std::set<LayoutId> discarding_layouts_;
+  // Layouts that the server mentioned while they had no handle, with next_open_number_ at the time.
+  std::map<LayoutId, uint64_t> unknown_layouts_;
+  uint64_t next_open_number_ = 0;
+  std::set<uint64_t> outstanding_opens_;
+  // Views that may be newer than the reply to an OPEN below the given number.
+  std::deque<std::pair<uint64_t, std::shared_ptr<SharedFile>>> retained_files_;
+  Condition open_finished_;
+  bool is_disconnected_ = false;
+  Duration lease_duration_{};  // Of the last lease that was granted.
+  std::shared_ptr<Lease> lease_;
+  TaskScope scope_;
+  std::optional<rpc::Dispatcher> dispatcher_;
+};
+
+}  // namespace leasefs::client

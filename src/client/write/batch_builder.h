@@ -1,0 +1,62 @@
+// Packs writes to one stripe into the payload and descriptor of a batch.
+#pragma once
+
+#include "client/copy_limits.h"
+#include "client/write/write_buffer.h"
+#include "common/buffer.h"
+#include "protocol/batch.h"
+
+namespace leasefs::client {
+
+// A batch is sealed once it has this much payload, and no extent is longer.
+inline constexpr size_t kBatchSize = kMiB;
+
+// Fills space that a batch has reserved. Distinct copies may run on different threads.
+struct PayloadCopy {
+  std::string_view source;
+  char* destination = nullptr;
+  size_t head_size = 0;           // Bytes before the first checksum chunk boundary.
+  uint32_t* checksums = nullptr;  // Receives those of the whole chunks that follow.
+
+  void copy_and_checksum() const;
+};
+using PayloadCopies = absl::InlinedVector<PayloadCopy, 4>;
+
+// The payload grows in blocks of geometrically increasing size, which are never moved. While it is
+// much smaller than a block, it is kept in a string instead.
+class BatchBuilder {
+ public:
+  // `seal` is invoked when `buffer` wants the batch to be sent.
+  BatchBuilder(WriteBuffer& buffer, Callback seal) : reservation_(buffer, std::move(seal)) {}
+
+  [[nodiscard]] size_t get_size() const { return size_; }
+  [[nodiscard]] bool is_full() const;
+
+  // Reserves space for `bytes`, and adds to `copies` what must run before the batch is encoded.
+  // The previous extent is extended, and takes `stamp`, if it ends at `offset` and its own stamp
+  // is in [merge_floor, stamp].
+  void add_extent(uint64_t offset, std::string_view bytes, ClusterTime stamp,
+                  ClusterTime merge_floor, PayloadCopies& copies);
+  void mark_sealed() { reservation_.mark_sealed(); }
+
+  // Returns the descriptor, after computing the checksums that no copy has covered.
+  Task<pb::Batch> encode_descriptor(Runtime& runtime, BatchId id);
+  [[nodiscard]] BufferList get_payload() const;
+
+ private:
+  struct Block {
+    Buffer data;
+    std::vector<uint32_t> checksums;  // One per chunk of the capacity; 0 if not computed yet.
+  };
+
+  void append_to_small_payload(std::string_view bytes);
+  void add_block(size_t min_size);
+
+  WriteBuffer::Reservation reservation_;
+  std::shared_ptr<std::string> small_payload_;  // Null once there is a block.
+  std::vector<Block> blocks_;
+  std::vector<Extent> extents_;
+  size_t size_ = 0;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,181 @@
+#include "client/write/batch_sender.h"
+
+namespace leasefs::client {
+
+// One batch on its way to one server. Destroying it abandons the call.
+struct BatchSender::Delivery {
+  ServerId server_id = 0;
+  std::string ticket;                   // Of the latest transmission.
+  uint64_t epoch = 0;                   // Of that ticket.
+  std::optional<uint64_t> incarnation;  // Set once acknowledged.
+  TaskScope scope;
+};
+
+struct BatchSender::Shipment {
+  PendingBatch& batch;
+  uint64_t group = 0;
+  pb::Write::Request request;
+  std::list<Delivery> deliveries;
+};
+
+namespace {
+
+void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch) {
+  if (receipt.batch_count == 0 || receipt.incarnation != incarnation) {
+    receipt = {incarnation, epoch, 0};
+  }
+  receipt.epoch = std::min(receipt.epoch, epoch);
+  ++receipt.batch_count;
+}
+
+// The small batches of one stripe leave together, whichever handles they belong to, so that they
+// share system calls and a disk sync. See journal/small-batches.md.
+uint64_t select_send_group(FileId file_id, uint32_t stripe, const PendingBatch& batch) {
+  constexpr size_t kMaxGroupedBatchSize = 128 * kKiB;
+  return batch.builder.get_size() <= kMaxGroupedBatchSize ? file_id * kMaxStripeCount + stripe : 0;
+}
+
+}  // namespace
+
+Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
+                                 std::string ticket, Backoff& backoff) {
+  if (error.code == ErrorCode::kNoSpace) {
+    Status status = co_await layout.report_server(server_id, ServerFault::kFull);
+    if (has_error(status, ErrorCode::kNoSpace)) co_return status;
+  } else if (error.code == ErrorCode::kIo ||
+             layout.get_pool().get_link(server_id).is_unreachable()) {
+    layout.report_failed_server(server_id, ServerFault::kFailed);
+  }
+  co_return co_await layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
+}
+
+void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transaction,
+                                     uint32_t stripe) {
+  StripeWrites& writes = transaction->stripes.at(stripe);
+  if (!writes.partial_batch) return;
+  writes.partial_batch->builder.mark_sealed();
+  ++transaction->unacknowledged_count;
+  if (!std::exchange(is_reporting_, true)) scope_.spawn(report_suspected_servers());
+  scope_.spawn(
+      ship_batch(transaction, stripe, writes.sealed_count++, std::move(writes.partial_batch)));
+}
+
+Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
+  while (layout_.get_status() && transaction.unacknowledged_count > 0) co_await drained_.wait();
+  co_return layout_.get_status();
+}
+
+void BatchSender::handle_layout_change() {
+  for (PendingBatch* batch : batches_) batch->changed.notify_all();
+  drained_.notify_all();
+}
+
+Task<> BatchSender::report_suspected_servers() {
+  Suspicions& suspicions = layout_.get_pool().get_suspicions();
+  while (layout_.get_status()) {
+    co_await suspicions.raised.wait();
+    if (batches_.empty() || !suspicions.reported_file_ids.insert(layout_.get_file_id()).second) {
+      continue;
+    }
+    for (const ServerId server_id : suspicions.server_ids) {
+      layout_.report_failed_server(server_id, ServerFault::kSuspected);
+    }
+  }
+}
+
+Task<> BatchSender::ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
+                               uint32_t sequence, std::shared_ptr<PendingBatch> batch) {
+  const auto position = batches_.insert(batches_.end(), batch.get());
+  const absl::Cleanup on_exit = [&] { batches_.erase(position); };
+  while (batch->running_copy_count > 0) co_await batch->changed.wait();
+  const uint64_t group = select_send_group(layout_.get_file_id(), stripe, *batch);
+  const auto permit = co_await layout_.get_pool().get_shipment_permits().acquire(1, group);
+  if (!layout_.get_status()) co_return;
+
+  Shipment shipment{.batch = *batch, .group = group};
+  shipment.request.set_stripe(stripe);
+  *shipment.request.mutable_batch() = co_await batch->builder.encode_descriptor(
+      layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
+  while (layout_.get_status() && !update_deliveries(shipment) && layout_.get_status()) {
+    co_await batch->changed.wait();
+  }
+  if (!layout_.get_status()) co_return;
+
+  StripeWrites& writes = transaction->stripes.at(stripe);
+  for (const Delivery& delivery : shipment.deliveries) {
+    add_acknowledgement(writes.receipts[delivery.server_id], *delivery.incarnation, delivery.epoch);
+  }
+  if (--transaction->unacknowledged_count == 0) drained_.notify_all();
+}
+
+// Makes the deliveries match the current placement. Returns true if all are acknowledged.
+bool BatchSender::update_deliveries(Shipment& shipment) {
+  const std::shared_ptr<const Placement> placement = layout_.get_placement();
+  const StripePlacement& stripe = placement->stripes[shipment.request.stripe()];
+  shipment.deliveries.remove_if([&](const Delivery& delivery) {
+    const auto replica =
+        std::ranges::find(stripe.replicas, delivery.server_id, &ReplicaPlacement::server_id);
+    return replica == stripe.replicas.end() || !replica->is_writable() ||
+           (delivery.incarnation && delivery.epoch < stripe.changed_epoch);
+  });
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (!replica.is_writable() ||
+        std::ranges::count(shipment.deliveries, replica.server_id, &Delivery::server_id) > 0) {
+      continue;
+    }
+    Delivery& delivery = shipment.deliveries.emplace_back();
+    delivery.server_id = replica.server_id;
+    delivery.scope.spawn(deliver_batch(shipment, delivery));
+  }
+  if (shipment.deliveries.empty()) {
+    layout_.end({ErrorCode::kIo,
+                 fmt::format("stripe {} has no writable replica", shipment.request.stripe())});
+  }
+  return std::ranges::all_of(shipment.deliveries, [](const Delivery& delivery) {
+    return delivery.incarnation.has_value();
+  });
+}
+
+Task<> BatchSender::deliver_batch(Shipment& shipment, Delivery& delivery) {
+  Backoff backoff = layout_.create_backoff();
+  while (true) {
+    auto reply = co_await transmit_batch(shipment, delivery);
+    if (reply) {
+      delivery.incarnation = reply->incarnation();
+      shipment.batch.changed.notify_all();
+      co_return;
+    }
+    Status status = co_await prepare_write_retry(
+        layout_, delivery.server_id, std::move(reply.error()), delivery.ticket, backoff);
+    if (!status) co_return layout_.end(std::move(status.error()));
+  }
+}
+
+Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, Delivery& delivery) {
+  DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
+  SendWindow& window = layout_.get_pool().get_send_window();
+  const uint64_t byte_count = std::max(shipment.batch.builder.get_size(), kMinBatchCost);
+  // A server that does not answer leaves half of the window to the others.
+  const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
+  auto permit = co_await window.acquire_permit(byte_count, shipment.group);
+  const Duration permit_timeout = window.get_permit_timeout();
+  const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
+    window.record_timeout(byte_count, permit_timeout);
+    permit = {};
+  });
+  const LocalTime start_time = layout_.get_runtime().get_time();
+  CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
+  shipment.request.set_reservation_id(reservation_id);
+  delivery.ticket = layout_.get_ticket();
+  delivery.epoch = layout_.get_epoch();
+  shipment.request.set_ticket(delivery.ticket);
+  auto reply = co_await link.write(shipment.request, shipment.batch.builder.get_payload());
+  if (reply) {
+    window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time,
+                                  reply->storage_time_us() * 1us);
+    link.limit_credit(window.get_size() / 2);
+  }
+  co_return reply;
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,46 @@
+// Delivers sealed batches to the writable replicas of their stripes.
+#pragma once
+
+#include "client/session/layout.h"
+#include "client/write/transaction.h"
+
+namespace leasefs::client {
+
+// Each batch and replica proceeds on its own, so a slow server delays no other. A batch that cannot
+// be delivered ends the layout.
+class BatchSender {
+ public:
+  explicit BatchSender(Layout& layout) : layout_(layout), drained_(layout.get_runtime()) {}
+
+  // Seals and sends the partial batch of `stripe`, if there is one. Once the layout has ended, it
+  // is discarded instead.
+  void send_partial_batch(const std::shared_ptr<Transaction>& transaction, uint32_t stripe);
+  // Returns once every sealed batch of `transaction` is acknowledged.
+  Task<Status> wait_until_drained(const Transaction& transaction);
+  // Must be called after the placement has changed or the layout has ended.
+  void handle_layout_change();
+
+ private:
+  struct Shipment;
+  struct Delivery;
+
+  Task<> report_suspected_servers();
+  Task<> ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe, uint32_t sequence,
+                    std::shared_ptr<PendingBatch> batch);
+  bool update_deliveries(Shipment& shipment);
+  Task<> deliver_batch(Shipment& shipment, Delivery& delivery);
+  Task<Result<pb::Write::Reply>> transmit_batch(Shipment& shipment, Delivery& delivery);
+
+  Layout& layout_;
+  std::list<PendingBatch*> batches_;
+  bool is_reporting_ = false;
+  Condition drained_;
+  TaskScope scope_;
+};
+
+// As Layout::prepare_retry(), for WRITE and CONFIRM: also reports a server that is full, failed or
+// unreachable.
+Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
+                                 std::string ticket, Backoff& backoff);
+
+}  // namespace leasefs::client

@@ -1,0 +1,142 @@
+#include "client/write/commit.h"
+
+#include "client/write/batch_sender.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kPlacementPollInterval = 50ms;
+
+struct ReplicaKey {
+  uint32_t stripe;
+  ServerId server_id;
+};
+
+void discard_receipts(Transaction& transaction, ServerId server_id) {
+  for (auto& [stripe, writes] : transaction.stripes) writes.receipts.erase(server_id);
+}
+
+// The evidence that a LAYOUTCOMMIT lists, and the replicas for which it is missing.
+struct Evidence {
+  absl::btree_map<ServerId, uint64_t> incarnations;
+  std::vector<ReplicaKey> unconfirmed;
+};
+
+Evidence collect_evidence(const Placement& placement, Transaction& transaction) {
+  Evidence evidence;
+  for (auto& [stripe, writes] : transaction.stripes) {
+    for (const ReplicaPlacement& replica : placement.stripes[stripe].replicas) {
+      if (!replica.is_writable()) continue;
+      const Receipt receipt = writes.receipts[replica.server_id];
+      if (receipt.batch_count != writes.sealed_count ||
+          receipt.epoch < placement.stripes[stripe].changed_epoch) {
+        evidence.unconfirmed.push_back({stripe, replica.server_id});
+        continue;
+      }
+      const auto entry = evidence.incarnations.try_emplace(replica.server_id, receipt.incarnation);
+      if (entry.first->second != receipt.incarnation) {
+        discard_receipts(transaction, replica.server_id);
+        return collect_evidence(placement, transaction);
+      }
+    }
+  }
+  return evidence;
+}
+
+// One set of concurrent CONFIRM calls.
+struct ConfirmRound {
+  size_t remaining_count;
+  Status status;
+  Condition finished;
+};
+
+Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKey replica) {
+  StripeWrites& writes = transaction.stripes.at(replica.stripe);
+  pb::Confirm::Request request;
+  request.set_stripe(replica.stripe);
+  request.set_transaction(transaction.number);
+  request.set_batch_count(writes.sealed_count);
+  Backoff backoff = layout.create_backoff();
+  while (true) {
+    request.set_ticket(layout.get_ticket());
+    const uint64_t epoch = layout.get_epoch();
+    auto reply = co_await layout.get_pool().get_link(replica.server_id).confirm(request);
+    if (reply) {
+      writes.receipts[replica.server_id] = {reply->incarnation(), epoch, writes.sealed_count};
+      co_return Status();
+    }
+    if (reply.error().code == ErrorCode::kDataLost) co_return tl::unexpected(reply.error());
+    CO_RETURN_IF_ERROR(co_await prepare_write_retry(
+        layout, replica.server_id, std::move(reply.error()), request.ticket(), backoff));
+  }
+}
+
+Task<> report_to_round(Task<Status> task, ConfirmRound& round) {
+  Status status = co_await task;
+  if (round.status) round.status = std::move(status);
+  if (--round.remaining_count == 0 || !round.status) round.finished.notify_all();
+}
+
+// Returns early, and abandons its calls, if the placement changes.
+Task<Status> confirm_replicas(Layout& layout, Transaction& transaction,
+                              std::vector<ReplicaKey> replicas) {
+  const uint64_t epoch = layout.get_epoch();
+  ConfirmRound round{replicas.size(), {}, Condition(layout.get_runtime())};
+  TaskScope scope;
+  for (const ReplicaKey replica : replicas) {
+    scope.spawn(report_to_round(confirm_replica(layout, transaction, replica), round));
+  }
+  while (round.remaining_count > 0 && round.status && layout.get_status() &&
+         layout.get_epoch() == epoch) {
+    co_await round.finished.wait(kPlacementPollInterval);
+  }
+  co_return layout.get_epoch() == epoch&& layout.get_status() ? round.status : layout.get_status();
+}
+
+pb::LayoutCommit::Request build_request(const Transaction& transaction, const Evidence& evidence,
+                                        uint64_t epoch, bool close) {
+  pb::LayoutCommit::Request request;
+  request.set_transaction(transaction.number);
+  request.set_end_offset(transaction.written_range.end);
+  request.set_known_epoch(epoch);
+  request.set_close(close);
+  for (const auto& [stripe, writes] : transaction.stripes) {
+    request.add_stripes(stripe);
+    request.add_batch_counts(writes.sealed_count);
+  }
+  for (const auto& [server_id, incarnation] : evidence.incarnations) {
+    request.add_server_ids(server_id);
+    request.add_incarnations(incarnation);
+  }
+  return request;
+}
+
+}  // namespace
+
+Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close) {
+  Backoff backoff = layout.create_backoff();
+  while (!backoff.has_timed_out()) {
+    Evidence evidence = collect_evidence(*layout.get_placement(), transaction);
+    if (!evidence.unconfirmed.empty()) {
+      CO_RETURN_IF_ERROR(
+          co_await confirm_replicas(layout, transaction, std::move(evidence.unconfirmed)));
+      continue;
+    }
+    const uint64_t epoch = layout.get_epoch();
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await layout.call<pb::LayoutCommit>(
+                                              build_request(transaction, evidence, epoch, close)));
+    if (reply.is_applied()) {
+      if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
+      co_return Status();
+    }
+    for (const ServerId server_id : reply.stale_server_ids()) {
+      discard_receipts(transaction, server_id);
+    }
+    const Duration delay = backoff.get_next_delay();
+    if (layout.get_epoch() == epoch) co_await sleep_for(layout.get_runtime(), delay);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "the placement or a data server's incarnation kept changing during commit");
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,69 @@
+#include "client/write/stamp_clock.h"
+
+namespace leasefs::client {
+namespace {
+
+// A probe is requested once it might have saved this much waiting.
+constexpr Duration kAvoidableWaitPerProbe = 1ms;
+// The first probes of a writer follow each other quickly, to find a short round trip. After that,
+// up to 4,000 busy clients together request 20,000 per second. Drift adds 1/10,000 of the interval
+// to the mean wait.
+constexpr Duration kProbeIntervalPerClient = 50us;
+constexpr Duration kMaxProbeInterval = 200ms;
+
+}  // namespace
+
+std::optional<ClusterTime> StampClock::get_latest_time(uint64_t term) const {
+  if (term < std::max(term_, link_.get_term())) return std::nullopt;
+  const auto interval = link_.get_clock().get_interval(term, runtime_.get_time());
+  if (!interval) return std::nullopt;
+  return interval->latest;
+}
+
+bool StampClock::is_before(uint64_t term, ClusterTime expiry) const {
+  return get_latest_time(term).value_or(expiry) < expiry;
+}
+
+std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime expiry,
+                                                   size_t count) {
+  const ClusterTime first = std::max(get_latest_time(term).value_or(expiry), last_stamp_ + 1);
+  if (first >= expiry || count > static_cast<uint64_t>(expiry - first)) {
+    link_.request_probe(kMaxProbeInterval);  // One slow probe can leave the interval too wide.
+    return std::nullopt;
+  }
+  last_stamp_ = first + static_cast<ClusterTime>(count) - 1;
+  return first;
+}
+
+Duration StampClock::get_ordering_delay(Stamp stamp) {
+  const LocalTime now = runtime_.get_time();
+  // The stamp's own term decides: other clients may not have heard of a later one.
+  const auto interval = link_.get_clock().get_interval(stamp.term, now);
+  if (!interval || interval->earliest > stamp.time) return 0s;
+  const Duration distance(stamp.time - interval->earliest + 1);
+  account_for_wait(now, distance);
+  return distance + 2 * get_max_drift(distance);
+}
+
+Task<> StampClock::wait_until_passed(Stamp stamp) {
+  for (Duration delay = get_ordering_delay(stamp); delay > 0s; delay = get_ordering_delay(stamp)) {
+    co_await sleep_for(runtime_, delay);
+  }
+}
+
+void StampClock::account_for_wait(LocalTime now, Duration delay) {
+  const Duration drift = get_max_drift(now - link_.get_last_sample_time());
+  // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.
+  avoidable_wait_ += std::min(delay, 2 * drift + delay / 8);
+  if (avoidable_wait_ < kAvoidableWaitPerProbe || now - probe_request_time_ < probe_interval_)
+    return;
+  link_.request_probe(probe_interval_ / 2);
+  probe_request_time_ = now;
+  avoidable_wait_ = 0s;
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  if (const uint32_t client_count = link_.get_client_count(); client_count > 0) {
+    probe_interval_ = std::min(probe_interval_, client_count * kProbeIntervalPerClient);
+  }
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,100 @@
+#include "client/write/write_buffer.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kAgeCheckInterval = 50ms;
+// A commit sends this little quickly, whereas many small batches cost the servers much more than a
+// few large ones. Below it, partial batches may grow for longer. See journal/write-batching.md.
+constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
+constexpr Duration kMaxPartialBatchAge = 500ms;
+// See has_many_tiny_batches().
+constexpr size_t kMaxTinyBatchCountToSendEarly = 16;
+// More sealed batches than this, or than twice the send window, would only occupy memory and leave
+// the processor's cache before they are sent.
+constexpr uint64_t kMinSealedBytesLimit = 4 * kMiB;
+
+}  // namespace
+
+WriteBuffer::Reservation::Reservation(WriteBuffer& buffer, Callback seal)
+    : buffer_(buffer),
+      seal_(std::move(seal)),
+      creation_time_(buffer.runtime_.get_time()),
+      position_(buffer.partial_batches_.insert(buffer.partial_batches_.end(), this)) {
+  if (!buffer.age_timer_) {
+    buffer.age_timer_.emplace(buffer.runtime_, kAgeCheckInterval,
+                              [&buffer] { buffer.handle_age_timer(); });
+  }
+}
+
+WriteBuffer::Reservation::~Reservation() {
+  mark_sealed();
+  buffer_.used_bytes_ -= byte_count_;
+  buffer_.window_.remove_backlog(byte_count_);
+  if (buffer_.has_room()) buffer_.room_available_.notify_all();
+}
+
+void WriteBuffer::Reservation::add_bytes(uint64_t byte_count) {
+  byte_count_ += byte_count;
+  buffer_.used_bytes_ += byte_count;
+  buffer_.partial_bytes_ += byte_count;
+}
+
+void WriteBuffer::Reservation::mark_sealed() {
+  if (!position_) return;
+  if (byte_count_ < kMinBatchCost) add_bytes(kMinBatchCost - byte_count_);
+  buffer_.window_.add_backlog(byte_count_);
+  buffer_.partial_batches_.erase(*position_);
+  buffer_.partial_bytes_ -= byte_count_;
+  position_.reset();
+}
+
+bool WriteBuffer::has_room() const {
+  if (used_bytes_ > 0 && used_bytes_ >= capacity_) return false;
+  // Only the release of one of its own batches resumes a Session that waits.
+  return get_sealed_bytes() == 0 ||
+         window_.get_backlog_bytes() < std::max(kMinSealedBytesLimit, 2 * window_.get_size());
+}
+
+bool WriteBuffer::has_many_tiny_batches() const {
+  return partial_batches_.size() > kMaxTinyBatchCountToSendEarly &&
+         partial_bytes_ < partial_batches_.size() * kMinBatchCost;
+}
+
+void WriteBuffer::select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches) {
+  if (std::exchange(selected_file_id_, file_id) == file_id) return;
+  const auto seal_previous = std::exchange(seal_selected_file_, seal_batches).lock();
+  if (has_many_tiny_batches()) return;
+  if (seal_previous && *seal_previous) std::exchange(*seal_previous, nullptr)();
+}
+
+void WriteBuffer::seal_excess_batches() {
+  while (partial_bytes_ > capacity_ / 2) seal_oldest_batch();
+}
+
+void WriteBuffer::seal_oldest_batch() {
+  Callback seal = std::move(partial_batches_.front()->seal_);
+  seal();
+}
+
+// Behind a full send window a sealed batch would only wait, whereas a partial one can grow.
+void WriteBuffer::seal_older_batches(Duration min_age) {
+  const LocalTime limit = runtime_.get_time() - min_age;
+  while (!partial_batches_.empty() && partial_batches_.front()->creation_time_ <= limit &&
+         window_.get_backlog_bytes() < window_.get_size()) {
+    seal_oldest_batch();
+  }
+}
+
+void WriteBuffer::handle_age_timer() {
+  age_timer_.reset();
+  if (!has_many_tiny_batches()) {
+    seal_older_batches(partial_bytes_ < kMinBytesToSendEarly ? kMaxPartialBatchAge
+                                                             : kAgeCheckInterval);
+  }
+  if (!partial_batches_.empty()) {
+    age_timer_.emplace(runtime_, kAgeCheckInterval, [this] { handle_age_timer(); });
+  }
+}
+
+}  // namespace leasefs::client

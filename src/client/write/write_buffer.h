@@ -1,0 +1,72 @@
+// The memory budget for a Session's unacknowledged writes, and the policy for partial batches.
+#pragma once
+
+#include <list>
+
+#include "client/links/send_window.h"
+#include "protocol/limits.h"
+
+namespace leasefs::client {
+
+// A partial batch is sealed when it has reached a short age and sealed batches do not fill the send
+// window, or when it is the oldest and partial batches hold half of the budget. The other half is
+// then in flight, so waiters make progress.
+class WriteBuffer {
+ public:
+  // The memory of one batch, which is partial until mark_sealed().
+  class Reservation {
+   public:
+    // `seal` must call mark_sealed() or destroy the Reservation.
+    Reservation(WriteBuffer& buffer, Callback seal);
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation();
+
+    // Only before mark_sealed().
+    void add_bytes(uint64_t byte_count);
+    void mark_sealed();
+
+   private:
+    friend class WriteBuffer;
+
+    WriteBuffer& buffer_;
+    Callback seal_;
+    LocalTime creation_time_;
+    uint64_t byte_count_ = 0;
+    std::optional<std::list<Reservation*>::iterator> position_;  // Set while partial.
+  };
+
+  WriteBuffer(Runtime& runtime, uint64_t capacity, SendWindow& window)
+      : runtime_(runtime), capacity_(capacity), window_(window), room_available_(runtime) {}
+
+  // While this is true, one more block of a batch may be allocated.
+  [[nodiscard]] bool has_room() const;
+  internal::WaitAwaiter wait_for_room(Duration timeout) { return room_available_.wait(timeout); }
+  void seal_excess_batches();
+  // Seals the partial batches of at least `min_age`, oldest first, until the send window is full.
+  void seal_older_batches(Duration min_age);
+  // Call it before each write. A program that turns to another file has usually finished this one,
+  // so `seal_batches` is then invoked. It is also cleared, because the program may alternate.
+  void select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches);
+
+ private:
+  [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
+  // Such batches cost processor time and no transfer time, so sending them early gains nothing. At
+  // the commit they are larger, and leave in groups. See journal/small-batches.md.
+  [[nodiscard]] bool has_many_tiny_batches() const;
+  void seal_oldest_batch();
+  void handle_age_timer();
+
+  Runtime& runtime_;
+  uint64_t capacity_;
+  SendWindow& window_;
+  uint64_t used_bytes_ = 0;
+  uint64_t partial_bytes_ = 0;
+  std::list<Reservation*> partial_batches_;  // Oldest first.
+  FileId selected_file_id_ = 0;
+  std::weak_ptr<Callback> seal_selected_file_;
+  Condition room_available_;
+  std::optional<Timer> age_timer_;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,334 @@
+#include "client/write/writer.h"
+
+#include "client/write/commit.h"
+
+namespace leasefs::client {
+namespace {
+
+// A write call copies this much at a time, so that its first batches leave while it goes on.
+constexpr size_t kCopySliceSize = 2 * kMiB;
+// Shorter fragments are copied at once: deferring one costs as much as copying it.
+constexpr size_t kMinDeferredCopySize = 512;
+// An urgent commit splits only a write call that has been running for this long.
+constexpr Duration kMinTimeBeforeSplit = 100ms;
+constexpr Duration kRecordPollInterval = 200us;
+
+}  // namespace
+
+// The progress of one write() or append().
+struct Writer::WriteCall {
+  std::span<const WritePiece> pieces;
+  ByteRange range;
+  LocalTime* return_time = nullptr;
+  WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
+  AppendOptions append_options;
+  std::optional<Stamp> first_stamp;  // Piece `i` has this stamp plus `i`.
+  ClusterTime merge_floor = 0;
+  size_t piece_index = 0;
+  size_t piece_offset = 0;
+  // Reserved and not yet filled.
+  PayloadCopies copies;
+  absl::InlinedVector<std::shared_ptr<PendingBatch>, 4> batches;
+  size_t slice_size = 0;
+
+  [[nodiscard]] bool is_complete() const { return piece_index == pieces.size(); }
+  [[nodiscard]] Stamp get_last_stamp() const {
+    return {first_stamp->term, first_stamp->time + static_cast<ClusterTime>(pieces.size()) - 1};
+  }
+  void run_copies() const {
+    for (const PayloadCopy& copy : copies) copy.copy_and_checksum();
+  }
+  void finish_slice() {
+    for (const auto& batch : batches) {
+      if (--batch->running_copy_count == 0) batch->changed.notify_all();
+    }
+    batches.clear();
+    copies.clear();
+    slice_size = 0;
+  }
+};
+
+Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end)
+    : layout_(layout),
+      buffer_(buffer),
+      options_(options),
+      on_commit_end_(std::move(on_commit_end)),
+      open_(std::make_shared<Transaction>(Transaction{.number = 1})),
+      changed_(layout.get_runtime()),
+      commit_mutex_(layout.get_runtime(), 1),
+      append_mutex_(layout.get_runtime(), 1),
+      sender_(layout) {}
+
+Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
+                           LocalTime* return_time) {
+  WriteCall call{.pieces = pieces, .range = range, .return_time = return_time};
+  co_return co_await run_call(call);
+}
+
+Task<Result<uint64_t>> Writer::append(std::string_view bytes, AppendOptions options) {
+  const auto permit = co_await append_mutex_.acquire();
+  WritePiece piece{.bytes = bytes};
+  WriteCall call{.pieces = {&piece, 1},
+                 .range = kWholeFile,
+                 .appended_piece = &piece,
+                 .append_options = std::move(options)};
+  CO_RETURN_IF_ERROR(co_await run_call(call));
+  co_return piece.offset;
+}
+
+Task<> Writer::wait_for_appended_record() {
+  Runtime& runtime = layout_.get_runtime();
+  const LocalTime deadline = runtime.get_time() + layout_.get_lease()->get_duration() / 2;
+  ++record_waiter_count_;
+  while (may_append_continue_ && may_append_continue_() && runtime.get_time() < deadline) {
+    co_await changed_.wait(kRecordPollInterval);
+  }
+  may_append_continue_ = nullptr;
+  if (--record_waiter_count_ == 0) changed_.notify_all();
+}
+
+// True if an append would start a new record although a recall waits for the end of the last one.
+bool Writer::must_append_yield() const {
+  return record_waiter_count_ > 0 && !(may_append_continue_ && may_append_continue_());
+}
+
+Task<Status> Writer::run_call(WriteCall& call) {
+  while (!call.is_complete()) {
+    if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
+    if (WritePiece* piece = call.appended_piece) {
+      piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
+      if (piece->offset != call.append_options.required_offset.value_or(piece->offset)) {
+        co_return Status();
+      }
+      may_append_continue_ = call.append_options.may_continue;
+      if (piece->bytes.size() > kMaxFileSize - piece->offset) {
+        co_return make_error(ErrorCode::kFileTooLarge, "appending {} bytes at offset {} exceeds {}",
+                             piece->bytes.size(), piece->offset, kMaxFileSize);
+      }
+    }
+    co_await buffer_pieces(call);
+  }
+  if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
+    StampClock& clock = layout_.get_lease()->get_clock();
+    if (call.return_time == nullptr) {
+      co_await clock.wait_until_passed(call.get_last_stamp());
+    } else {
+      const Duration delay = clock.get_ordering_delay(call.get_last_stamp());
+      *call.return_time = layout_.get_runtime().get_time() + delay;
+    }
+  }
+  // A commit may have included this call before the layout ended.
+  if (!layout_.get_status()) co_return co_await commit();
+  co_return Status();
+}
+
+// Returns true if `call` has the layout and the stamps that it needs, and may proceed now.
+bool Writer::try_admit_call(WriteCall& call) {
+  if (pause_count_ > 0 || !layout_.permits(call.range, pb::IOMODE_WRITE)) return false;
+  if (call.appended_piece != nullptr &&
+      (must_append_yield() ||
+       (!layout_.is_only_writer() && !layout_.permits(kWholeFile, pb::IOMODE_EXCLUSIVE)))) {
+    return false;
+  }
+  if (!call.first_stamp) {
+    call.first_stamp = layout_.take_stamps(call.pieces.size());
+    if (!call.first_stamp) return false;
+    last_stamp_ = call.get_last_stamp();
+    call.merge_floor = get_merge_floor(call);
+  } else {
+    sole_version_.reset();
+  }
+  return true;
+}
+
+Task<Status> Writer::admit_call(WriteCall& call) {
+  Backoff backoff = layout_.create_backoff();
+  do {
+    CO_RETURN_IF_ERROR(layout_.get_status());
+    if (pause_count_ > 0 || (call.appended_piece != nullptr && must_append_yield())) {
+      co_await changed_.wait();
+      continue;
+    }
+    const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
+    CO_RETURN_IF_ERROR(co_await layout_.request_segment(
+        call.range, kWholeFile, needs_exclusive ? pb::IOMODE_EXCLUSIVE : pb::IOMODE_WRITE,
+        backoff));
+  } while (!try_admit_call(call));
+  co_return Status();
+}
+
+// Returns the lowest stamp that may be raised to one of `call` without changing which write wins.
+ClusterTime Writer::get_merge_floor(const WriteCall& call) {
+  if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0) {
+    sole_version_.reset();
+    return call.first_stamp->time;
+  }
+  if (sole_version_ != layout_.get_version()) {
+    sole_version_ = layout_.get_version();
+    sole_stamp_ = call.first_stamp->time;
+  }
+  return sole_stamp_;
+}
+
+// Returns when `call` is complete, the layout has ended, or an urgent commit splits the call.
+Task<> Writer::buffer_pieces(WriteCall& call) {
+  ++admitted_call_count_;
+  const absl::Cleanup on_exit = [this] {
+    if (--admitted_call_count_ == 0 && pause_count_ > 0) changed_.notify_all();
+  };
+  Runtime& runtime = layout_.get_runtime();
+  buffer_.select_file(layout_.get_file_id(), on_file_change_);
+  std::optional<LocalTime> split_time;
+  while (true) {
+    reserve_fragments(call);
+    if (call.slice_size < kMinParallelBytes) {
+      call.run_copies();
+    } else {
+      co_await run_in_parallel(runtime, [&call] { call.run_copies(); });
+    }
+    call.finish_slice();
+    if (call.is_complete()) co_return;
+    if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
+    if (!buffer_.has_room()) co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
+    if (!layout_.get_status() || (urgent_commit_count_ > 0 && call.appended_piece == nullptr &&
+                                  runtime.get_time() >= *split_time)) {
+      co_return;
+    }
+  }
+}
+
+void Writer::reserve_fragments(WriteCall& call) {
+  const Striping striping = layout_.get_placement()->get_striping();
+  while (!call.is_complete() && call.slice_size < kCopySliceSize && buffer_.has_room()) {
+    const WritePiece& piece = call.pieces[call.piece_index];
+    const uint64_t offset = piece.offset + call.piece_offset;
+    const size_t length = striping.get_length_in_unit(
+        offset, std::min(piece.bytes.size() - call.piece_offset, kBatchSize));
+    if (length > 0) reserve_fragment(call, offset, piece.bytes.substr(call.piece_offset, length));
+    call.piece_offset += length;
+    if (call.piece_offset == piece.bytes.size()) {
+      ++call.piece_index;
+      call.piece_offset = 0;
+    }
+  }
+}
+
+void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes) {
+  const Striping striping = layout_.get_placement()->get_striping();
+  const uint32_t stripe = striping.get_stripe(offset);
+  std::shared_ptr<PendingBatch>& batch = open_->stripes[stripe].partial_batch;
+  if (!batch) {
+    batch = std::make_shared<PendingBatch>(layout_.get_runtime(), buffer_, [this, stripe] {
+      sender_.send_partial_batch(open_, stripe);
+    });
+  }
+  const ClusterTime stamp = call.first_stamp->time + static_cast<ClusterTime>(call.piece_index);
+  const bool starts_unit = offset % striping.stripe_unit == 0;  // No extent may span two units.
+  const size_t previous_copy_count = call.copies.size();
+  batch->builder.add_extent(offset, bytes, stamp, starts_unit ? stamp + 1 : call.merge_floor,
+                            call.copies);
+  if (bytes.size() < kMinDeferredCopySize) {
+    for (; call.copies.size() > previous_copy_count; call.copies.pop_back()) {
+      call.copies.back().copy_and_checksum();
+    }
+  } else {
+    call.slice_size += bytes.size();
+    if (call.batches.empty() || call.batches.back() != batch) {
+      ++batch->running_copy_count;
+      call.batches.push_back(batch);
+    }
+  }
+  open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
+  if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
+  buffer_.seal_excess_batches();
+}
+
+void Writer::send_partial_batches() {
+  for (const auto& [stripe, writes] : open_->stripes) sender_.send_partial_batch(open_, stripe);
+}
+
+ByteRange Writer::get_uncommitted_range() const {
+  return open_->written_range.get_hull(committing_ ? committing_->written_range : ByteRange{});
+}
+
+Task<> Writer::wait_for_last_stamp() {
+  return layout_.get_lease()->get_clock().wait_until_passed(last_stamp_);
+}
+
+Task<Status> Writer::commit(CommitMode mode) {
+  const bool close = mode == CommitMode::kClose;
+  const bool includes_open = has_unsealed_writes() || admitted_call_count_ > 0;
+  if (!includes_open && !committing_ && !close) co_return Status();
+  const uint64_t open_number = open_->number;
+
+  const size_t urgency = mode == CommitMode::kUrgent ? 1 : 0;
+  urgent_commit_count_ += urgency;
+  const absl::Cleanup on_exit = [&] { urgent_commit_count_ -= urgency; };
+  const auto permit = co_await commit_mutex_.acquire();
+  if (committing_) co_return describe_loss();
+  if (!close && (!includes_open || open_->number > open_number)) co_return Status();
+  is_commit_running_ = true;
+  Status status = co_await commit_open_transaction(close);
+  is_commit_running_ = false;
+  on_commit_end_();
+  co_return status;
+}
+
+Task<Status> Writer::commit_open_transaction(bool close) {
+  std::optional<Pause> pause(std::in_place, *this);
+  while (admitted_call_count_ > 0) co_await changed_.wait();
+  if (!has_unsealed_writes()) co_return close ? co_await close_clean_layout() : Status();
+
+  send_partial_batches();
+  // A checkpoint closes its files in a row, and would wait for the disks once per file.
+  // select_file() has sealed neither the last file nor those between which the program alternates.
+  if (close) buffer_.seal_older_batches(0s);
+  committing_ = std::exchange(open_, std::make_shared<Transaction>());
+  open_->number = committing_->number + 1;
+  const Stamp last_stamp = last_stamp_;
+  if (!close) pause.reset();
+
+  Status status = co_await sender_.wait_until_drained(*committing_);
+  if (status) {
+    co_await layout_.get_lease()->get_clock().wait_until_passed(last_stamp);
+    status = co_await commit_transaction(layout_, *committing_, close);
+  }
+  if (!status) {
+    layout_.end(std::move(status.error()));
+    co_return describe_loss();
+  }
+  committing_.reset();
+  if (close) layout_.mark_closed();
+  co_return Status();
+}
+
+Task<Status> Writer::close_clean_layout() {
+  pb::LayoutCommit::Request request;
+  request.set_known_epoch(layout_.get_epoch());
+  request.set_close(true);
+  auto reply = co_await layout_.call<pb::LayoutCommit>(std::move(request));
+  if (reply) {
+    layout_.mark_closed();
+  } else {
+    layout_.end(std::move(reply.error()));  // Nothing is lost.
+  }
+  co_return Status();
+}
+
+Status Writer::describe_loss() const {
+  LEASEFS_CHECK(!layout_.get_status());
+  const Error& cause = layout_.get_status().error();
+  const ByteRange range = get_uncommitted_range();
+  return make_error(Layout::is_revocation(cause) ? ErrorCode::kDataLost : cause.code,
+                    "writes to file {} between offsets {} and {} were not saved: {}",
+                    layout_.get_file_id(), range.offset, range.end, cause.message);
+}
+
+void Writer::handle_layout_change() {
+  sender_.handle_layout_change();
+  if (layout_.get_status()) return;
+  send_partial_batches();
+  changed_.notify_all();
+}
+
+}  // namespace leasefs::client

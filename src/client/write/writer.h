@@ -1,0 +1,93 @@
+// The write path of one layout: stamps write calls, packs them into transactions and commits those.
+#pragma once
+
+#include "client/write/batch_sender.h"
+
+namespace leasefs::client {
+
+// Writes that are uncommitted when the layout ends are lost, and every later commit() fails.
+class Writer {
+ public:
+  enum class CommitMode {
+    kNormal,  // Waits for the write calls in progress, so that each is in one transaction.
+    kUrgent,  // For callbacks, which have a deadline: a long write call is split.
+    kClose,
+  };
+
+  // Keeps new write calls waiting while it exists.
+  class [[nodiscard]] Pause {
+   public:
+    explicit Pause(Writer& writer) : writer_(writer) { ++writer_.pause_count_; }
+    Pause(const Pause&) = delete;
+    Pause& operator=(const Pause&) = delete;
+    ~Pause() {
+      if (--writer_.pause_count_ == 0) writer_.changed_.notify_all();
+    }
+
+   private:
+    Writer& writer_;
+  };
+
+  // `on_commit_end` is invoked whenever is_commit_running() becomes false.
+  Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end);
+
+  // `range` is the hull of `pieces`, and is not empty.
+  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
+  Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
+  // Returns when no appended record is incomplete. See AppendOptions.
+  Task<> wait_for_appended_record();
+  // Commits every write call that has started.
+  Task<Status> commit(CommitMode mode = CommitMode::kNormal);
+  Task<> wait_for_last_stamp();
+
+  // The hull of the writes that are not committed; those that are lost too.
+  [[nodiscard]] ByteRange get_uncommitted_range() const;
+  // True if the next commit() will send a new request.
+  [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
+  // While this is true, writes may still be saved although the layout has ended.
+  [[nodiscard]] bool is_commit_running() const { return is_commit_running_; }
+  // Must be called after the placement has changed or the layout has ended.
+  void handle_layout_change();
+
+ private:
+  struct WriteCall;
+
+  Task<Status> run_call(WriteCall& call);
+  bool try_admit_call(WriteCall& call);
+  Task<Status> admit_call(WriteCall& call);
+  [[nodiscard]] ClusterTime get_merge_floor(const WriteCall& call);
+  Task<> buffer_pieces(WriteCall& call);
+  void reserve_fragments(WriteCall& call);
+  void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
+  void send_partial_batches();
+  Task<Status> commit_open_transaction(bool close);
+  Task<Status> close_clean_layout();
+  [[nodiscard]] bool must_append_yield() const;
+  [[nodiscard]] Status describe_loss() const;
+
+  Layout& layout_;
+  WriteBuffer& buffer_;
+  OpenOptions options_;
+  Callback on_commit_end_;
+  std::shared_ptr<Callback> on_file_change_ =
+      std::make_shared<Callback>([this] { send_partial_batches(); });
+  std::shared_ptr<Transaction> open_;        // Receives new writes.
+  std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
+  bool is_commit_running_ = false;
+  Stamp last_stamp_;
+  // Since `sole_stamp_`, every write to the file was a call on this layout that overlapped no
+  // other.
+  std::optional<LayoutVersion> sole_version_;
+  ClusterTime sole_stamp_ = 0;
+  size_t admitted_call_count_ = 0;
+  size_t pause_count_ = 0;
+  size_t urgent_commit_count_ = 0;
+  std::function<bool()> may_append_continue_;  // Of the last append that was admitted.
+  size_t record_waiter_count_ = 0;
+  Condition changed_;
+  Semaphore commit_mutex_;
+  Semaphore append_mutex_;
+  BatchSender sender_;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,235 @@
+#include "data/copy/copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "data/log/snapshot.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr size_t kMaxUrgentJobCount = 32;
+constexpr size_t kMaxNormalJobCount = 4;
+constexpr uint64_t kTransferBudgetBytes = 96 * kMiB;
+constexpr Duration kOpenTimeout = 10s;
+// A peer that the metadata server deems down is asked too, but must not hold up the round.
+constexpr Duration kDownPeerOpenTimeout = 500ms;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+
+}  // namespace
+
+// Asks all peers at once and uses them in the order of their replies, so a hung one costs nothing.
+struct Copier::Round {
+  ~Round() {
+    for (const Offer& offer : offers) {
+      if (offer.reply) CopySession::close_session(*offer.channel, offer.reply->session_id());
+    }
+  }
+
+  CopySession::Target target;
+  Job& job;
+  Condition offer_received;
+  Replica::CopyRound result;
+  StoredExtents corrupt_extents;
+  bool has_extents = false;  // The sessions include the visible extents.
+  std::deque<Offer> offers;
+  size_t uncopied_peer_count = 0;  // Peers whose batches were not copied,
+  size_t uncopied_up_count = 0;    // and those of them that are up.
+
+  [[nodiscard]] bool is_done() const {
+    return result.has_enough_sources && !target.replica.is_behind() &&
+           target.store.get_corrupt_chunk_count() == 0 && !target.replica.has_unconfirmed_batches();
+  }
+  void update_result() {
+    result.has_enough_sources |= uncopied_up_count == 0;
+    result.has_all_sources = uncopied_peer_count == 0;
+  }
+};
+
+Copier::Copier(ServerContext& server)
+    : server_(server), transfer_budget_(server.runtime, kTransferBudgetBytes) {
+  server_.replicas.get_context().start_copy = [this](ReplicaKey key) { request_copy(key); };
+}
+
+Copier::~Copier() {
+  server_.replicas.get_context().start_copy = [](ReplicaKey) {};
+}
+
+void Copier::update_peers(const pb::FileUpdate& update) {
+  for (const pb::ReplicaUpdate& replica : update.replicas()) {
+    bool has_new_source = false;
+    for (const pb::ServerAddress& address : replica.peers()) has_new_source |= update_peer(address);
+    const auto entry = jobs_.find({update.file_id(), replica.stripe()});
+    if (entry == jobs_.end() || !entry->second.retry_signal) continue;
+    Job& job = entry->second;
+    if (has_new_source || update.epoch() > job.epoch) job.retry_signal->set_value(true);
+  }
+}
+
+bool Copier::update_peer(const pb::ServerAddress& address) {
+  Peer& peer = peers_[address.server_id()];
+  const pb::ServerAddress previous = std::exchange(peer.address, address);
+  const bool has_moved = previous.address() != address.address();
+  // Closing fails the running calls, which would otherwise wait for their timeouts.
+  if (peer.channel && (has_moved || (previous.is_up() && !address.is_up()))) peer.channel->close();
+  return has_moved || (address.is_up() && !previous.is_up());
+}
+
+void Copier::request_copy(ReplicaKey key) {
+  const ReplicaPointer replica = server_.replicas.find_replica(key);
+  if (!replica) return;
+  const auto [entry, is_new] = jobs_.try_emplace(key);
+  Job& job = entry->second;
+  if (job.state != Job::State::kQueued) return;
+  if (replica->is_copy_urgent()) {
+    job.state = Job::State::kQueuedUrgently;
+    urgent_queue_.push_back(key);
+  } else if (is_new) {
+    normal_queue_.push_back(key);
+  } else {
+    return;
+  }
+  schedule_start();
+}
+
+// Jobs start from a timer, because requests come from within the replicas' own methods.
+void Copier::schedule_start() {
+  start_timer_ = Timer(server_.runtime, 0s, [this] {
+    start_jobs(urgent_queue_, urgent_count_, kMaxUrgentJobCount);
+    start_jobs(normal_queue_, normal_count_, kMaxNormalJobCount);
+  });
+}
+
+void Copier::start_jobs(std::deque<ReplicaKey>& queue, size_t& running_count, size_t max_count) {
+  while (!queue.empty() && running_count < max_count) {
+    const auto entry = jobs_.find(queue.front());
+    queue.pop_front();
+    if (entry == jobs_.end() || entry->second.state == Job::State::kRunning) continue;
+    entry->second.state = Job::State::kRunning;
+    scope_.spawn(run_job(entry->first, running_count));
+  }
+}
+
+Task<> Copier::run_job(ReplicaKey key, size_t& running_count) {
+  Job& job = jobs_.at(key);
+  ++running_count;
+  Future<bool> retry_signal = job.retry_signal.emplace(server_.runtime).get_future();
+  Status status;
+  if (const auto replica = server_.replicas.find_replica(key); replica && replica->needs_copy()) {
+    status = co_await run_round(*replica, job);
+  }
+  --running_count;
+  schedule_start();
+  if (!status) {
+    job.retry_delay = std::clamp(2 * job.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    spdlog::log(job.retry_delay == kMinRetryDelay * 16 ? spdlog::level::warn : spdlog::level::debug,
+                "cannot complete {} yet: {}", key.get_log_name(), status.error().message);
+    server_.replicas.request_update(key.file_id);  // A peer may have a new address.
+  }
+  // Also lets the CONFIRMs that the round has answered finish.
+  co_await retry_signal.wait_until_ready(server_.runtime, status ? 1ms : job.retry_delay);
+  const ReplicaPointer replica = server_.replicas.find_replica(key);
+  if (!replica || !replica->needs_copy()) {
+    jobs_.erase(key);
+    co_return;
+  }
+  job.state = Job::State::kQueued;
+  normal_queue_.push_back(key);
+  request_copy(key);
+  schedule_start();
+}
+
+Task<Status> Copier::run_round(Replica& replica, Job& job) {
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  if (std::exchange(job.staged_store, store).lock() != store) job.staged = {};
+  StoredExtents corrupt_extents = co_await store->find_corrupt_extents();
+  const Assignment assignment = replica.get_assignment();
+  job.epoch = assignment.epoch;
+  if (!replica.needs_copy()) co_return Status();
+  const auto round = std::make_shared<Round>(
+      CopySession::Target{server_, transfer_budget_, replica, *store}, job,
+      Condition(server_.runtime), replica.start_copy_round(), std::move(corrupt_extents));
+  round->has_extents = replica.is_behind() || !round->corrupt_extents.empty();
+
+  pb::OpenCopy::Request request;
+  request.set_file_id(replica.get_key().file_id);
+  request.set_stripe(replica.get_key().stripe);
+  request.set_epoch(assignment.epoch);
+  request.set_needs_extents(round->has_extents);
+  if (round->has_extents) request.set_desired_version(assignment.version);
+  for (const ServerId peer_id : assignment.peer_ids) {
+    scope_.spawn(request_offer(peer_id, request, round));
+  }
+  round->update_result();
+
+  Status status = make_error(ErrorCode::kNotReady, "no peer has the missing data");
+  size_t exhausted_peer_count = 0;
+  for (size_t i = 0; i < assignment.peer_ids.size() && !round->is_done(); ++i) {
+    while (round->offers.empty()) co_await round->offer_received.wait();
+    Offer offer = std::move(round->offers.front());
+    round->offers.pop_front();
+    const std::string name = offer.server_name;
+    if (const Status outcome = co_await copy_from_peer(*round, std::move(offer)); !outcome) {
+      status = make_error(outcome.error().code, "peer {}: {}", name, outcome.error().message);
+    } else {
+      ++exhausted_peer_count;
+    }
+  }
+  round->result.has_exhausted_peers = exhausted_peer_count == assignment.peer_ids.size();
+  if (store == replica.get_store()) replica.finish_copy_round(round->result);
+  co_return round->is_done() ? Status() : status;
+}
+
+Task<> Copier::request_offer(ServerId peer_id, pb::OpenCopy::Request request,
+                             std::weak_ptr<Round> round) {
+  Peer& peer = peers_[peer_id];
+  if (!peer.channel || !peer.channel->is_open()) {
+    peer.channel = rpc::Channel::create(server_.runtime,
+                                        server_.network.connect(peer.address.address()), nullptr);
+  }
+  Offer offer{peer.address.name(), peer.address.is_up(), peer.channel};
+  ++round.lock()->uncopied_peer_count;
+  if (offer.is_up) ++round.lock()->uncopied_up_count;
+  request.set_server_name(offer.server_name);
+  auto response = co_await offer.channel->call<pb::OpenCopy>(
+      request, offer.is_up ? kOpenTimeout : kDownPeerOpenTimeout);
+  // A connection to a machine that lost power never closes by itself.
+  if (has_error(response, ErrorCode::kTimeout) &&
+      server_.runtime.get_time() - offer.channel->get_last_receive_time() >= kOpenTimeout) {
+    offer.channel->close();
+  }
+  offer.reply = response.map([](const auto& received) { return received.reply; });
+  if (const auto running_round = round.lock()) {
+    running_round->offers.push_back(std::move(offer));
+    running_round->offer_received.notify_all();
+  } else if (offer.reply) {
+    CopySession::close_session(*offer.channel, offer.reply->session_id());
+  }
+}
+
+Task<Status> Copier::copy_from_peer(Round& round, Offer offer) {
+  CO_ASSIGN_OR_RETURN(const pb::OpenCopy::Reply reply, std::move(offer.reply));
+  const bool has_replica = reply.session_id() != 0;
+  CopySession session(round.target, offer.channel, reply.session_id());
+  if (has_replica) CO_RETURN_IF_ERROR(co_await session.copy_batches());
+  --round.uncopied_peer_count;
+  if (offer.is_up) --round.uncopied_up_count;
+  round.result.has_enough_sources |= has_replica && !reply.is_incomplete();
+  round.update_result();
+  Replica& replica = round.target.replica;
+  ReplicaStore& store = round.target.store;
+  replica.notify_batches_copied();
+  if (!has_replica || !round.has_extents) co_return Status();
+
+  CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
+  if (replica.is_behind() && summary.version > store.get_version()) {
+    CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));
+    round.corrupt_extents = co_await store.find_corrupt_extents();
+  }
+  if (round.corrupt_extents.empty()) co_return Status();
+  const Status status = co_await session.repair_extents(std::move(round.corrupt_extents));
+  round.corrupt_extents = co_await store.find_corrupt_extents();
+  co_return status;
+}
+
+}  // namespace leasefs::data

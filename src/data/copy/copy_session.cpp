@@ -1,0 +1,263 @@
+#include "data/copy/copy_session.h"
+
+#include "data/log/snapshot.h"
+#include "data/copy/transfers.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kCallTimeout = 20s;
+constexpr Duration kDeferralDelay = 200ms;
+constexpr size_t kPipelineDepth = 6;
+constexpr uint64_t kMinTransferSize = 16 * kKiB;
+// Under a rate limit transfers shrink, so that sessions take turns long before they expire.
+constexpr uint64_t kMinTransfersPerSecond = 8;
+
+BatchId get_entry_id(const pb::ListBatches::Entry& entry) {
+  return {entry.layout_id(), entry.transaction(), entry.sequence()};
+}
+
+template <typename M>
+Result<Buffer> get_payload(const rpc::Response<M>& response, uint64_t expected_size) {
+  const uint64_t size = get_total_size(response.payload);
+  if (size > 0 && size == expected_size) return response.payload.front();
+  return make_error(ErrorCode::kCorrupt, "the peer sent {} bytes; expected {}", size,
+                    expected_size);
+}
+
+// Points the lost extents of `index` at any bytes that `local` has for them. The merged local
+// extents do not suffice, because a batch with a higher stamp hides others there.
+void replace_lost_extents(const ReplicaImage& local, ExtentIndex& index) {
+  ExtentIndex lost;
+  for (const StoredExtent& extent : index) {
+    if (extent.is_lost()) lost.insert(extent);
+  }
+  StoredExtents matches;
+  for (const StoredExtent& extent : *local.index) lost.find_matching_parts(extent, matches);
+  for (const auto& [id, batch] : local.state.get_uncommitted_batches()) {
+    for (const auto& extent : batch->get_stored_extents())
+      lost.find_matching_parts(extent, matches);
+  }
+  for (const StoredExtent& extent : matches) index.relocate(extent);
+}
+
+}  // namespace
+
+CopySession::~CopySession() {
+  close_session(*channel_, session_id_);
+}
+
+void CopySession::close_session(rpc::Channel& channel, uint64_t session_id) {
+  pb::CloseCopy::Request request;
+  request.set_session_id(session_id);
+  std::ignore = channel.call<pb::CloseCopy>(request, kCallTimeout);
+}
+
+template <typename M>
+Future<Result<rpc::Response<M>>> CopySession::call_source(typename M::Request request) {
+  request.set_session_id(session_id_);
+  return channel_->call<M>(request, kCallTimeout);
+}
+
+uint64_t CopySession::get_transfer_size() const {
+  const uint64_t limit = target_.server.write_load.get_copy_limit();
+  if (limit == 0 || target_.replica.is_copy_urgent()) return kTransferSize;
+  return std::clamp(limit / kMinTransfersPerSecond, kMinTransferSize, kTransferSize);
+}
+
+Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt) {
+  co_await target_.server.write_load.pace_copy(byte_count, [this] {
+    return target_.replica.is_copy_urgent() || target_.store.get_log().is_closed();
+  });
+  while (true) {
+    CO_RETURN_IF_ERROR(target_.store.get_log().get_status());
+    Semaphore::Permit permit = co_await target_.transfer_budget.acquire(byte_count);
+    Status status = co_await attempt();
+    if (!has_error(status, ErrorCode::kRetryLater)) co_return status;
+    permit = {};
+    co_await sleep_for(target_.server.runtime, kDeferralDelay);
+  }
+}
+
+Task<Status> CopySession::copy_batches() {
+  CO_ASSIGN_OR_RETURN(auto transfers, co_await plan_batch_transfers());
+  Pipeline pipeline(target_.server.runtime, kPipelineDepth);
+  for (const BatchTransfer& transfer : transfers) {
+    const auto attempt = [this, &transfer] { return transfer_batches(transfer); };
+    co_await pipeline.start_task(run_transfer(transfer.byte_count, attempt));
+  }
+  co_return co_await pipeline.finish();
+}
+
+Task<Result<std::vector<CopySession::BatchTransfer>>> CopySession::plan_batch_transfers() {
+  std::vector<BatchTransfer> transfers;
+  pb::ListBatches::Request request;
+  for (uint64_t index = 0;; request.set_first_index(index)) {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call_source<pb::ListBatches>(request));
+    if (response.reply.entries().empty()) co_return transfers;
+    for (const pb::ListBatches::Entry& entry : response.reply.entries()) {
+      const uint64_t entry_index = index++;
+      if (target_.store.has_batch(get_entry_id(entry))) continue;
+      if (transfers.empty() ||
+          transfers.back().byte_count + entry.payload_size() > get_transfer_size() ||
+          transfers.back().extent_count + entry.extent_count() > kMaxExtentCount) {
+        transfers.emplace_back();
+      }
+      transfers.back().batches.emplace_back(entry_index, entry);
+      transfers.back().byte_count += entry.payload_size();
+      transfers.back().extent_count += entry.extent_count();
+    }
+  }
+}
+
+Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
+  pb::FetchBatches::Request request;
+  request.set_is_background(!target_.replica.is_copy_urgent());
+  std::vector<uint32_t> sizes;
+  uint64_t byte_count = 0;
+  for (const auto& [index, entry] : transfer.batches) {
+    if (target_.store.has_batch(get_entry_id(entry))) continue;  // Its client has sent it.
+    request.add_indexes(index);
+    byte_count += sizes.emplace_back(entry.payload_size());
+  }
+  if (sizes.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchBatches>(request));
+  CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
+  auto& batches = *response.reply.mutable_batches();
+  if (batches.size() != std::ssize(sizes)) {
+    co_return make_error(ErrorCode::kCorrupt, "the peer sent {} batches; expected {}",
+                         batches.size(), sizes.size());
+  }
+  std::vector<Task<Status>> tasks;
+  uint64_t offset = 0;
+  for (int i = 0; i < batches.size(); offset += sizes[i++]) {
+    tasks.push_back(store_batch(std::move(batches[i]), payload.get_slice(offset, sizes[i])));
+  }
+  co_return co_await wait_for_all(target_.server.runtime, std::move(tasks));
+}
+
+Task<Status> CopySession::store_batch(pb::Batch batch, Buffer payload) {
+  CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, payload.size()));
+  CO_RETURN_IF_ERROR(
+      co_await verify_payload(target_.server.storage, payload, batch.chunk_checksums()));
+  if (target_.store.has_batch(get_batch_id(batch))) co_return Status();
+  CO_RETURN_IF_ERROR(target_.server.storage.check_space(payload.size()));
+  CO_RETURN_IF_ERROR(
+      co_await target_.store.append_batch(std::move(batch), std::move(extents), payload));
+  target_.server.metrics.copied_bytes.Increment(payload.size());
+  co_return Status();
+}
+
+Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentIndex& staged) {
+  const ExtentIndex local = co_await collect_local_extents(staged);
+  const auto index = std::make_shared<ExtentIndex>();
+  Status status = co_await assemble_index(local, *index);
+  if (status && std::ranges::any_of(*index, &StoredExtent::is_lost)) {
+    target_.replica.require_copy_round();
+    replace_lost_extents(co_await target_.store.capture_image(), *index);
+  }
+  if (status) status = co_await target_.store.install_image(std::move(summary), index);
+  if (status) {
+    staged = {};
+  } else {
+    for (const StoredExtent& extent : *index) {
+      if (!extent.is_lost()) staged.insert(extent);
+    }
+  }
+  co_return status;
+}
+
+Task<ExtentIndex> CopySession::collect_local_extents(const ExtentIndex& staged) {
+  const auto local = std::make_shared<ExtentIndex>(staged);
+  ReplicaImage image = co_await target_.store.capture_image();
+  co_await run_in_parallel(target_.server.runtime, [local, image = std::move(image)] {
+    for (const StoredExtent& extent : *image.index) local->insert(extent);
+    for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+      for (const StoredExtent& extent : batch->get_stored_extents()) local->insert(extent);
+    }
+  });
+  co_return std::move(*local);
+}
+
+Task<Status> CopySession::assemble_index(const ExtentIndex& local, ExtentIndex& index) {
+  pb::ListExtents::Request request;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call_source<pb::ListExtents>(request));
+    CO_ASSIGN_OR_RETURN(const StoredExtents page, decode_extents(response.reply.extents()));
+    if (page.empty()) co_return Status();
+    if (page.front().offset < request.start_offset()) {
+      co_return make_error(ErrorCode::kCorrupt, "the peer listed offset {} after offset {}",
+                           page.front().offset, request.start_offset());
+    }
+    request.set_start_offset(page.back().get_range().end);
+    StoredExtents present;
+    StoredExtents missing;
+    for (const StoredExtent& extent : page) local.match_extent(extent, present, missing);
+    for (const StoredExtent& extent : present) index.insert(extent);
+    CO_RETURN_IF_ERROR(co_await fetch_extents(missing, index));
+  }
+}
+
+Task<Status> CopySession::fetch_extents(const StoredExtents& extents, ExtentIndex& fetched) {
+  Pipeline pipeline(target_.server.runtime, kPipelineDepth);
+  for (ExtentCursor cursor(extents); cursor.has_extents() && !pipeline.has_failed();) {
+    const StoredExtents taken = cursor.take_extents(get_transfer_size());
+    const auto attempt = [this, taken, &fetched] { return transfer_extents(taken, fetched); };
+    co_await pipeline.start_task(run_transfer(get_total_length(taken), attempt));
+  }
+  co_return co_await pipeline.finish();
+}
+
+Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_extents(
+    StoredExtents& extents, ExtentIndex& fetched) {
+  while (true) {
+    pb::FetchExtents::Request request;
+    *request.mutable_extents() = encode_extents(extents);
+    request.set_is_background(!target_.replica.is_copy_urgent());
+    CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchExtents>(request));
+    CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
+    if (parts.empty()) co_return response;
+    ExtentIndex unavailable;
+    for (const StoredExtent& part : parts) unavailable.insert(part);
+    StoredExtents lost;
+    for (const StoredExtent& extent : std::exchange(extents, {})) {
+      unavailable.match_extent(extent, lost, extents);
+    }
+    if (lost.empty()) {
+      co_return make_error(ErrorCode::kCorrupt, "the peer refused offset {}; it was not requested",
+                           parts.front().offset);
+    }
+    for (const StoredExtent& extent : lost) fetched.insert_lost(extent);
+    if (extents.empty()) co_return response;
+  }
+}
+
+Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& fetched) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_available_extents(extents, fetched));
+  if (extents.empty()) co_return Status();
+  const uint64_t byte_count = get_total_length(extents);
+  CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
+  const auto& checksums = response.reply.chunk_checksums();
+  CO_RETURN_IF_ERROR(co_await verify_payload(target_.server.storage, payload, checksums));
+  CO_RETURN_IF_ERROR(target_.server.storage.check_space(byte_count));
+  ChecksummedData data{{payload}, {checksums.begin(), checksums.end()}};
+  CO_ASSIGN_OR_RETURN(extents,
+                      co_await target_.store.append_extents(std::move(extents), std::move(data)));
+  for (const StoredExtent& extent : extents) fetched.insert(extent);
+  target_.server.metrics.copied_bytes.Increment(byte_count);
+  co_return Status();
+}
+
+Task<Status> CopySession::repair_extents(StoredExtents extents) {
+  ExtentIndex fetched;
+  const Status status = co_await fetch_extents(extents, fetched);
+  StoredExtents repaired = fetched.find_extents(kWholeFile);
+  std::erase_if(repaired, std::mem_fn(&StoredExtent::is_lost));
+  if (!repaired.empty()) {
+    CO_RETURN_IF_ERROR(co_await target_.store.relocate_extents(repaired));
+    target_.server.metrics.repaired_extents.Increment(repaired.size());
+  }
+  co_return status;
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,205 @@
+#include "data/copy/copy_source.h"
+
+#include "data/log/snapshot.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kSessionTimeout = 1min;
+constexpr Duration kVersionTimeout = 200ms;
+// A server whose disk has stalled for this long leaves the copy to another source.
+constexpr Duration kMaxDiskStall = 1s;
+constexpr size_t kMaxSessionCount = 512;
+constexpr size_t kPageSize = 65536;
+
+// Moves the parts of `missing` that `batches` hold to `present`. A replica that has missed a commit
+// record may have the only intact copy of its bytes.
+void match_batches(const std::vector<BatchPointer>& batches, StoredExtents& present,
+                   StoredExtents& missing) {
+  ExtentIndex needed;
+  for (const StoredExtent& extent : missing) needed.insert(extent);
+  StoredExtents matches;
+  for (const BatchPointer& batch : batches) {
+    for (const auto& extent : batch->get_stored_extents())
+      needed.find_matching_parts(extent, matches);
+  }
+  ExtentIndex found;
+  for (const StoredExtent& extent : matches) found.insert(extent);
+  for (const auto& extent : std::exchange(missing, {}))
+    found.match_extent(extent, present, missing);
+  std::ranges::sort(present, {}, &StoredExtent::offset);
+}
+
+}  // namespace
+
+CopySource::CopySource(ServerContext& server, rpc::Dispatcher& dispatcher) : server_(server) {
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_open_copy);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_list_batches);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_batches);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_list_extents);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_extents);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_close_copy);
+}
+
+Status CopySource::check_request(const pb::OpenCopy::Request& request) const {
+  RETURN_IF_ERROR(server_.check_directory());
+  if (request.server_name() != server_.options.name) {
+    return make_error(ErrorCode::kNotReady, "the address of {} now belongs to {}",
+                      request.server_name(), server_.options.name);
+  }
+  if (server_.storage.get_stall_duration() > kMaxDiskStall) {
+    return make_error(ErrorCode::kNotReady, "the disk of {} has stalled", server_.options.name);
+  }
+  if (sessions_.size() >= kMaxSessionCount) {
+    return make_error(ErrorCode::kRetryLater, "{} copy sessions are open", sessions_.size());
+  }
+  return {};
+}
+
+CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::OpenCopy> call) {
+  const pb::OpenCopy::Request& request = call.request;
+  CO_RETURN_IF_ERROR(check_request(request));
+  pb::Fence fence;
+  fence.set_file_id(request.file_id());
+  fence.set_epoch(request.epoch());
+  server_.admission.apply_fence(fence);
+  co_await server_.admission.drain_writes(fence);
+
+  pb::OpenCopy::Reply reply;
+  const ReplicaPointer replica =
+      server_.replicas.find_replica({request.file_id(), request.stripe()});
+  if (!replica) co_return reply;
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->wait_for_version(
+                                                    request.desired_version(), kVersionTimeout));
+  ReplicaImage image;
+  if (request.needs_extents()) {
+    image = co_await store->capture_image();
+  } else {
+    image = {store->get_state(), std::make_shared<ExtentIndex>()};
+  }
+  *reply.mutable_summary() = encode_summary(image.state.get_summary());
+  // A replica that is retired, or has not heard of the epoch, may have missed batches.
+  const Assignment& assignment = replica->get_assignment();
+  reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
+                          assignment.epoch < request.epoch());
+  reply.set_session_id(add_session(store, image));
+  co_return reply;
+}
+
+uint64_t CopySource::add_session(StorePointer store, const ReplicaImage& image) {
+  Session session{.store = std::move(store), .index = image.index};
+  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+    if (session.store->is_intact(*batch->payload)) session.batches.push_back(batch);
+  }
+  // Random, so that an id from before a restart names no session.
+  const uint64_t session_id = server_.runtime.generate_random() | 1;
+  sessions_[session_id] = std::move(session);
+  std::ignore = use_session(session_id);
+  return session_id;
+}
+
+Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {
+  const auto found = sessions_.find(session_id);
+  if (found == sessions_.end()) {
+    return make_error(ErrorCode::kBadHandle, "copy session {} is unknown", session_id);
+  }
+  found->second.expiry =
+      Timer(server_.runtime, kSessionTimeout, [this, session_id] { sessions_.erase(session_id); });
+  return &found->second;
+}
+
+Status CopySource::admit_transfer(const ReadPlan& plan, bool is_background) {
+  if (!is_background || server_.write_load.try_admit_copy_read(plan.get_size())) return {};
+  return make_error(ErrorCode::kRetryLater, "{} is at its limit for background copies",
+                    server_.options.name);
+}
+
+Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, ReadPlan plan) {
+  if (plan.get_size() > kMaxTransferSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "transfer of {} bytes exceeds the limit of {}", plan.get_size(),
+                         kMaxTransferSize);
+  }
+  co_return co_await store->read(std::move(plan));
+}
+
+CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
+    rpc::Call<pb::ListBatches> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  pb::ListBatches::Reply reply;
+  const size_t first_index = std::min(call.request.first_index(), session->batches.size());
+  const size_t count = std::min(session->batches.size() - first_index, kPageSize);
+  for (const BatchPointer& batch : std::span(session->batches).subspan(first_index, count)) {
+    pb::ListBatches::Entry& entry = *reply.add_entries();
+    entry.set_layout_id(batch->id.layout_id);
+    entry.set_transaction(batch->id.transaction);
+    entry.set_sequence(batch->id.sequence);
+    entry.set_payload_size(batch->payload->size);
+    entry.set_extent_count(batch->extents.size());
+  }
+  co_return reply;
+}
+
+CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
+    rpc::Call<pb::FetchBatches> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  pb::FetchBatches::Reply reply;
+  ReadPlan plan;
+  for (const uint64_t index : call.request.indexes()) {
+    if (index >= session->batches.size() || plan.get_size() > kMaxTransferSize) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "cannot fetch batch {} of {} after {} bytes", index,
+                           session->batches.size(), plan.get_size());
+    }
+    *reply.add_batches() = session->batches[index]->encode();
+    plan.add_payload(session->batches[index]->payload);
+  }
+  CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
+  CO_ASSIGN_OR_RETURN(ChecksummedData data,
+                      co_await read_transfer(session->store, std::move(plan)));
+  co_return rpc::Response<pb::FetchBatches>(std::move(reply), std::move(data.buffers));
+}
+
+CopySource::Outcome<pb::ListExtents> CopySource::handle_list_extents(
+    rpc::Call<pb::ListExtents> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  pb::ListExtents::Reply reply;
+  *reply.mutable_extents() = encode_extents(
+      session->index->find_extents({call.request.start_offset(), kMaxFileSize}, kPageSize));
+  co_return reply;
+}
+
+CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
+    rpc::Call<pb::FetchExtents> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  CO_ASSIGN_OR_RETURN(const StoredExtents requested, decode_extents(call.request.extents()));
+  StoredExtents present;
+  StoredExtents missing;
+  for (const StoredExtent& extent : requested)
+    session->index->match_extent(extent, present, missing);
+  if (!missing.empty()) match_batches(session->batches, present, missing);
+  pb::FetchExtents::Reply reply;
+  if (missing.empty()) {
+    const StorePointer store = session->store;
+    ReadPlan plan;
+    plan.add_extents(present);
+    CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
+    Result<ChecksummedData> data = co_await read_transfer(store, std::move(plan));
+    if (data) {
+      reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),
+                                           data->chunk_checksums.end());
+      co_return rpc::Response<pb::FetchExtents>(std::move(reply), std::move(data->buffers));
+    }
+    for (const StoredExtent& extent : present) store->find_corrupt_parts(extent, missing);
+    if (missing.empty()) co_return tl::unexpected(std::move(data.error()));
+  }
+  *reply.mutable_unavailable() = encode_extents(missing);
+  co_return reply;
+}
+
+CopySource::Outcome<pb::CloseCopy> CopySource::handle_close_copy(rpc::Call<pb::CloseCopy> call) {
+  sessions_.erase(call.request.session_id());
+  co_return pb::CloseCopy::Reply();
+}
+
+}  // namespace leasefs::data

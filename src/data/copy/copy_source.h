@@ -1,0 +1,43 @@
+// The server side of peer.proto.
+#pragma once
+
+#include "data/copy/peer.pb.h"
+#include "data/server_context.h"
+
+namespace leasefs::data {
+
+class CopySource {
+ public:
+  CopySource(ServerContext& server, rpc::Dispatcher& dispatcher);
+
+ private:
+  template <typename M>
+  using Outcome = Task<Result<rpc::Response<M>>>;
+
+  struct Session {
+    StorePointer store;
+    std::vector<BatchPointer> batches;
+    std::shared_ptr<const ExtentIndex> index;
+    Timer expiry;
+  };
+
+  Outcome<pb::OpenCopy> handle_open_copy(rpc::Call<pb::OpenCopy> call);
+  Outcome<pb::ListBatches> handle_list_batches(rpc::Call<pb::ListBatches> call);
+  Outcome<pb::FetchBatches> handle_fetch_batches(rpc::Call<pb::FetchBatches> call);
+  Outcome<pb::ListExtents> handle_list_extents(rpc::Call<pb::ListExtents> call);
+  Outcome<pb::FetchExtents> handle_fetch_extents(rpc::Call<pb::FetchExtents> call);
+  Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
+
+  [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
+  uint64_t add_session(StorePointer store, const ReplicaImage& image);
+  // Postpones the session's expiry. The pointer is valid until the next suspension.
+  Result<Session*> use_session(uint64_t session_id);
+  // Each target limits its own rate, but a draining server is the source for many of them.
+  Status admit_transfer(const ReadPlan& plan, bool is_background);
+  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, ReadPlan plan);
+
+  ServerContext& server_;
+  std::map<uint64_t, Session> sessions_;
+};
+
+}  // namespace leasefs::data

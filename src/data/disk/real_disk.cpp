@@ -1,0 +1,349 @@
+#include "data/disk/real_disk.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <climits>
+
+#include "common/io_vectors.h"
+#include "data/disk/io_ring.h"
+
+namespace leasefs::data {
+namespace {
+
+// Reads, writes and syncs use the ring. Other calls block, on threads.
+struct DiskWorkers {
+  RealRuntime& runtime;
+  std::unique_ptr<IoRing> ring;
+  bool is_in_memory = false;  // The directory is on tmpfs.
+  asio::thread_pool metadata_threads{2};
+  // Freeing the blocks of a large file can take seconds, and must not delay an open.
+  asio::thread_pool reclaim_thread{1};
+
+  template <typename Function, typename T = std::invoke_result_t<Function>>
+  Future<T> run_blocking(asio::thread_pool& pool, Function function) {
+    Promise<T> promise(runtime);
+    Future<T> future = promise.get_future();
+    asio::post(
+        pool, [this, promise = std::move(promise), function = std::move(function)]() mutable {
+          T result = function();
+          runtime.run_locked([&] { Promise<T>(std::move(promise)).set_value(std::move(result)); });
+        });
+    return future;
+  }
+};
+
+Status check_call(int result, std::string_view operation, const std::string& name) {
+  if (result >= 0) return {};
+  const int error_number = errno;
+  return make_system_error(error_number, fmt::format("cannot {} {}", operation, name));
+}
+
+// The descriptors of one open file, kept open by its running operations.
+struct Descriptors {
+  Descriptors(std::weak_ptr<DiskWorkers> disk_workers, std::string file_name)
+      : workers(std::move(disk_workers)), name(std::move(file_name)) {}
+  Descriptors(const Descriptors&) = delete;
+  ~Descriptors() {
+    auto close_descriptors = [descriptors = std::array{buffered, direct}] {
+      for (const int descriptor : descriptors) {
+        if (descriptor >= 0) close(descriptor);
+      }
+    };
+    // The last close of a removed file frees its blocks.
+    if (const auto owner = workers.lock()) {
+      asio::post(owner->reclaim_thread, close_descriptors);
+    } else {
+      close_descriptors();
+    }
+  }
+
+  [[nodiscard]] int get_write_descriptor() const { return direct >= 0 ? direct : buffered; }
+
+  std::weak_ptr<DiskWorkers> workers;
+  std::string name;
+  int buffered = -1;
+  int direct = -1;
+};
+
+template <typename T>
+class FileOperation : public IoRing::Operation {
+ public:
+  FileOperation(std::shared_ptr<const Descriptors> file, Promise<Result<T>> promise)
+      : file_(std::move(file)), promise_(std::move(promise)) {}
+
+ protected:
+  [[nodiscard]] const Descriptors& get_file() const { return *file_; }
+  bool complete_with(Result<T> result) {
+    promise_.set_value(std::move(result));
+    return true;
+  }
+  bool fail_with(int error_number, std::string_view operation) {
+    return complete_with(
+        make_system_error(error_number, fmt::format("cannot {} {}", operation, file_->name)));
+  }
+
+ private:
+  std::shared_ptr<const Descriptors> file_;
+  Promise<Result<T>> promise_;
+};
+
+class WriteOperation final : public FileOperation<void> {
+ public:
+  WriteOperation(std::shared_ptr<const Descriptors> file, Promise<Status> promise, uint64_t offset,
+                 BufferList buffers)
+      : FileOperation(std::move(file), std::move(promise)),
+        offset_(offset),
+        buffers_(std::move(buffers)) {
+    for (const Buffer& buffer : buffers_) vectors_.push_back({buffer.data(), buffer.size()});
+    remaining_ = vectors_;
+  }
+
+  void prepare_entry(io_uring_sqe& entry) override {
+    io_uring_prep_writev(&entry, get_file().get_write_descriptor(), remaining_.data(),
+                         std::min<size_t>(remaining_.size(), IOV_MAX), offset_);
+  }
+
+  bool handle_completion(int result) override {
+    if (result < 0) return fail_with(-result, "write");
+    offset_ += result;
+    remaining_ = remaining_.subspan(advance_vectors(remaining_, result));
+    if (remaining_.empty()) return complete_with({});
+    if (result == 0) return fail_with(EIO, "write");
+    return false;
+  }
+
+ private:
+  uint64_t offset_;
+  BufferList buffers_;
+  std::vector<iovec> vectors_;
+  std::span<iovec> remaining_;
+};
+
+class ReadOperation final : public FileOperation<Buffer> {
+ public:
+  ReadOperation(std::shared_ptr<const Descriptors> file, Promise<Result<Buffer>> promise,
+                uint64_t offset, size_t length)
+      : FileOperation(std::move(file), std::move(promise)),
+        offset_(offset),
+        buffer_(Buffer::allocate(length)) {}
+
+  void prepare_entry(io_uring_sqe& entry) override {
+    io_uring_prep_read(&entry, get_file().buffered, buffer_.data() + read_size_,
+                       buffer_.size() - read_size_, offset_ + read_size_);
+  }
+
+  bool handle_completion(int result) override {
+    if (result < 0) return fail_with(-result, "read");
+    read_size_ += result;
+    if (result > 0 && read_size_ < buffer_.size()) return false;
+    buffer_.resize(read_size_);
+    return complete_with(std::move(buffer_));
+  }
+
+ private:
+  uint64_t offset_;
+  Buffer buffer_;
+  size_t read_size_ = 0;
+};
+
+class SyncOperation final : public FileOperation<void> {
+ public:
+  using FileOperation::FileOperation;
+
+  void prepare_entry(io_uring_sqe& entry) override {
+    io_uring_prep_fsync(&entry, get_file().get_write_descriptor(), IORING_FSYNC_DATASYNC);
+  }
+  bool handle_completion(int result) override {
+    return result < 0 ? fail_with(-result, "sync") : complete_with({});
+  }
+};
+
+class PrefetchOperation final : public FileOperation<void> {
+ public:
+  PrefetchOperation(std::shared_ptr<const Descriptors> file, Promise<Status> promise,
+                    uint64_t offset, size_t length)
+      : FileOperation(std::move(file), std::move(promise)), offset_(offset), length_(length) {}
+
+  void prepare_entry(io_uring_sqe& entry) override {
+    io_uring_prep_fadvise(&entry, get_file().buffered, offset_, length_, POSIX_FADV_WILLNEED);
+  }
+  bool handle_completion(int result) override {
+    return result < 0 ? fail_with(-result, "prefetch") : complete_with({});
+  }
+
+ private:
+  uint64_t offset_;
+  size_t length_;
+};
+
+class RealFile final : public DiskFile {
+ public:
+  RealFile(DiskWorkers& workers, std::shared_ptr<const Descriptors> file)
+      : workers_(workers), file_(std::move(file)) {}
+
+  Future<Status> write(uint64_t offset, BufferList buffers) override {
+    return submit_operation<WriteOperation, void>(offset, std::move(buffers));
+  }
+  Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
+    return submit_operation<ReadOperation, Buffer>(offset, length);
+  }
+  Future<Status> prefetch(uint64_t offset, size_t length) override {
+    return submit_operation<PrefetchOperation, void>(offset, length);
+  }
+  Future<Status> sync() override { return submit_operation<SyncOperation, void>(); }
+
+  Future<Status> truncate(uint64_t size) override {
+    return workers_.run_blocking(workers_.reclaim_thread, [file = file_, size] {
+      return check_call(ftruncate(file->buffered, size), "truncate", file->name);
+    });
+  }
+  Future<Status> allocate(uint64_t offset, uint64_t length) override {
+    // On tmpfs it would take longer than the writes, and block them. See journal/memory-speed.md.
+    if (workers_.is_in_memory) {
+      Promise<Status> promise(workers_.runtime);
+      promise.set_value({});
+      return promise.get_future();
+    }
+    return workers_.run_blocking(workers_.metadata_threads, [file = file_, offset, length] {
+      return check_call(fallocate(file->buffered, 0, offset, length), "allocate space in",
+                        file->name);
+    });
+  }
+
+ private:
+  template <typename Operation, typename T, typename... Arguments>
+  Future<Result<T>> submit_operation(Arguments&&... arguments) {
+    Promise<Result<T>> promise(workers_.runtime);
+    workers_.ring->submit_operation(
+        std::make_unique<Operation>(file_, promise, std::forward<Arguments>(arguments)...));
+    return promise.get_future();
+  }
+
+  DiskWorkers& workers_;
+  std::shared_ptr<const Descriptors> file_;
+};
+
+class RealDisk final : public Disk {
+ public:
+  RealDisk(std::shared_ptr<DiskWorkers> workers, std::shared_ptr<const Descriptors> directory,
+           RealDiskOptions options)
+      : workers_(std::move(workers)),
+        directory_(std::move(directory)),
+        options_(std::move(options)),
+        directory_file_(*workers_, directory_) {}
+  ~RealDisk() override {
+    workers_->metadata_threads.join();
+    workers_->ring.reset();
+    workers_->reclaim_thread.join();
+  }
+
+  Future<Result<OpenedFile>> open_file(std::string name, OpenMode mode) override {
+    return workers_->run_blocking(workers_->metadata_threads,
+                                  [this, name, mode] { return open_descriptors(name, mode); });
+  }
+
+  Future<Status> remove_file(std::string name) override {
+    return workers_->run_blocking(workers_->metadata_threads, [this, name] {
+      // An open descriptor moves the cost of freeing the blocks to the reclaim thread.
+      Descriptors file(workers_, name);
+      file.buffered = openat(directory_->buffered, name.c_str(), O_RDONLY | O_CLOEXEC);
+      return check_call(unlinkat(directory_->buffered, name.c_str(), 0), "remove", name);
+    });
+  }
+
+  Future<Status> rename_file(std::string old_name, std::string new_name) override {
+    return workers_->run_blocking(workers_->metadata_threads, [this, old_name, new_name] {
+      return check_call(
+          renameat(directory_->buffered, old_name.c_str(), directory_->buffered, new_name.c_str()),
+          "rename", old_name);
+    });
+  }
+
+  Future<Status> sync_directory() override { return directory_file_.sync(); }
+
+  Future<Result<std::vector<DiskEntry>>> list_files() override {
+    return workers_->run_blocking(workers_->metadata_threads, [this] { return read_directory(); });
+  }
+
+  Future<Result<DiskSpace>> get_space() override {
+    return workers_->run_blocking(workers_->metadata_threads, [this]() -> Result<DiskSpace> {
+      struct statvfs status{};
+      RETURN_IF_ERROR(
+          check_call(fstatvfs(directory_->buffered, &status), "measure", directory_->name));
+      return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+    });
+  }
+
+ private:
+  [[nodiscard]] Result<OpenedFile> open_descriptors(const std::string& name, OpenMode mode) const {
+    auto file = std::make_shared<Descriptors>(workers_, name);
+    const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
+    file->buffered =
+        openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | create_flag, 0600);
+    RETURN_IF_ERROR(check_call(file->buffered, "open", name));
+    if (options_.use_direct_writes) {
+      file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
+      RETURN_IF_ERROR(check_call(file->direct, "open with O_DIRECT", name));
+    }
+    // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
+    posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
+    struct stat status{};
+    RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
+    return OpenedFile{std::make_shared<RealFile>(*workers_, file),
+                      static_cast<uint64_t>(status.st_size)};
+  }
+
+  [[nodiscard]] Result<std::vector<DiskEntry>> read_directory() const {
+    std::vector<DiskEntry> entries;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(options_.directory, error), end;
+         !error && entry != end; entry.increment(error)) {
+      std::error_code size_error;  // Set for a subdirectory, or a file removed meanwhile.
+      const uint64_t size = entry->file_size(size_error);
+      if (!size_error) entries.push_back({entry->path().filename(), size});
+    }
+    if (error) return make_system_error(error.value(), "cannot list " + directory_->name);
+    std::ranges::sort(entries, {}, &DiskEntry::name);
+    return entries;
+  }
+
+  std::shared_ptr<DiskWorkers> workers_;
+  std::shared_ptr<const Descriptors> directory_;
+  RealDiskOptions options_;
+  RealFile directory_file_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDiskOptions& options) {
+  auto directory = std::make_shared<Descriptors>(std::weak_ptr<DiskWorkers>(), options.directory);
+  std::error_code error;
+  std::filesystem::create_directories(options.directory, error);
+  if (error) return make_system_error(error.value(), "cannot create " + directory->name);
+  directory->buffered = open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  RETURN_IF_ERROR(check_call(directory->buffered, "open", directory->name));
+  if (flock(directory->buffered, LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kExists, "another data server is using {}", directory->name);
+  }
+  struct statfs file_system{};
+  const bool is_in_memory =
+      fstatfs(directory->buffered, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+  // A directory that was just created, copied or restored may exist only in the page cache.
+  RETURN_IF_ERROR(check_call(syncfs(directory->buffered), "sync", directory->name));
+
+  ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
+  return std::make_unique<RealDisk>(
+      std::make_shared<DiskWorkers>(runtime, std::move(ring), is_in_memory), std::move(directory),
+      options);
+}
+
+}  // namespace leasefs::data

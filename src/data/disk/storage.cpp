@@ -1,0 +1,99 @@
+#include "data/disk/storage.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::data {
+namespace {
+
+constexpr uint64_t kMinParallelBytes = 128 * kKiB;
+constexpr uint64_t kMaxReserveBytes = 256 * kMiB;
+constexpr uint64_t kCapacityPerReserveByte = 32;
+
+uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
+  return value - std::min(value, amount);
+}
+
+uint64_t subtract_reserve(uint64_t free_bytes, uint64_t capacity_bytes) {
+  return subtract_saturating(free_bytes,
+                             std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes));
+}
+
+}  // namespace
+
+Storage::Storage(Runtime& runtime, Disk& disk, uint64_t capacity_bytes)
+    : runtime_(runtime),
+      disk_(disk),
+      capacity_limit_(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes) {}
+
+Duration Storage::get_stall_duration() const {
+  return running_operation_count_ == 0 ? 0s : runtime_.get_time() - last_progress_time_;
+}
+
+Future<Status> Storage::sync_directory() {
+  Future<Status> future = directory_sync_requests_.emplace_back(runtime_).get_future();
+  if (directory_sync_scope_.get_task_count() == 0) {
+    directory_sync_scope_.spawn(run_directory_syncs());
+  }
+  return future;
+}
+
+Task<> Storage::run_directory_syncs() {
+  while (!directory_sync_requests_.empty()) {
+    const auto requests = std::exchange(directory_sync_requests_, {});
+    const Status status = co_await await_operation(disk_.sync_directory());
+    for (const Promise<Status>& request : requests) request.set_value(status);
+  }
+}
+
+Task<Status> Storage::remove_file(std::string name) {
+  // Not counted as an operation: unlinking a large file can take seconds on a healthy disk.
+  Status status = co_await disk_.remove_file(std::move(name));
+  co_return has_error(status, ErrorCode::kNotFound) ? Status() : status;
+}
+
+Task<> Storage::run_computation(uint64_t byte_count, Callback work) {
+  if (byte_count < kMinParallelBytes) {
+    work();
+  } else {
+    co_await run_in_parallel(runtime_, std::move(work));
+  }
+}
+
+Task<> Storage::refresh_space() {
+  const Result<DiskSpace> space = co_await disk_.get_space();
+  if (!space) {
+    spdlog::warn("cannot read the free disk space: {}", space.error().message);
+    co_return;
+  }
+  disk_space_ = *space;
+  if (!is_full()) refused_bytes_ = 1;
+}
+
+void Storage::record_resize(uint64_t old_size, uint64_t new_size) {
+  used_bytes_ += new_size - old_size;
+  disk_space_.free_bytes =
+      subtract_saturating(disk_space_.free_bytes, subtract_saturating(new_size, old_size));
+}
+
+void Storage::record_disk_full() {
+  disk_space_.free_bytes = 0;
+}
+
+Status Storage::check_space(uint64_t byte_count) {
+  if (byte_count <= get_free_bytes()) return {};
+  refused_bytes_ = byte_count;
+  return make_error(ErrorCode::kNoSpace, "the data server is full: {} needed, {} free",
+                    format_size(byte_count), format_size(get_free_bytes()));
+}
+
+uint64_t Storage::get_capacity_bytes() const {
+  return std::min(capacity_limit_, disk_space_.capacity_bytes);
+}
+
+uint64_t Storage::get_free_bytes() const {
+  return std::min(
+      subtract_reserve(disk_space_.free_bytes, disk_space_.capacity_bytes),
+      subtract_reserve(subtract_saturating(capacity_limit_, used_bytes_), capacity_limit_));
+}
+
+}  // namespace leasefs::data

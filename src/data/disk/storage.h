@@ -1,0 +1,79 @@
+// The disk as all replicas share it: space accounting, stall detection and directory syncs.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/disk.h"
+#include "data/log/log_recycler.h"
+#include "data/disk/write_throttle.h"
+
+namespace leasefs::data {
+
+class Storage {
+ public:
+  // `capacity_bytes` limits the total size of the logs; 0 leaves only the disk's own limit.
+  Storage(Runtime& runtime, Disk& disk, uint64_t capacity_bytes);
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] Disk& get_disk() const { return disk_; }
+  [[nodiscard]] LogRecycler& get_recycler() { return recycler_; }
+  [[nodiscard]] WriteThrottle& get_write_throttle() { return write_throttle_; }
+  // In bytes, for the buffers of running disk reads. They can far exceed the replies that they
+  // serve.
+  [[nodiscard]] Semaphore& get_read_buffer_budget() { return read_buffer_budget_; }
+
+  // Awaits a disk operation and counts it for get_stall_duration().
+  template <typename T>
+  Task<T> await_operation(Future<T> operation) {
+    if (running_operation_count_++ == 0) last_progress_time_ = runtime_.get_time();
+    const absl::Cleanup finish = [this] { --running_operation_count_; };
+    T result = co_await operation;
+    last_progress_time_ = runtime_.get_time();
+    co_return result;
+  }
+  // How long operations have been running with none completing.
+  [[nodiscard]] Duration get_stall_duration() const;
+
+  // Makes earlier directory changes durable. Concurrent callers share one sync.
+  Future<Status> sync_directory();
+  // Succeeds if the file does not exist.
+  Task<Status> remove_file(std::string name);
+  // Runs `work` inline if `byte_count` is too small to repay a thread switch, else in parallel.
+  Task<> run_computation(uint64_t byte_count, Callback work);
+
+  // Reads the disk's free space. Between calls it is estimated from record_resize().
+  Task<> refresh_space();
+  void record_resize(uint64_t old_size, uint64_t new_size);
+  // Records that the disk failed a write with kNoSpace.
+  void record_disk_full();
+  // Fails with kNoSpace unless `byte_count` bytes of file data leave the reserve for records free.
+  Status check_space(uint64_t byte_count);
+
+  [[nodiscard]] uint64_t get_capacity_bytes() const;
+  [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
+  // The space for file data, without the reserve.
+  [[nodiscard]] uint64_t get_free_bytes() const;
+  // The free space of the disk itself, regardless of `capacity_bytes`.
+  [[nodiscard]] uint64_t get_disk_free_bytes() const { return disk_space_.free_bytes; }
+  // True while the last write that check_space() refused would still be refused.
+  [[nodiscard]] bool is_full() const { return get_free_bytes() < refused_bytes_; }
+
+ private:
+  Task<> run_directory_syncs();
+
+  Runtime& runtime_;
+  Disk& disk_;
+  uint64_t capacity_limit_;
+  DiskSpace disk_space_;
+  uint64_t used_bytes_ = 0;
+  uint64_t refused_bytes_ = 1;
+  size_t running_operation_count_ = 0;
+  LocalTime last_progress_time_;
+  std::vector<Promise<Status>> directory_sync_requests_;
+  TaskScope directory_sync_scope_;
+  Semaphore read_buffer_budget_{runtime_, 64 * kMiB};
+  WriteThrottle write_throttle_{runtime_};
+  LogRecycler recycler_{*this};
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,183 @@
+#include "data/log/log_format.h"
+
+#include <cstring>
+
+#include "common/checksum.h"
+#include "data/disk/fixed_header.h"
+
+namespace leasefs::data {
+namespace {
+
+// Below this size, the padding of an aligned payload costs more disk time than a copy costs.
+constexpr size_t kMinAlignedPayloadSize = 128 * kKiB;
+
+struct StoredLogHeader {
+  static constexpr uint32_t kMagic = make_magic("LFSL");
+
+  HeaderPrefix prefix;
+  uint32_t stripe;
+  uint64_t file_id;
+  uint64_t salt;
+  uint64_t sealed_size;
+  uint64_t sealed_version;
+  uint64_t replay_position;
+};
+
+struct StoredGroupHeader {
+  static constexpr uint32_t kMagic = make_magic("LFSG");
+
+  HeaderPrefix prefix;
+  uint32_t stripe;
+  uint64_t file_id;
+  uint64_t salt;
+  uint64_t position;
+  uint64_t durable_size;
+  uint64_t size;
+  uint32_t descriptor_size;
+  uint32_t descriptor_checksum;
+};
+static_assert(sizeof(StoredGroupHeader) == GroupHeader::kEncodedSize);
+
+bool is_aligned(uint64_t value) {
+  return value % kBlockSize == 0;
+}
+
+bool can_write_in_place(const Buffer& payload) {
+  return payload.size() >= kMinAlignedPayloadSize &&
+         is_aligned(reinterpret_cast<uintptr_t>(payload.data())) &&
+         payload.get_capacity() >= round_up(payload.size(), kBlockSize);
+}
+
+Buffer pad_to_block(Buffer buffer) {
+  const size_t size = buffer.size();
+  buffer.resize(round_up(size, kBlockSize));
+  std::memset(buffer.data() + size, 0, buffer.size() - size);
+  return buffer;
+}
+
+struct GroupSizes {
+  uint64_t packed_size;  // The header, the descriptor and the packed payloads, without padding.
+  uint64_t total_size;
+};
+
+// Sets group.payload_positions.
+GroupSizes assign_payload_positions(Group& group) {
+  const auto& entries = group.descriptor.entries();
+  group.payload_positions.resize(entries.size());
+  uint64_t size = GroupHeader::kEncodedSize + group.header.descriptor_size;
+  for (int i = 0; i < entries.size(); ++i) {
+    if (!entries[i].is_packed()) continue;
+    group.payload_positions[i] = group.header.position + size;
+    size += entries[i].payload_size();
+  }
+  const uint64_t packed_size = size;
+  for (int i = 0; i < entries.size(); ++i) {
+    if (entries[i].is_packed()) continue;
+    size = round_up(size, kBlockSize);
+    group.payload_positions[i] = group.header.position + size;
+    size += entries[i].payload_size();
+  }
+  return {packed_size, round_up(size, kBlockSize)};
+}
+
+void write_group_header(const GroupHeader& header, char* target) {
+  write_header(StoredGroupHeader{.stripe = header.identity.key.stripe,
+                                 .file_id = header.identity.key.file_id,
+                                 .salt = header.identity.salt,
+                                 .position = header.position,
+                                 .durable_size = header.durable_size,
+                                 .size = header.size,
+                                 .descriptor_size = header.descriptor_size,
+                                 .descriptor_checksum = header.descriptor_checksum},
+               target);
+}
+
+}  // namespace
+
+Buffer encode_log_header(const LogHeader& header) {
+  Buffer block = Buffer::allocate(sizeof(StoredLogHeader));
+  write_header(StoredLogHeader{.stripe = header.identity.key.stripe,
+                               .file_id = header.identity.key.file_id,
+                               .salt = header.identity.salt,
+                               .sealed_size = header.sealed_size,
+                               .sealed_version = header.sealed_version,
+                               .replay_position = header.replay_position},
+               block.data());
+  return pad_to_block(std::move(block));
+}
+
+Result<LogHeader> decode_log_header(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto stored, read_header<StoredLogHeader>(bytes));
+  if (!is_aligned(stored.sealed_size) || !is_aligned(stored.replay_position) ||
+      stored.replay_position < kFirstGroupPosition ||
+      stored.replay_position > std::max(stored.sealed_size, kFirstGroupPosition)) {
+    return make_error(ErrorCode::kCorrupt, "log header has sealed_size {} and replay_position {}",
+                      stored.sealed_size, stored.replay_position);
+  }
+  return LogHeader{.identity = {{stored.file_id, stored.stripe}, stored.salt},
+                   .sealed_size = stored.sealed_size,
+                   .sealed_version = stored.sealed_version,
+                   .replay_position = stored.replay_position};
+}
+
+BufferList encode_group(Group& group, std::span<const Buffer> payloads) {
+  auto& entries = *group.descriptor.mutable_entries();
+  for (int i = 0; i < entries.size(); ++i) {
+    entries[i].set_payload_size(payloads[i].size());
+    entries[i].set_is_packed(!can_write_in_place(payloads[i]));
+  }
+  GroupHeader& header = group.header;
+  header.descriptor_size = group.descriptor.ByteSizeLong();
+  const GroupSizes sizes = assign_payload_positions(group);
+  header.size = sizes.total_size;
+
+  BufferList blocks = {pad_to_block(Buffer::allocate(sizes.packed_size))};
+  char* start = blocks.front().data();
+  char* descriptor = start + GroupHeader::kEncodedSize;
+  group.descriptor.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(descriptor));
+  header.descriptor_checksum = compute_crc32c({descriptor, header.descriptor_size});
+  write_group_header(header, start);
+  for (int i = 0; i < entries.size(); ++i) {
+    if (entries[i].is_packed()) {
+      std::copy_n(payloads[i].data(), payloads[i].size(),
+                  start + (group.payload_positions[i] - header.position));
+    } else {
+      blocks.push_back(pad_to_block(payloads[i]));
+    }
+  }
+  return blocks;
+}
+
+std::optional<GroupHeader> decode_group_header(std::string_view bytes, uint64_t position) {
+  const auto stored = read_header<StoredGroupHeader>(bytes);
+  if (!stored || stored->position != position || stored->durable_size > position ||
+      !is_aligned(stored->durable_size) || !is_aligned(stored->size) ||
+      stored->size < GroupHeader::kEncodedSize + uint64_t{stored->descriptor_size}) {
+    return std::nullopt;
+  }
+  return GroupHeader{.identity = {{stored->file_id, stored->stripe}, stored->salt},
+                     .position = position,
+                     .durable_size = stored->durable_size,
+                     .size = stored->size,
+                     .descriptor_size = stored->descriptor_size,
+                     .descriptor_checksum = stored->descriptor_checksum};
+}
+
+Result<Group> decode_group(const GroupHeader& header, std::string_view bytes) {
+  bytes = bytes.substr(0, header.descriptor_size);
+  Group group{.header = header};
+  if (bytes.size() != header.descriptor_size ||
+      compute_crc32c(bytes) != header.descriptor_checksum ||
+      !group.descriptor.ParseFromArray(bytes.data(), bytes.size()) ||
+      assign_payload_positions(group).total_size != header.size) {
+    return make_error(ErrorCode::kCorrupt, "invalid descriptor in the group at position {}",
+                      header.position);
+  }
+  return group;
+}
+
+absl::Span<const uint32_t> get_chunk_checksums(const pb::LogEntry& entry) {
+  return entry.has_batch() ? entry.batch().chunk_checksums() : entry.chunk_checksums();
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,65 @@
+// The byte layout of a replica log: a header block, then groups of entries. See docs/formats.md.
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <span>
+
+#include "common/buffer.h"
+#include "data/replica/replica_key.h"
+#include "data/log/storage.pb.h"
+
+namespace leasefs::data {
+
+inline constexpr uint64_t kFirstGroupPosition = kBlockSize;
+
+struct LogIdentity {
+  ReplicaKey key;
+  // Random per log and unknown to clients, so that file data cannot pass for a group header.
+  uint64_t salt = 0;
+
+  bool operator==(const LogIdentity&) const = default;
+};
+
+// The only block that is rewritten. It accelerates recovery; the groups alone define the state.
+struct LogHeader {
+  LogIdentity identity;
+  uint64_t sealed_size = 0;                        // The log was durable up to this position,
+  uint64_t sealed_version = 0;                     // and held this stripe version there.
+  uint64_t replay_position = kFirstGroupPosition;  // Of the latest snapshot.
+
+  bool operator==(const LogHeader&) const = default;
+};
+
+Buffer encode_log_header(const LogHeader& header);
+// Fails with kCorrupt, or with kNotSupported for an intact header of another format version.
+Result<LogHeader> decode_log_header(std::string_view bytes);
+
+struct GroupHeader {
+  static constexpr size_t kEncodedSize = 64;
+
+  LogIdentity identity;
+  uint64_t position = 0;
+  uint64_t durable_size = 0;  // The log was durable up to this position when the group was formed.
+  uint64_t size = 0;          // Of the whole group; a multiple of kBlockSize.
+  uint32_t descriptor_size = 0;
+  uint32_t descriptor_checksum = 0;
+};
+
+struct Group {
+  GroupHeader header;
+  pb::GroupDescriptor descriptor;
+  std::vector<uint64_t> payload_positions;  // One per entry.
+};
+
+// Returns the blocks of `group`, given its identity, position, durable_size and entries, and sets
+// its other fields. Large aligned `payloads` are not copied; their padding is zeroed in place.
+BufferList encode_group(Group& group, std::span<const Buffer> payloads);
+// Returns nullopt unless `bytes` starts with an intact group header that was written at `position`.
+std::optional<GroupHeader> decode_group_header(std::string_view bytes, uint64_t position);
+// `bytes` follow the header. Does not check the payloads. Fails with kCorrupt.
+Result<Group> decode_group(const GroupHeader& header, std::string_view bytes);
+
+absl::Span<const uint32_t> get_chunk_checksums(const pb::LogEntry& entry);
+
+}  // namespace leasefs::data

@@ -1,0 +1,253 @@
+#include "data/log/payload_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "common/checksum.h"
+
+namespace leasefs::data {
+namespace {
+
+using Part = ReadPlan::Part;
+
+// Reading across a gap of this size costs less than another disk operation.
+constexpr uint64_t kMaxCoalescedGap = 8 * kKiB;
+constexpr uint64_t kMaxCoalescedSize = 2 * kMiB;
+// Bounds on the disk reads of one plan that run at a time.
+constexpr size_t kMaxRunningReadCount = 256;
+constexpr uint64_t kMaxRunningReadBytes = 16 * kMiB;
+// Disk reads of at most this many bytes together do not queue behind larger ones for memory.
+constexpr uint64_t kMaxUnbudgetedReadBytes = 256 * kKiB;
+// Parts of this mean length or more are returned without a copy.
+constexpr uint64_t kMinUncopiedPartLength = 16 * kKiB;
+// After this many consecutive unreadable blocks, the rest of a failed read counts as unreadable.
+constexpr size_t kMaxSalvageErrors = 16;
+
+// Returns the log range of the whole chunks that contain `part`.
+ByteRange get_chunk_range(const Part& part) {
+  const StoredPayload& payload = *part.payload;
+  const uint64_t start = part.payload_offset / kChecksumChunkSize * kChecksumChunkSize;
+  const uint64_t end = round_up(part.payload_offset + part.length, kChecksumChunkSize);
+  return {payload.position + start, payload.position + std::min<uint64_t>(end, payload.size)};
+}
+
+// One disk read, which covers the parts from `first_part` to before `end_part`.
+struct DiskRead {
+  ByteRange range;
+  size_t first_part = 0;
+  size_t end_part = 0;
+  Buffer bytes;  // Shorter than `range` at the end of the file.
+};
+
+// The state of one plan. Parallel work shares its ownership.
+class PlanExecution {
+ public:
+  explicit PlanExecution(ReadPlan plan) : size_(plan.get_size()), parts_(plan.take_parts()) {
+    std::ranges::sort(parts_, {}, [](const Part& part) { return part.get_position(); });
+    uint64_t stored_size = 0;
+    for (const Part& part : parts_) stored_size += part.length;
+    has_holes_ = stored_size < size_;
+    if (has_holes_ || size_ < parts_.size() * kMinUncopiedPartLength) {
+      output_ = Buffer::allocate(size_);
+    }
+  }
+
+  [[nodiscard]] bool has_unread_parts() const { return next_part_ < parts_.size(); }
+
+  // Replaces the reads with the next ones.
+  std::vector<DiskRead>& plan_reads() {
+    reads_.clear();
+    buffer_bytes_ = 0;
+    while (has_unread_parts() && reads_.size() < kMaxRunningReadCount &&
+           buffer_bytes_ < kMaxRunningReadBytes) {
+      const DiskRead& read = reads_.emplace_back(plan_read());
+      buffer_bytes_ += round_up(read.range.end - read.range.offset, kBlockSize);
+    }
+    return reads_;
+  }
+  // The memory that the planned reads need.
+  [[nodiscard]] uint64_t get_buffer_bytes() const { return buffer_bytes_; }
+
+  // Verifies and collects the bytes of the reads; after the last ones, completes the outcome.
+  void process_reads() {
+    if (std::exchange(has_holes_, false)) std::memset(output_.data(), 0, size_);
+    for (const DiskRead& read : reads_) {
+      for (size_t i = read.first_part; i < read.end_part; ++i) {
+        verify_chunks(parts_[i], read);
+        if (outcome_.corrupt_chunks.empty()) collect_part(parts_[i], read);
+      }
+    }
+    if (!has_unread_parts() && outcome_.corrupt_chunks.empty()) complete_outcome();
+  }
+
+  ReadOutcome take_outcome() { return std::move(outcome_); }
+
+ private:
+  DiskRead plan_read() {
+    DiskRead read{.range = get_chunk_range(parts_[next_part_]), .first_part = next_part_};
+    for (++next_part_; has_unread_parts(); ++next_part_) {
+      const ByteRange range = get_chunk_range(parts_[next_part_]);
+      if (range.offset > read.range.end + kMaxCoalescedGap ||
+          range.end > read.range.offset + kMaxCoalescedSize) {
+        break;
+      }
+      read.range = read.range.get_hull(range);
+    }
+    read.end_part = next_part_;
+    return read;
+  }
+
+  void verify_chunks(const Part& part, const DiskRead& read) {
+    const ByteRange range = get_chunk_range(part);
+    const std::string_view bytes = read.bytes.get_view();
+    // A chunk that an earlier part shares is verified once per disk read.
+    if (&part == &parts_[read.first_part]) verified_end_ = 0;
+    for (uint64_t position = std::max(range.offset, verified_end_); position < range.end;
+         position += kChecksumChunkSize) {
+      const size_t offset = position - read.range.offset;
+      const size_t length = std::min(kChecksumChunkSize, range.end - position);
+      const size_t chunk_index = (position - part.payload->position) / kChecksumChunkSize;
+      if (position == StoredPayload::kLostPosition || offset + length > bytes.size() ||
+          compute_crc32c(bytes.substr(offset, length)) !=
+              part.payload->chunk_checksums[chunk_index]) {
+        outcome_.corrupt_chunks.push_back(position);
+      }
+    }
+    verified_end_ = std::max(verified_end_, range.end);
+  }
+
+  void collect_part(const Part& part, const DiskRead& read) {
+    const size_t offset = part.get_position() - read.range.offset;
+    if (output_.empty()) {
+      slices_.emplace_back(part.output_offset, read.bytes.get_slice(offset, part.length));
+    } else {
+      std::memcpy(output_.data() + part.output_offset, read.bytes.data() + offset, part.length);
+    }
+  }
+
+  void complete_outcome() {
+    ChecksummedData& data = outcome_.data;
+    if (!output_.empty()) data.buffers.push_back(output_);
+    std::ranges::sort(slices_, {}, &std::pair<uint64_t, Buffer>::first);
+    for (auto& [output_offset, slice] : slices_) data.buffers.push_back(std::move(slice));
+    if (!reuse_stored_checksums()) data.chunk_checksums = compute_chunk_checksums(data.buffers);
+  }
+
+  // Succeeds if the output is a run of whole chunks of one payload.
+  bool reuse_stored_checksums() {
+    if (parts_.size() != 1) return false;
+    const Part& part = parts_.front();
+    if (part.length != size_ ||
+        get_chunk_range(part) != ByteRange{part.get_position(), part.get_position() + size_}) {
+      return false;
+    }
+    const auto first =
+        part.payload->chunk_checksums.begin() + part.payload_offset / kChecksumChunkSize;
+    outcome_.data.chunk_checksums.assign(
+        first, first + round_up(size_, kChecksumChunkSize) / kChecksumChunkSize);
+    return true;
+  }
+
+  uint64_t size_;
+  std::vector<Part> parts_;  // In log order.
+  bool has_holes_ = false;
+  size_t next_part_ = 0;
+  uint64_t verified_end_ = 0;
+  std::vector<DiskRead> reads_;
+  uint64_t buffer_bytes_ = 0;
+  Buffer output_;                                    // Empty if the parts are not copied.
+  std::vector<std::pair<uint64_t, Buffer>> slices_;  // The uncopied parts, with output offsets.
+  ReadOutcome outcome_;
+};
+
+// Reads `range` block by block after a read error, so that a bad sector affects only its own
+// chunks. An unreadable block is left as zeros, which the checksums detect.
+Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
+  Buffer bytes = Buffer::allocate(range.end - range.offset);
+  std::memset(bytes.data(), 0, bytes.size());
+  size_t error_count = 0;
+  for (uint64_t position = range.offset; position < range.end && error_count < kMaxSalvageErrors;) {
+    const uint64_t end = std::min(round_up(position + 1, kBlockSize), range.end);
+    const Result<Buffer> block =
+        co_await storage.await_operation(file.read(position, end - position));
+    if (block) block->get_view().copy(bytes.data() + (position - range.offset), block->size());
+    error_count = block ? 0 : error_count + 1;
+    position = end;
+  }
+  co_return bytes;
+}
+
+// Returns the number of bytes read.
+Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>& reads) {
+  std::vector<Future<Result<Buffer>>> futures;
+  futures.reserve(reads.size());
+  for (const DiskRead& read : reads) {
+    futures.push_back(file.read(read.range.offset, read.range.end - read.range.offset));
+  }
+  uint64_t byte_count = 0;
+  for (size_t i = 0; i < reads.size(); ++i) {
+    Result<Buffer> bytes = co_await storage.await_operation(std::move(futures[i]));
+    if (bytes) {
+      reads[i].bytes = std::move(*bytes);
+      byte_count += reads[i].bytes.size();
+    } else {
+      spdlog::error("cannot read log position {}: {}", reads[i].range.offset,
+                    bytes.error().message);
+      reads[i].bytes = co_await salvage_range(storage, file, reads[i].range);
+    }
+  }
+  co_return byte_count;
+}
+
+}  // namespace
+
+void ReadPlan::add_part(const PayloadPointer& payload, uint32_t payload_offset, uint32_t length) {
+  parts_.push_back({payload, payload_offset, length, size_});
+  size_ += length;
+}
+
+void ReadPlan::add_extents(const StoredExtents& extents) {
+  for (const StoredExtent& extent : extents) {
+    add_part(extent.payload, extent.payload_offset, extent.length);
+  }
+}
+
+void ReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
+  for (StoredExtent& extent : index.find_extents(range)) {
+    parts_.push_back({std::move(extent.payload), extent.payload_offset, extent.length,
+                      size_ + (extent.offset - range.offset)});
+  }
+  size_ += range.end - range.offset;
+}
+
+Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
+                                    ReadPlan plan) {
+  const auto execution = std::make_shared<PlanExecution>(std::move(plan));
+  do {
+    std::vector<DiskRead>& reads = execution->plan_reads();
+    Semaphore::Permit permit;
+    if (execution->get_buffer_bytes() > kMaxUnbudgetedReadBytes) {
+      permit = co_await storage.get_read_buffer_budget().acquire(execution->get_buffer_bytes());
+    }
+    uint64_t byte_count = 0;
+    if (!reads.empty()) byte_count = co_await run_reads(storage, *file, reads);
+    co_await storage.run_computation(byte_count, [execution] { execution->process_reads(); });
+  } while (execution->has_unread_parts());
+  co_return execution->take_outcome();
+}
+
+Task<Status> verify_payload(Storage& storage, Buffer payload,
+                            absl::Span<const uint32_t> checksums) {
+  const auto is_valid = std::make_shared<bool>();
+  co_await storage.run_computation(
+      payload.size(),
+      [is_valid, payload, expected = std::vector(checksums.begin(), checksums.end())] {
+        *is_valid = verify_chunk_checksums(payload.get_view(), expected);
+      });
+  if (*is_valid) co_return Status();
+  co_return make_error(ErrorCode::kCorrupt, "checksum mismatch in a received payload of {} bytes",
+                       payload.size());
+}
+
+}  // namespace leasefs::data

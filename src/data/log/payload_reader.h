@@ -1,0 +1,57 @@
+// Reads scattered parts of a log with few disk operations and verifies their stored checksums.
+#pragma once
+
+#include <absl/types/span.h>
+
+#include "data/index/extent_index.h"
+#include "data/disk/storage.h"
+
+namespace leasefs::data {
+
+// Describes a byte sequence as parts of stored payloads and holes.
+class ReadPlan {
+ public:
+  struct Part {
+    PayloadPointer payload;
+    uint32_t payload_offset = 0;
+    uint32_t length = 0;
+    uint64_t output_offset = 0;
+
+    [[nodiscard]] uint64_t get_position() const { return payload->position + payload_offset; }
+  };
+
+  void add_payload(const PayloadPointer& payload) { add_part(payload, 0, payload->size); }
+  void add_extents(const StoredExtents& extents);
+  // Adds the visible bytes of `range`, with zeros for holes.
+  void add_range(const ExtentIndex& index, ByteRange range);
+
+  [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] const std::vector<Part>& get_parts() const { return parts_; }
+  [[nodiscard]] std::vector<Part> take_parts() { return std::move(parts_); }
+
+ private:
+  void add_part(const PayloadPointer& payload, uint32_t payload_offset, uint32_t length);
+
+  std::vector<Part> parts_;
+  uint64_t size_ = 0;
+};
+
+struct ChecksummedData {
+  BufferList buffers;
+  std::vector<uint32_t> chunk_checksums;  // Of the concatenation of `buffers`.
+};
+
+struct ReadOutcome {
+  ChecksummedData data;  // Valid only if no chunk is corrupt.
+  // The log positions of the chunks that failed their checksum or could not be read.
+  std::vector<uint64_t> corrupt_chunks;
+};
+
+// `file` may be null if `plan` has only holes.
+Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
+                                    ReadPlan plan);
+
+// Fails with kCorrupt unless `checksums` are the chunk checksums of `payload`.
+Task<Status> verify_payload(Storage& storage, Buffer payload, absl::Span<const uint32_t> checksums);
+
+}  // namespace leasefs::data

@@ -1,0 +1,141 @@
+#include "data/replica/maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "data/replica/compaction.h"
+#include "data/copy/transfers.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+// A replica that never becomes idle still gets a snapshot this often, if one is due.
+constexpr Duration kMaxMaintenanceDelay = 1min;
+constexpr size_t kMaxRunningMaintenanceCount = 8;
+
+constexpr Duration kUnloadDelay = 1min;
+constexpr uint64_t kMemoryTargetBytes = 384 * kMiB;
+// A replica that is in use stays loaded even above the target, since it would be reloaded.
+constexpr Duration kMinUnusedTime = 2s;
+constexpr size_t kMaxRunningUnloadCount = 64;
+
+}  // namespace
+
+Maintenance::Maintenance(ServerContext& server)
+    : server_(server),
+      context_(server.replicas.get_context()),
+      compaction_mutex_(server.runtime, 1) {
+  scope_.spawn(run_idle_maintenance());
+  scope_.spawn(run_unloading());
+}
+
+Task<> Maintenance::run_idle_maintenance() {
+  const Duration idle_delay = server_.options.compaction_delay;
+  Pipeline pipeline(server_.runtime, kMaxRunningMaintenanceCount);
+  while (true) {
+    co_await sleep_for(server_.runtime, std::clamp<Duration>(idle_delay, 10ms, kPollInterval));
+    const auto keys = context_.unmaintained;
+    for (const ReplicaKey key : keys) {
+      const ReplicaPointer replica = server_.replicas.find_replica(key);
+      const LocalTime now = server_.runtime.get_time();
+      const Duration waiting_time = now - waiting_since_.try_emplace(key, now).first->second;
+      if (replica && now - replica->get_last_change_time() < idle_delay &&
+          waiting_time < kMaxMaintenanceDelay) {
+        continue;
+      }
+      if (running_.contains(key)) continue;
+      waiting_since_.erase(key);
+      context_.unmaintained.erase(key);
+      if (replica) co_await pipeline.start_task(maintain_replica(replica));
+    }
+  }
+}
+
+// Always succeeds, so that the pipeline goes on; a failed replica is tried again later.
+Task<Status> Maintenance::maintain_replica(ReplicaPointer replica) {
+  const ReplicaKey key = replica->get_key();
+  // Unloading has sealed the log, and it is too small to hold enough garbage.
+  const bool is_done = !replica->get_store() && !replica->has_failed() &&
+                       replica->get_stored_bytes() <= server_.options.compaction_min_garbage_bytes;
+  if (is_done) co_return Status();
+  running_.insert(key);
+  const Duration idle_time = server_.runtime.get_time() - replica->get_last_change_time();
+  const Status status =
+      co_await maintain_store(*replica, idle_time >= server_.options.compaction_delay);
+  running_.erase(key);
+  if (!status) {
+    spdlog::debug("maintenance of {} is postponed: {}", key.get_log_name(), status.error().message);
+    replica->postpone_maintenance();
+  }
+  co_return Status();
+}
+
+Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  context_.unmaintained.erase(replica.get_key());
+  CO_RETURN_IF_ERROR(co_await store->sync_records());
+  if (store->is_snapshot_due()) CO_RETURN_IF_ERROR(co_await store->write_snapshot());
+  co_await store->seal();
+  // Until a copy has finished, its data and uncommitted batches may yet become visible.
+  if (!is_idle || replica.needs_copy()) {
+    co_return make_error(ErrorCode::kRetryLater, "the replica is busy");
+  }
+  co_return co_await compact_replica(server_, replica, store, compaction_mutex_);
+}
+
+Task<> Maintenance::run_unloading() {
+  while (true) {
+    co_await context_.unload_needed.wait(context_.has_many_open_logs() ? 10ms : kPollInterval);
+    co_await unload_replicas(select_replicas_to_unload());
+  }
+}
+
+std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
+  std::vector<ReplicaPointer> replicas;
+  uint64_t memory_bytes = 0;
+  for (const ReplicaKey key : context_.loaded) {
+    const ReplicaPointer& replica = replicas.emplace_back(server_.replicas.find_replica(key));
+    memory_bytes += replica->get_store()->estimate_memory_bytes();
+  }
+  context_.memory_bytes = memory_bytes;
+  const uint64_t target_bytes = std::min(kMemoryTargetBytes, server_.options.index_memory_bytes);
+  std::ranges::sort(replicas, {}, &Replica::get_last_use_time);
+  const size_t max_count =
+      context_.has_many_open_logs() ? ReplicaContext::kMaxOpenLogCount / 2 : replicas.size();
+  size_t selected_count = 0;
+  for (const ReplicaPointer& replica : replicas) {
+    const Duration unused_time = server_.runtime.get_time() - replica->get_last_use_time();
+    const Duration max_unused_time = memory_bytes > target_bytes ? kMinUnusedTime : kUnloadDelay;
+    if (unused_time < max_unused_time && replicas.size() - selected_count <= max_count) break;
+    memory_bytes -= replica->get_store()->estimate_memory_bytes();
+    ++selected_count;
+  }
+  replicas.resize(selected_count);
+  return replicas;
+}
+
+Task<> Maintenance::unload_replicas(std::vector<ReplicaPointer> replicas) {
+  Pipeline pipeline(server_.runtime, kMaxRunningUnloadCount);
+  for (ReplicaPointer& replica : replicas) {
+    co_await pipeline.start_task(unload_replica(std::move(replica)));
+  }
+  std::ignore = co_await pipeline.finish();
+}
+
+// Always succeeds; a replica that is in use or cannot be written stays loaded.
+Task<Status> Maintenance::unload_replica(ReplicaPointer replica) {
+  if (const StorePointer store = replica->get_store(); store && co_await store->sync_records()) {
+    co_await store->seal();
+  }
+  replica->try_unload();
+  co_return Status();
+}
+
+Task<> Maintenance::seal_all_logs() {
+  std::vector<ReplicaPointer> replicas;
+  for (const ReplicaKey key : context_.loaded)
+    replicas.push_back(server_.replicas.find_replica(key));
+  return unload_replicas(std::move(replicas));
+}
+
+}  // namespace leasefs::data

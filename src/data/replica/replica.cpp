@@ -1,0 +1,341 @@
+#include "data/replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::data {
+namespace {
+
+// A complete replica lets the metadata server delete its sources, so a read error at a source must
+// first have time to prove transient.
+constexpr Duration kLossConfirmationDelay = 30s;
+
+}  // namespace
+
+ReplicaContext::ReplicaContext(Storage& shared_storage)
+    : storage(shared_storage),
+      open_logs(storage.get_runtime(), kMaxOpenLogCount),
+      unload_needed(storage.get_runtime()),
+      report_urgent(storage.get_runtime()),
+      start_copy([](ReplicaKey) {}) {}
+
+Replica::Replica(ReplicaContext& context, ReplicaKey key, std::optional<uint64_t> stored_bytes)
+    : context_(context),
+      key_(key),
+      has_log_(stored_bytes.has_value()),
+      is_version_known_(!has_log_),
+      file_mutex_(context.storage.get_runtime(), 1),
+      version_changed_(context.storage.get_runtime()),
+      batches_copied_(context.storage.get_runtime()) {
+  set_stored_bytes(stored_bytes.value_or(0));
+}
+
+Replica::~Replica() {
+  release_store();
+}
+
+Task<Result<StorePointer>> Replica::load_store() {
+  last_use_time_ = get_time();
+  if (store_) co_return store_;
+  const auto permit = co_await file_mutex_.acquire();
+  if (!store_) CO_RETURN_IF_ERROR(co_await open_store());
+  co_return store_;
+}
+
+Task<Status> Replica::open_store() {
+  Storage& storage = context_.storage;
+  if (context_.has_many_open_logs()) context_.unload_needed.notify_all();
+  Semaphore::Permit permit = co_await context_.open_logs.acquire();
+  Result<RecoveredReplica> recovered;
+  if (has_log_) {
+    recovered = co_await recover_replica(storage, key_);
+  } else {
+    recovered->log = LogFile::make_empty(storage.get_runtime(), key_);
+  }
+  has_load_failed_ = !recovered;
+  postpone_maintenance();
+  if (!recovered) {
+    const auto error = make_error(ErrorCode::kIo, "cannot load log {}: {}", key_.get_log_name(),
+                                  recovered.error().message);
+    spdlog::error("{}", error.value().message);
+    publish_state();
+    co_return error;
+  }
+  store_ = std::make_shared<ReplicaStore>(
+      storage, std::move(*recovered), [this] { refresh(); }, std::move(permit));
+  context_.loaded.insert(key_);
+  is_version_known_ = true;
+  refresh();
+  co_return Status();
+}
+
+Task<Result<StorePointer>> Replica::wait_for_version(uint64_t version, Duration timeout) {
+  const LocalTime deadline = get_time() + timeout;
+  while (true) {
+    Result<StorePointer> store = co_await load_store();
+    // A replica that is behind its assignment waits for a copy, not for the record stream.
+    if (!store || version_ >= version || is_behind() || get_time() >= deadline) co_return store;
+    co_await version_changed_.wait(deadline - get_time());
+  }
+}
+
+void Replica::release_store() {
+  if (!store_) return;
+  std::exchange(store_, nullptr)->close();
+  context_.loaded.erase(key_);
+}
+
+bool Replica::try_unload() {
+  if (store_ && store_.use_count() == 1 && store_->is_clean()) release_store();
+  return !store_;
+}
+
+Task<Status> Replica::replace_log(ReplicaStore& store, uint64_t change_count, std::string name) {
+  const auto permit = co_await file_mutex_.acquire();
+  // Only the current store is open, and a closed one is never clean.
+  CO_RETURN_IF_ERROR(store.check_unchanged(change_count));
+  release_store();
+  co_await store.get_log().wait_until_stopped();
+  Storage& storage = context_.storage;
+  Status status = co_await storage.await_operation(
+      storage.get_disk().rename_file(std::move(name), key_.get_log_name()));
+  if (status) status = co_await storage.sync_directory();
+  const Status open_status = co_await open_store();
+  co_return status ? open_status : status;
+}
+
+void Replica::postpone_maintenance() {
+  last_change_time_ = get_time();
+  context_.unmaintained.insert(key_);
+}
+
+Task<> Replica::remove() {
+  // The mutex is FIFO, so an update or a write that comes after this call outlives the removal.
+  assignment_ = {};
+  queued_records_.clear();
+  needs_copy_round_ = false;
+  last_round_ = {};
+  unrepairable_since_.reset();
+  StorePointer store_at_call = store_;
+  release_store();
+  const auto permit = co_await file_mutex_.acquire();
+  const StorePointer store = store_ ? store_ : std::exchange(store_at_call, nullptr);
+  release_store();
+  if (store) co_await store->get_log().wait_until_stopped();
+  if (has_log_ || store) {
+    Storage& storage = context_.storage;
+    Status status;
+    if (store.use_count() > 1 || store_at_call) {
+      // Another task may still read the log.
+      status = co_await storage.remove_file(key_.get_log_name());
+    } else {
+      status = co_await storage.get_recycler().recycle_log(key_.get_log_name(), stored_bytes_,
+                                                           get_time() - last_change_time_);
+    }
+    if (!status) spdlog::error("cannot remove {}: {}", key_.get_log_name(), status.error().message);
+  }
+  has_log_ = has_load_failed_ = false;
+  is_version_known_ = true;
+  version_ = durable_version_ = end_offset_ = 0;
+  set_stored_bytes(0);
+}
+
+void Replica::apply_update(Assignment assignment, uint64_t first_version,
+                           const std::vector<StripeRecord>& records) {
+  for (size_t i = 0; i < records.size(); ++i) queued_records_[first_version + i] = records[i];
+  const uint64_t version = std::max(assignment.version, assignment_.version);
+  if (assignment.epoch >= assignment_.epoch) {
+    const bool is_syncing = assignment.state == pb::REPLICA_SYNCING;
+    if (assignment.state != assignment_.state) {
+      needs_copy_round_ = is_syncing;
+      required_version_ = version;
+    }
+    // Updates are coalesced, so the replica may have been out of the placement in between.
+    needs_copy_round_ |= is_syncing && assignment.epoch > assignment_.epoch;
+    assignment_ = std::move(assignment);
+  }
+  assignment_.version = version;
+  is_settled_ = store_ != nullptr && !is_ahead();
+  if (!is_settled_) return;
+  context_.unreported.insert(key_);
+  refresh();
+}
+
+Task<> Replica::settle() {
+  {
+    const auto permit = co_await file_mutex_.acquire();
+    if (!is_version_known_) {
+      const auto version = co_await read_sealed_version(context_.storage, key_);
+      is_version_known_ = version && *version;
+      if (is_version_known_) version_ = durable_version_ = **version;
+    }
+  }
+  queued_records_.erase(queued_records_.begin(), queued_records_.upper_bound(version_));
+  // A failure is reported through has_failed().
+  if (!is_version_known_ || !queued_records_.empty()) std::ignore = co_await load_store();
+  if (is_ahead()) {
+    if (const Result<StorePointer> store = co_await load_store()) {
+      end_offset_ = (co_await (*store)->get_view()).index->get_end_offset();
+    }
+  }
+  is_settled_ = true;
+  context_.unreported.insert(key_);
+  refresh();
+}
+
+void Replica::refresh() {
+  if (store_) {
+    apply_queued_records();
+    LogWriter& log = store_->get_log();
+    if (version_ != store_->get_version() || stored_bytes_ != log.get_size()) {
+      postpone_maintenance();
+      last_use_time_ = last_change_time_;
+    }
+    if (version_ != store_->get_version()) version_changed_.notify_all();
+    version_ = store_->get_version();
+    durable_version_ = store_->get_durable_version();
+    has_log_ = log.get_file() != nullptr;
+    set_stored_bytes(log.get_size());
+    if (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_ &&
+        log.get_status()) {
+      store_->flush_records();
+    }
+  }
+  publish_state();
+}
+
+void Replica::apply_queued_records() {
+  auto next = queued_records_.upper_bound(store_->get_version());
+  while (next != queued_records_.end() && next->first == store_->get_version() + 1 &&
+         store_->apply_record(next->second)) {
+    ++next;
+  }
+  queued_records_.erase(queued_records_.begin(), next);
+}
+
+void Replica::publish_state() {
+  if (!is_settled_) return;
+  const ReportedState state{durable_version_, is_incomplete(), has_failed()};
+  if (state != reported_state_) {
+    context_.unreported.insert(key_);
+    if (reported_state_.is_incomplete && !state.is_incomplete) context_.report_urgent.notify_all();
+    reported_state_ = state;
+  }
+  if (needs_copy()) context_.start_copy(key_);
+}
+
+void Replica::set_stored_bytes(uint64_t stored_bytes) {
+  context_.storage.record_resize(std::exchange(stored_bytes_, stored_bytes), stored_bytes);
+}
+
+bool Replica::is_incomplete() const {
+  return is_behind() || needs_copy_round_ ||
+         (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_);
+}
+
+bool Replica::has_failed() const {
+  return has_load_failed_ || (store_ && has_error(store_->get_log().get_status(), ErrorCode::kIo));
+}
+
+std::optional<pb::ReplicaReport> Replica::make_report() const {
+  const bool is_expected =
+      assignment_.version > 0 || assignment_.state == pb::REPLICA_SYNCING || is_ahead();
+  if (!is_settled_ || !(is_expected || has_failed())) return std::nullopt;
+  pb::ReplicaReport report;
+  report.set_file_id(key_.file_id);
+  report.set_stripe(key_.stripe);
+  report.set_epoch(assignment_.epoch);
+  report.set_durable_version(durable_version_);
+  report.set_is_incomplete(is_incomplete());
+  report.set_has_failed(has_failed());
+  report.set_stored_bytes(stored_bytes_);
+  if (is_ahead()) report.set_end_offset(end_offset_);
+  return report;
+}
+
+bool Replica::has_batches(const ConfirmRequest& request) const {
+  if (!store_) return false;
+  if (store_->get_state().is_finished(request.first_id)) return true;
+  for (BatchId id = request.first_id; id.sequence < request.batch_count; ++id.sequence) {
+    if (!store_->has_batch(id)) return false;
+  }
+  return true;
+}
+
+Task<Status> Replica::confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
+                                      Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await load_store());
+  const LocalTime deadline = get_time() + timeout;
+  const uint64_t first_round_number = copy_round_count_ + 1;
+  const auto request = confirm_requests_.insert(confirm_requests_.end(), {first_id, batch_count});
+  const absl::Cleanup withdraw = [&] { confirm_requests_.erase(request); };
+  while (!has_batches(*request)) {
+    if (store != store_ || get_time() >= deadline) {
+      co_return make_error(ErrorCode::kNotReady, "the replica is copying uncommitted batches");
+    }
+    CO_RETURN_IF_ERROR(store->get_log().get_status());
+    if (last_exhaustive_round_.number >= first_round_number &&
+        last_exhaustive_round_.epoch >= epoch) {
+      co_return make_error(ErrorCode::kDataLost,
+                           "no replica of stripe {} has all {} batches of transaction {}",
+                           key_.stripe, batch_count, first_id.transaction);
+    }
+    context_.start_copy(key_);
+    co_await batches_copied_.wait(deadline - get_time());
+  }
+  co_return Status();
+}
+
+bool Replica::has_unconfirmed_batches() const {
+  return !std::ranges::all_of(confirm_requests_,
+                              [this](const auto& request) { return has_batches(request); });
+}
+
+bool Replica::needs_copy() const {
+  if (assignment_.epoch == 0 || !is_settled_ || assignment_.state == pb::REPLICA_RETIRED) {
+    return false;
+  }
+  return is_behind() || needs_copy_round_ || !confirm_requests_.empty() ||
+         (store_ && store_->get_corrupt_chunk_count() > 0);
+}
+
+bool Replica::is_copy_urgent() const {
+  return assignment_.is_urgent || assignment_.state == pb::REPLICA_IN_SYNC ||
+         !confirm_requests_.empty();
+}
+
+void Replica::notify_batches_copied() {
+  batches_copied_.notify_all();
+}
+
+bool Replica::is_next_version_lost(uint64_t epoch) const {
+  if (assignment_.state == pb::REPLICA_RETIRED) return is_behind() && assignment_.epoch >= epoch;
+  return last_round_.has_exhausted_peers && last_round_.epoch >= epoch &&
+         version_ < last_round_.version;
+}
+
+bool Replica::confirm_loss(const CopyRound& round) {
+  if (!store_->has_lost_extents() || !round.has_exhausted_peers) {
+    unrepairable_since_.reset();
+    return false;
+  }
+  if (!unrepairable_since_) unrepairable_since_ = get_time();
+  if (get_time() - *unrepairable_since_ < kLossConfirmationDelay) return false;
+  if (needs_copy_round_) {
+    spdlog::error("log {} lacks bytes that are corrupt on every replica", key_.get_log_name());
+  }
+  return true;
+}
+
+void Replica::finish_copy_round(const CopyRound& round) {
+  last_round_ = round;
+  if (round.has_all_sources) last_exhaustive_round_ = round;
+  const bool is_loss_confirmed = confirm_loss(round);
+  if (round.has_enough_sources && round.epoch == assignment_.epoch &&
+      (!store_->has_lost_extents() || is_loss_confirmed)) {
+    needs_copy_round_ = false;
+  }
+  batches_copied_.notify_all();
+  refresh();
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,177 @@
+// What the metadata server expects of one replica, and the life cycle of its store.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "data/replica/replica_store.h"
+
+namespace leasefs::data {
+
+// The state that all replicas of a server share. Replicas add themselves to its sets.
+struct ReplicaContext {
+  static constexpr uint64_t kMaxOpenLogCount = 2048;
+
+  explicit ReplicaContext(Storage& shared_storage);
+
+  // True once idle stores should be unloaded, so that a load rarely has to wait.
+  [[nodiscard]] bool has_many_open_logs() const {
+    return open_logs.get_used_count() > kMaxOpenLogCount * 3 / 4;
+  }
+
+  Storage& storage;
+  Semaphore open_logs;
+  absl::btree_set<ReplicaKey> loaded;
+  absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
+  absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
+  uint64_t memory_bytes = 0;                 // Of the loaded replicas, as last measured.
+  Condition unload_needed;                   // Notified when has_many_open_logs() holds.
+  Condition report_urgent;                   // Notified when a report should not wait.
+  std::function<void(ReplicaKey)>
+      start_copy;  // Invoked whenever needs_copy() may have become true.
+};
+
+// The latest ReplicaUpdate.
+struct Assignment {
+  uint64_t epoch = 0;  // 0 until the first update.
+  pb::ReplicaState state = pb::REPLICA_IN_SYNC;
+  uint64_t version = 0;
+  absl::InlinedVector<ServerId, 2> peer_ids;
+  bool is_urgent = false;
+};
+
+// Exists for every replica that the server knows of; its store is loaded on demand. A task that
+// calls it must hold a ReplicaPointer.
+class Replica {
+ public:
+  // `stored_bytes` is the size of the log, or nullopt if there is none.
+  Replica(ReplicaContext& context, ReplicaKey key, std::optional<uint64_t> stored_bytes);
+  ~Replica();
+
+  // The store accepts appends at least until the caller's next suspension, unless its log failed.
+  Task<Result<StorePointer>> load_store();
+  // Like load_store(), but first waits up to `timeout` for the store to reach `version`.
+  Task<Result<StorePointer>> wait_for_version(uint64_t version, Duration timeout);
+  // Frees the store if it is clean and no task holds it.
+  bool try_unload();
+  // Renames `name` over the log, provided that `store` is open and unchanged at `change_count`.
+  Task<Status> replace_log(ReplicaStore& store, uint64_t change_count, std::string name);
+  // Asks for maintenance as if the replica had just changed.
+  void postpone_maintenance();
+  // Deletes the log and forgets the assignment. The replica is then as if it were new.
+  Task<> remove();
+
+  // Call settle() afterwards unless is_settled().
+  void apply_update(Assignment assignment, uint64_t first_version,
+                    const std::vector<StripeRecord>& records);
+  // Learns the stored version, loading the store only if records or a copy need it.
+  Task<> settle();
+  // True if the replica has been compared with its assignment.
+  [[nodiscard]] bool is_settled() const { return is_settled_; }
+  // Returns nullopt while there is nothing to report. Leaves report_number unset.
+  [[nodiscard]] std::optional<pb::ReplicaReport> make_report() const;
+
+  // Waits up to `timeout` until batches 0 to batch_count - 1 are durable, and has them copied.
+  // Fails with kNotReady, or kDataLost if no replica of `epoch` or later has them.
+  Task<Status> confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
+                               Duration timeout);
+
+  // True if the last copy round, in `epoch` or later, found that no peer has the next version,
+  // or if the replica needs a copy and is retired, so that it makes none.
+  [[nodiscard]] bool is_next_version_lost(uint64_t epoch) const;
+
+  // For the copier. A round asks the peers of one assignment for what the replica lacks.
+  struct CopyRound {
+    uint64_t number = 0;
+    uint64_t epoch = 0;
+    uint64_t version = 0;  // Of the assignment.
+    // The batches of a complete peer, or of every peer that the metadata server deems up, were
+    // copied.
+    bool has_enough_sources = false;
+    bool has_all_sources = false;      // The batches of every peer were copied.
+    bool has_exhausted_peers = false;  // So was every needed extent that any peer has intact.
+  };
+  [[nodiscard]] bool needs_copy() const;
+  [[nodiscard]] bool is_copy_urgent() const;
+  [[nodiscard]] bool is_behind() const { return version_ < assignment_.version; }
+  [[nodiscard]] bool has_unconfirmed_batches() const;
+  CopyRound start_copy_round() {
+    return {++copy_round_count_, assignment_.epoch, assignment_.version};
+  }
+  // Keeps the replica incomplete until a round has enough sources and settles the lost extents.
+  void require_copy_round() { needs_copy_round_ = true; }
+  void notify_batches_copied();
+  void finish_copy_round(const CopyRound& round);
+
+  [[nodiscard]] ReplicaKey get_key() const { return key_; }
+  [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
+  // Null if it is not loaded.
+  [[nodiscard]] const StorePointer& get_store() const { return store_; }
+  [[nodiscard]] bool has_log() const { return has_log_; }
+  [[nodiscard]] bool is_incomplete() const;
+  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+  [[nodiscard]] LocalTime get_last_use_time() const { return last_use_time_; }
+  [[nodiscard]] LocalTime get_last_change_time() const { return last_change_time_; }
+
+ private:
+  struct ConfirmRequest {
+    BatchId first_id;
+    uint32_t batch_count = 0;
+  };
+  struct ReportedState {
+    uint64_t durable_version = 0;
+    bool is_incomplete = false;
+    bool has_failed = false;
+
+    bool operator==(const ReportedState&) const = default;
+  };
+
+  [[nodiscard]] LocalTime get_time() const { return context_.storage.get_runtime().get_time(); }
+  // True after a restore of the metadata, or briefly after a copy from a peer with later records.
+  [[nodiscard]] bool is_ahead() const {
+    return assignment_.epoch > 0 && version_ > assignment_.version;
+  }
+  [[nodiscard]] bool has_batches(const ConfirmRequest& request) const;
+  // Returns true once the lost extents have been unrepairable for kLossConfirmationDelay.
+  bool confirm_loss(const CopyRound& round);
+  Task<Status> open_store();
+  void release_store();
+  void set_stored_bytes(uint64_t stored_bytes);
+  // Applies the queued records that can be applied and publishes any change.
+  void refresh();
+  void apply_queued_records();
+  void publish_state();
+
+  ReplicaContext& context_;
+  ReplicaKey key_;
+  Assignment assignment_;
+  absl::btree_map<uint64_t, StripeRecord> queued_records_;  // Not yet applied, by version.
+  StorePointer store_;
+  // Copies of the store's values that outlive it. The versions are valid once is_version_known_.
+  uint64_t version_ = 0;
+  uint64_t durable_version_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t end_offset_ = 0;  // Of the visible bytes when settle() last found the replica ahead.
+  bool has_log_;
+  bool is_version_known_;
+  bool is_settled_ = true;
+  bool has_load_failed_ = false;
+  // A syncing replica is complete after a copy round, and at this durable version.
+  bool needs_copy_round_ = false;
+  uint64_t required_version_ = 0;
+  uint64_t copy_round_count_ = 0;
+  CopyRound last_exhaustive_round_;
+  CopyRound last_round_;
+  // Since then, every round has exhausted the peers and left lost extents.
+  std::optional<LocalTime> unrepairable_since_;
+  std::list<ConfirmRequest> confirm_requests_;
+  ReportedState reported_state_;
+  LocalTime last_use_time_;
+  LocalTime last_change_time_;
+  Semaphore file_mutex_;  // Held while the log is opened, replaced or removed.
+  Condition version_changed_;
+  Condition batches_copied_;
+};
+using ReplicaPointer = std::shared_ptr<Replica>;
+
+}  // namespace leasefs::data

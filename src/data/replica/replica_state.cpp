@@ -1,0 +1,159 @@
+#include "data/replica/replica_state.h"
+
+namespace leasefs::data {
+namespace {
+
+// Inserts the extents of many batches in offset order, which is several times faster than batch by
+// batch when they interleave. Ranks alone decide overlaps, so the order does not affect the result.
+void insert_batches(const std::vector<const StoredBatch*>& batches, ExtentIndex& index) {
+  struct Entry {
+    uint64_t offset;
+    const StoredBatch* batch;
+    uint32_t extent_index;
+    uint32_t payload_offset;
+  };
+  size_t extent_count = 0;
+  for (const StoredBatch* batch : batches) extent_count += batch->extents.size();
+  std::vector<Entry> entries;
+  entries.reserve(extent_count);
+  for (const StoredBatch* batch : batches) {
+    uint32_t extent_index = 0;
+    uint32_t payload_offset = 0;
+    for (const Extent& extent : batch->extents) {
+      entries.push_back({extent.offset, batch, extent_index++, payload_offset});
+      payload_offset += extent.length;
+    }
+  }
+  std::ranges::sort(
+      entries, [](const Entry& left, const Entry& right) { return left.offset < right.offset; });
+  for (const Entry& entry : entries) {
+    index.insert(entry.batch->get_stored_extent(entry.extent_index, entry.payload_offset));
+  }
+}
+
+}  // namespace
+
+Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, uint64_t position,
+                                         uint32_t size) {
+  ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(message, size));
+  const auto& checksums = message.chunk_checksums();
+  return std::make_shared<StoredBatch>(
+      get_batch_id(message), std::move(extents),
+      std::make_shared<StoredPayload>(position, size,
+                                      std::vector(checksums.begin(), checksums.end())));
+}
+
+pb::Batch StoredBatch::encode() const {
+  return encode_batch(id, extents, payload->chunk_checksums);
+}
+
+StoredExtent StoredBatch::get_stored_extent(size_t index, uint32_t payload_offset) const {
+  const Extent& extent = extents[index];
+  return {extent.offset, extent.length, payload_offset, extent.stamp, id.layout_id, payload};
+}
+
+StoredExtents StoredBatch::get_stored_extents() const {
+  StoredExtents stored;
+  stored.reserve(extents.size());
+  uint32_t payload_offset = 0;
+  for (size_t i = 0; i < extents.size(); ++i) {
+    payload_offset += stored.emplace_back(get_stored_extent(i, payload_offset)).length;
+  }
+  return stored;
+}
+
+void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index) {
+  std::vector<const StoredBatch*> batches;
+  for (const IndexChange& change : changes) {
+    if (const auto* batch = std::get_if<BatchPointer>(&change)) {
+      batches.push_back(batch->get());
+      continue;
+    }
+    insert_batches(std::exchange(batches, {}), index);
+    if (const auto* truncation = std::get_if<Truncation>(&change)) {
+      index.truncate(truncation->size);
+    } else {
+      for (const auto& extent : std::get<Relocation>(change).extents) index.relocate(extent);
+    }
+  }
+  insert_batches(batches, index);
+}
+
+uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {
+  const auto next_range = aborted_ranges.upper_bound(layout_id);
+  if (next_range != aborted_ranges.begin() && layout_id <= std::prev(next_range)->second) {
+    return kAborted;
+  }
+  const auto found = finished_transactions.find(layout_id);
+  return found == finished_transactions.end() ? 0 : found->second;
+}
+
+void ReplicaState::add_batch(BatchPointer batch) {
+  const BatchId id = batch->id;
+  if (!is_finished(id)) batches_.insert_or_assign(id, std::move(batch));
+}
+
+bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexChange>& changes) {
+  if (record.kind == pb::RECORD_COMMIT) {
+    if (!commit_batches(record, changes)) return false;
+  } else if (record.kind == pb::RECORD_ABORT) {
+    abort_layouts(record.subject, std::max(record.subject, record.argument));
+  } else {
+    changes.emplace_back(Truncation{record.subject});
+    summary_.min_epoch = std::max(summary_.min_epoch, record.argument);
+  }
+  ++summary_.version;
+  return true;
+}
+
+bool ReplicaState::commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes) {
+  const size_t initial_count = changes.size();
+  BatchId id{.layout_id = record.subject, .transaction = record.argument};
+  for (auto next = batches_.lower_bound(id); id.sequence < record.batch_count;
+       ++next, ++id.sequence) {
+    if (next == batches_.end() || next->first != id) {
+      changes.resize(initial_count);
+      return false;
+    }
+    changes.emplace_back(next->second);
+  }
+  finish_transaction(id.layout_id, id.transaction);
+  return true;
+}
+
+void ReplicaState::abort_layouts(LayoutId first, LayoutId last) {
+  batches_.erase(batches_.lower_bound({first, 0, 0}),
+                 batches_.upper_bound({last, UINT64_MAX, UINT32_MAX}));
+  auto& finished = summary_.finished_transactions;
+  finished.erase(finished.lower_bound(first), finished.upper_bound(last));
+  auto& ranges = summary_.aborted_ranges;
+  auto range = ranges.upper_bound(first);
+  if (range != ranges.begin() && first <= std::prev(range)->second) --range;
+  while (range != ranges.end() && range->first <= last) {
+    first = std::min(first, range->first);
+    last = std::max(last, range->second);
+    range = ranges.erase(range);
+  }
+  ranges.emplace(first, last);
+  if (ranges.size() > RecordSummary::kMaxLayoutCount) ranges.erase(ranges.begin());
+}
+
+void ReplicaState::finish_transaction(LayoutId layout_id, uint64_t transaction) {
+  batches_.erase(batches_.lower_bound({layout_id, 0, 0}),
+                 batches_.upper_bound({layout_id, transaction, UINT32_MAX}));
+  auto& finished = summary_.finished_transactions;
+  uint64_t& last_transaction = finished[layout_id];
+  last_transaction = std::max(last_transaction, transaction);
+  if (finished.size() > RecordSummary::kMaxLayoutCount) finished.erase(finished.begin());
+}
+
+void ReplicaState::set_summary(RecordSummary summary) {
+  summary_ = std::move(summary);
+  absl::erase_if(batches_, [this](const auto& entry) { return is_finished(entry.first); });
+}
+
+bool ReplicaState::is_finished(BatchId id) const {
+  return id.transaction <= summary_.get_finished_transaction(id.layout_id);
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,91 @@
+// The effect of batches and stripe records on a replica, without any I/O.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <variant>
+
+#include "data/index/extent_index.h"
+#include "protocol/batch.h"
+#include "protocol/stripe_record.h"
+
+namespace leasefs::data {
+
+struct StoredBatch {
+  BatchId id;
+  std::vector<Extent> extents;
+  PayloadPointer payload;
+
+  // Checks `message` as decode_batch() does.
+  static Result<std::shared_ptr<const StoredBatch>> decode(const pb::Batch& message,
+                                                           uint64_t position, uint32_t size);
+  [[nodiscard]] pb::Batch encode() const;
+  // `payload_offset` is the total length of the extents before `index`.
+  [[nodiscard]] StoredExtent get_stored_extent(size_t index, uint32_t payload_offset) const;
+  [[nodiscard]] StoredExtents get_stored_extents() const;
+};
+using BatchPointer = std::shared_ptr<const StoredBatch>;
+
+struct Truncation {
+  uint64_t size = 0;
+};
+struct Relocation {
+  StoredExtents extents;
+};
+// A change that is queued until the index is needed. A batch stands for its commit.
+using IndexChange = std::variant<BatchPointer, Truncation, Relocation>;
+
+void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index);
+
+// What the records up to `version` leave behind, apart from the visible extents. It is the same on
+// every replica.
+struct RecordSummary {
+  static constexpr uint64_t kAborted = UINT64_MAX;
+  // Beyond this count the oldest layouts are forgotten. That only lets a duplicate batch of such a
+  // layout occupy space.
+  static constexpr size_t kMaxLayoutCount = 65536;
+
+  uint64_t version = 0;
+  uint64_t min_epoch = 0;  // Of the last truncate; older tickets are refused.
+  // The last committed transaction of each layout.
+  absl::btree_map<LayoutId, uint64_t> finished_transactions;
+  absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.
+
+  // Returns kAborted for an aborted layout.
+  [[nodiscard]] uint64_t get_finished_transaction(LayoutId layout_id) const;
+};
+
+class ReplicaState {
+ public:
+  // Stores `batch`, in place of any duplicate, unless its transaction is finished.
+  void add_batch(BatchPointer batch);
+  // Advances the version by one and appends the record's effect on the index to `changes`.
+  // Returns false, and changes nothing, if a batch of a commit record is missing.
+  bool apply_record(const StripeRecord& record, std::vector<IndexChange>& changes);
+  // Jumps to the version of `summary` and drops the batches of the transactions that it finishes.
+  void set_summary(RecordSummary summary);
+
+  [[nodiscard]] const RecordSummary& get_summary() const { return summary_; }
+  [[nodiscard]] uint64_t get_version() const { return summary_.version; }
+  // True if the transaction of `id` was committed or aborted.
+  [[nodiscard]] bool is_finished(BatchId id) const;
+  [[nodiscard]] const absl::btree_map<BatchId, BatchPointer>& get_uncommitted_batches() const {
+    return batches_;
+  }
+
+ private:
+  bool commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes);
+  void abort_layouts(LayoutId first, LayoutId last);
+  void finish_transaction(LayoutId layout_id, uint64_t transaction);
+
+  RecordSummary summary_;
+  absl::btree_map<BatchId, BatchPointer> batches_;
+};
+
+// The whole content of a replica at one instant.
+struct ReplicaImage {
+  ReplicaState state;
+  std::shared_ptr<const ExtentIndex> index;
+};
+
+}  // namespace leasefs::data

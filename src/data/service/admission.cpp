@@ -1,0 +1,137 @@
+#include "data/service/admission.h"
+
+namespace leasefs::data {
+namespace {
+
+// How long an epoch is remembered after its last use. Fences alone make I/O safe; this memory keeps
+// a delayed FileUpdate from removing a replica that a later epoch has assigned.
+constexpr Duration kEpochRetention = 5min;
+constexpr Duration kMaxFenceRetention = 24h * 365;
+
+// Returns true if the count of `key` has reached zero.
+template <typename Map>
+bool decrement_count(Map& counts, const typename Map::key_type& key) {
+  const auto entry = counts.find(key);
+  if (--entry->second > 0) return false;
+  counts.erase(entry);
+  return true;
+}
+
+}  // namespace
+
+Admission::WriteGuard::WriteGuard(Admission& admission, const pb::Ticket& ticket)
+    : admission_(admission),
+      file_epoch_(ticket.file_id(), ticket.epoch()),
+      client_id_(ticket.client_id()) {
+  ++admission_.write_counts_by_epoch_[file_epoch_];
+  ++admission_.write_counts_by_client_[client_id_];
+}
+
+Admission::WriteGuard::~WriteGuard() {
+  const bool is_epoch_drained = decrement_count(admission_.write_counts_by_epoch_, file_epoch_);
+  const bool is_client_drained = decrement_count(admission_.write_counts_by_client_, client_id_);
+  if (is_epoch_drained ||
+      (is_client_drained && admission_.client_fence_expiries_.contains(client_id_))) {
+    admission_.write_finished_.notify_all();
+  }
+}
+
+void Admission::start_serving(const rpc::MetadataLink& link, uint64_t incarnation) {
+  link_ = &link;
+  incarnation_ = incarnation;
+}
+
+void Admission::extend_service(uint64_t term, ClusterTime serve_until) {
+  service_limit_ = std::max(service_limit_, {term, serve_until});
+}
+
+Result<pb::Ticket> Admission::admit_ticket(std::string_view bytes, uint32_t stripe) {
+  ASSIGN_OR_RETURN(pb::Ticket ticket, verify_ticket(bytes, key_));
+  if (stripe >= ticket.stripe_count() || ticket.stripe_unit() == 0) {
+    return make_error(ErrorCode::kBadTicket, "stripe {} is outside the ticket's {} stripes", stripe,
+                      ticket.stripe_count());
+  }
+  RETURN_IF_ERROR(check_ticket(ticket));
+  raise_epoch(ticket.file_id(), ticket.epoch());
+  return ticket;
+}
+
+Status Admission::check_ticket(const pb::Ticket& ticket) const {
+  if (const uint64_t epoch = get_epoch(ticket.file_id()); ticket.epoch() < epoch) {
+    return make_error(ErrorCode::kFenced, "ticket epoch {} is below the file's epoch {}",
+                      ticket.epoch(), epoch);
+  }
+  if (client_fence_expiries_.contains(ticket.client_id())) {
+    return make_error(ErrorCode::kFenced, "client {} was evicted", ticket.client_id());
+  }
+  if (link_ == nullptr) {
+    return make_error(ErrorCode::kNotReady, "the data server is starting or stopping");
+  }
+  const LocalTime now = runtime_.get_time();
+  const auto ticket_time = link_->get_clock().get_interval(ticket.term(), now);
+  if (!ticket_time) {
+    return make_error(ticket.term() < link_->get_term() ? ErrorCode::kFenced : ErrorCode::kNotReady,
+                      "the data server has no clock for term {}", ticket.term());
+  }
+  if (ticket.expiry() <= ticket_time->latest) {
+    return make_error(ErrorCode::kFenced, "the ticket of layout {} has expired",
+                      ticket.layout_id());
+  }
+  const auto service_time = link_->get_clock().get_interval(service_limit_.first, now);
+  if (!service_time || service_limit_.second <= service_time->latest) {
+    return make_error(ErrorCode::kNotReady, "the data server has lost the metadata server");
+  }
+  return {};
+}
+
+void Admission::apply_fence(const pb::Fence& fence) {
+  Duration retention = std::clamp(Duration(fence.retention_ns()), 0ns, kMaxFenceRetention);
+  retention += get_max_drift(retention);
+  if (fence.file_id() != 0) {
+    raise_epoch(fence.file_id(), fence.epoch(), std::max(retention, kEpochRetention));
+  }
+  if (fence.client_id() != 0) {
+    LocalTime& expiry = client_fence_expiries_[fence.client_id()];
+    expiry = std::max(expiry, runtime_.get_time() + retention);
+  }
+}
+
+void Admission::raise_epoch(FileId file_id, uint64_t epoch) {
+  raise_epoch(file_id, epoch, kEpochRetention);
+}
+
+void Admission::raise_epoch(FileId file_id, uint64_t epoch, Duration retention) {
+  FileFence& fence = file_fences_[file_id];
+  fence.epoch = std::max(fence.epoch, epoch);
+  fence.expiry = std::max(fence.expiry, runtime_.get_time() + retention);
+}
+
+uint64_t Admission::get_epoch(FileId file_id) const {
+  const auto found = file_fences_.find(file_id);
+  return found == file_fences_.end() ? 0 : found->second.epoch;
+}
+
+bool Admission::has_running_write(const pb::Fence& fence) const {
+  const auto oldest = write_counts_by_epoch_.lower_bound({fence.file_id(), 0});
+  return (oldest != write_counts_by_epoch_.end() &&
+          oldest->first < std::pair(fence.file_id(), fence.epoch())) ||
+         write_counts_by_client_.contains(fence.client_id());
+}
+
+Task<> Admission::drain_writes(pb::Fence fence) {
+  while (has_running_write(fence)) co_await write_finished_.wait();
+}
+
+Task<> Admission::drain_all_writes() {
+  while (!write_counts_by_epoch_.empty()) co_await write_finished_.wait();
+}
+
+void Admission::prune_fences() {
+  const LocalTime now = runtime_.get_time();
+  absl::erase_if(file_fences_, [&](const auto& entry) { return entry.second.expiry < now; });
+  absl::erase_if(client_fence_expiries_, [&](const auto& entry) {
+    return entry.second < now && !write_counts_by_client_.contains(entry.first);
+  });
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,298 @@
+#include "data/service/client_service.h"
+
+#include "data/index/index_limits.h"
+#include "protocol/placement.h"
+
+namespace leasefs::data {
+namespace {
+
+// How long a READ waits for the record stream.
+constexpr Duration kVersionTimeout = 200ms;
+// How long a CONFIRM waits for a copy.
+constexpr Duration kConfirmTimeout = 2s;
+constexpr size_t kFileIdPageSize = 4096;
+
+// Checks byte ranges against the stripe and the segments of a ticket.
+class RangeChecker {
+ public:
+  RangeChecker(const pb::Ticket& ticket, uint32_t stripe, pb::Iomode iomode)
+      : striping_{ticket.stripe_unit(), ticket.stripe_count()},
+        segments_(SegmentSet::decode_segments(ticket.segments())),
+        stripe_(stripe),
+        iomode_(iomode),
+        covers_whole_file_(segments_.covers(kWholeFile, iomode)) {}
+
+  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const {
+    if (!striping_.is_in_stripe(stripe_, offset, length)) {
+      return make_error(ErrorCode::kBadTicket,
+                        "{} bytes at offset {} are not in a unit of stripe {}", length, offset,
+                        stripe_);
+    }
+    if (!covers_whole_file_ && !segments_.covers({offset, offset + length}, iomode_)) {
+      return make_error(ErrorCode::kBadTicket, "the ticket lacks {} for {} bytes at offset {}",
+                        pb::Iomode_Name(iomode_), length, offset);
+    }
+    return {};
+  }
+
+ private:
+  Striping striping_;
+  SegmentSet segments_;
+  uint32_t stripe_;
+  pb::Iomode iomode_;
+  bool covers_whole_file_;
+};
+
+Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
+                                        const rpc::Call<pb::Write>& call) {
+  const pb::Batch& batch = call.request.batch();
+  ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, call.payload.size()));
+  if (!std::ranges::equal(call.payload_checksums, batch.chunk_checksums())) {
+    return make_error(ErrorCode::kCorrupt, "checksum mismatch in a batch of {} bytes",
+                      call.payload.size());
+  }
+  if (batch.layout_id() != ticket.layout_id()) {
+    return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
+                      batch.layout_id(), ticket.layout_id());
+  }
+  if (batch.transaction() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "a batch has transaction 0; expected 1 or more");
+  }
+  const RangeChecker checker(ticket, call.request.stripe(), pb::IOMODE_WRITE);
+  for (const Extent& extent : extents) {
+    RETURN_IF_ERROR(checker.check_range(extent.offset, extent.length));
+  }
+  return extents;
+}
+
+// Returns the number of requested bytes.
+Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& request) {
+  if (!ticket.may_read()) return make_error(ErrorCode::kBadTicket, "the ticket is write-only");
+  const size_t range_count = request.offsets().size();
+  if (request.lengths_size() != request.offsets_size() || range_count > kMaxExtentCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "READ has {} offsets and {} lengths; expected equal counts of at most {}",
+                      range_count, request.lengths_size(), kMaxExtentCount);
+  }
+  const RangeChecker checker(ticket, request.stripe(), pb::IOMODE_READ);
+  uint64_t byte_count = 0;
+  for (size_t i = 0; i < range_count; ++i) {
+    RETURN_IF_ERROR(checker.check_range(request.offsets(i), request.lengths(i)));
+    byte_count += request.lengths(i);
+  }
+  if (byte_count > kMaxTransferSize) {
+    return make_error(ErrorCode::kInvalidArgument, "READ of {} bytes exceeds the limit of {}",
+                      byte_count, kMaxTransferSize);
+  }
+  return byte_count;
+}
+
+// Applies the fences that truncate and abort records carry.
+Status check_record_fences(const pb::Ticket& ticket, const ReplicaStore& store) {
+  const RecordSummary& summary = store.get_state().get_summary();
+  if (ticket.epoch() < summary.min_epoch) {
+    return make_error(ErrorCode::kFenced, "ticket epoch {} precedes a truncate in epoch {}",
+                      ticket.epoch(), summary.min_epoch);
+  }
+  if (summary.get_finished_transaction(ticket.layout_id()) == RecordSummary::kAborted) {
+    return make_error(ErrorCode::kFenced, "layout {} was aborted", ticket.layout_id());
+  }
+  return {};
+}
+
+ReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& request) {
+  ReadPlan plan;
+  for (int i = 0; i < request.offsets_size(); ++i) {
+    plan.add_range(index, {request.offsets(i), request.offsets(i) + request.lengths(i)});
+  }
+  return plan;
+}
+
+}  // namespace
+
+template <typename M>
+ClientService::Outcome<M> ClientService::count_fenced_request(Outcome<M> task) {
+  Result<rpc::Response<M>> response = co_await task;
+  if (has_error(response, ErrorCode::kFenced)) server_.metrics.fenced_requests.Increment();
+  co_return response;
+}
+
+template <typename M>
+void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
+                                       Outcome<M> (ClientService::*function)(rpc::Call<M>)) {
+  dispatcher.add_handler<M>(rpc::Role::kClient, [this, function](rpc::Call<M> call) {
+    return count_fenced_request<M>((this->*function)(std::move(call)));
+  });
+}
+
+ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
+    : server_(server), read_budget_(server.runtime), reservations_(server.runtime) {
+  add_ticket_handler(dispatcher, &ClientService::handle_write);
+  add_ticket_handler(dispatcher, &ClientService::handle_confirm);
+  add_ticket_handler(dispatcher, &ClientService::handle_read);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_reserve);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
+  dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
+  dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
+}
+
+ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::Reserve> call) {
+  const uint64_t byte_count = call.request.byte_count();
+  if (byte_count > kMaxTransferSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "RESERVE of {} bytes exceeds the limit of {}",
+                         byte_count, kMaxTransferSize);
+  }
+  if (byte_count == 0) {
+    reservations_.release_reservation(call.request.reservation_id());
+  } else {
+    co_await reservations_.reserve_bytes(call.request.reservation_id(), byte_count, call.channel);
+  }
+  co_return pb::Reserve::Reply();
+}
+
+ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
+  reservations_.release_reservation(call.request.reservation_id());
+  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
+                      server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
+  CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
+  const Admission::WriteGuard guard(server_.admission, ticket);
+  const uint64_t byte_count = call.payload.size();
+  const LocalTime start_time = server_.runtime.get_time();
+  server_.write_load.start_write(*call.channel, byte_count);
+  const Status status = co_await store_batch(ticket, call, std::move(extents));
+  const Duration latency = server_.runtime.get_time() - start_time;
+  server_.write_load.finish_write(byte_count, latency);
+  CO_RETURN_IF_ERROR(status);
+  server_.metrics.written_bytes.Increment(byte_count);
+  server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
+  pb::Write::Reply reply;
+  reply.set_incarnation(server_.admission.get_incarnation());
+  reply.set_storage_time_us(std::min<int64_t>(latency / 1us, UINT32_MAX));
+  reply.set_credit_bytes(server_.write_load.get_credit_bytes());
+  reply.set_unreserved_bytes(server_.write_load.get_unreserved_bytes());
+  co_return reply;
+}
+
+Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
+                                        std::vector<Extent> extents) {
+  pb::Batch& batch = *call.request.mutable_batch();
+  const ReplicaPointer replica =
+      server_.replicas.find_or_add_replica({ticket.file_id(), call.request.stripe()});
+  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, true));
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
+  if (!store->has_batch(get_batch_id(batch)) && !check_index_size(server_, *store)) {
+    // Overwritten extents count until the index is built.
+    std::ignore = co_await store->capture_image();
+    CO_RETURN_IF_ERROR(check_index_size(server_, *store));
+  }
+  CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
+  if (store->has_batch(get_batch_id(batch))) co_return Status();
+  CO_RETURN_IF_ERROR(server_.storage.check_space(call.payload.size()));
+  store->get_log().get_size_estimate().record_batch(extents,
+                                                    {ticket.stripe_unit(), ticket.stripe_count()});
+  co_return co_await store->append_batch(std::move(batch), std::move(extents),
+                                         std::move(call.payload));
+}
+
+ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::Confirm> call) {
+  const pb::Confirm::Request& request = call.request;
+  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
+                      server_.admission.admit_ticket(request.ticket(), request.stripe()));
+  if (request.transaction() == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "CONFIRM has transaction 0");
+  }
+  const ReplicaPointer replica =
+      server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
+  if (replica->get_assignment().epoch < ticket.epoch()) {
+    server_.replicas.request_update(ticket.file_id());
+  }
+  const Status status =
+      co_await replica->confirm_batches({ticket.layout_id(), request.transaction(), 0},
+                                        request.batch_count(), ticket.epoch(), kConfirmTimeout);
+  // After a placement change, the peers that were asked prove nothing.
+  CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(check_record_fences(ticket, *replica->get_store()));
+  pb::Confirm::Reply reply;
+  reply.set_incarnation(server_.admission.get_incarnation());
+  co_return reply;
+}
+
+// A READ is not drained by a fence. It checks its ticket again before it replies.
+ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> call) {
+  const pb::Read::Request& request = call.request;
+  const LocalTime start_time = server_.runtime.get_time();
+  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
+                      server_.admission.admit_ticket(request.ticket(), request.stripe()));
+  CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
+  server_.storage.get_write_throttle().record_read(byte_count,
+                                                   server_.write_load.get_bytes_per_second());
+  const ReplicaPointer replica =
+      server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
+  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, false));
+  CO_ASSIGN_OR_RETURN(const StorePointer store,
+                      co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
+  if (store->get_version() < request.min_version()) {
+    if (replica->is_next_version_lost(ticket.epoch())) {
+      co_return make_error(ErrorCode::kCorrupt, "stripe {} cannot obtain version {} from a peer",
+                           request.stripe(), store->get_version() + 1);
+    }
+    co_return make_error(ErrorCode::kNotReady, "stripe {} is at version {}; min_version is {}",
+                         request.stripe(), store->get_version(), request.min_version());
+  }
+  CO_ASSIGN_OR_RETURN(ReadBudget::Permit permit,
+                      co_await read_budget_.acquire_permit(call.channel, byte_count));
+  ReplicaStore::View view = co_await store->get_view();
+  CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
+  ReadPlan plan = plan_read(*view.index, request);
+  view.index = nullptr;
+  LogRegions regions = find_scattered_regions(plan);
+  const bool is_scattered = !regions.empty();
+  if (is_scattered && request.may_prefetch()) {
+    co_await store->get_prefetcher().prefetch_regions(std::move(regions), request.offsets(0),
+                                                      byte_count);
+  }
+  CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await store->read(std::move(plan)));
+  CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
+  server_.metrics.read_bytes.Increment(byte_count);
+  server_.metrics.read_seconds.Observe(convert_to_seconds(server_.runtime.get_time() - start_time));
+  pb::Read::Reply reply;
+  reply.set_version(view.version);
+  reply.set_is_scattered(is_scattered);
+  reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
+  read_budget_.attach_permit(std::move(permit), data.buffers);
+  co_return rpc::Response<pb::Read>(std::move(reply), std::move(data.buffers));
+}
+
+ClientService::Outcome<pb::Ping> ClientService::handle_ping(rpc::Call<pb::Ping> /*call*/) {
+  co_return pb::Ping::Reply();
+}
+
+ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica(
+    rpc::Call<pb::InspectReplica> call) {
+  CO_RETURN_IF_ERROR(server_.check_directory());
+  pb::InspectReplica::Reply reply;
+  const ReplicaPointer replica =
+      server_.replicas.find_replica({call.request.file_id(), call.request.stripe()});
+  if (!replica) co_return reply;
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
+  const ReplicaStore::View view = co_await store->get_view();
+  reply.set_exists(replica->has_log() || view.version > 0);
+  reply.set_readable_version(view.version);
+  reply.set_end_offset(view.index->get_end_offset());
+  reply.set_index_digest(view.index->compute_digest());
+  reply.set_stored_bytes(replica->get_stored_bytes());
+  co_return reply;
+}
+
+ClientService::Outcome<pb::ListStoredFiles> ClientService::handle_list_stored_files(
+    rpc::Call<pb::ListStoredFiles> call) {
+  CO_RETURN_IF_ERROR(server_.check_directory());
+  const std::vector<FileId> file_ids = server_.replicas.list_files(
+      call.request.start_after(), kFileIdPageSize, ReplicaTable::FileFilter::kStored);
+  pb::ListStoredFiles::Reply reply;
+  reply.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
+  co_return reply;
+}
+
+}  // namespace leasefs::data

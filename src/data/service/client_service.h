@@ -1,0 +1,42 @@
+// The methods of data.proto, and the operator methods that inspect stored replicas.
+#pragma once
+
+#include "data/service/read_budget.h"
+#include "data/server_context.h"
+#include "data/service/write_reservations.h"
+#include "protocol/admin.pb.h"
+
+namespace leasefs::data {
+
+class ClientService {
+ public:
+  ClientService(ServerContext& server, rpc::Dispatcher& dispatcher);
+
+ private:
+  template <typename M>
+  using Outcome = Task<Result<rpc::Response<M>>>;
+
+  // Registers `function` for clients and counts its kFenced refusals.
+  template <typename M>
+  void add_ticket_handler(rpc::Dispatcher& dispatcher,
+                          Outcome<M> (ClientService::*function)(rpc::Call<M>));
+  template <typename M>
+  Outcome<M> count_fenced_request(Outcome<M> task);
+
+  Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
+  Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);
+  Outcome<pb::Confirm> handle_confirm(rpc::Call<pb::Confirm> call);
+  Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
+  Outcome<pb::Ping> handle_ping(rpc::Call<pb::Ping> call);
+  Outcome<pb::InspectReplica> handle_inspect_replica(rpc::Call<pb::InspectReplica> call);
+  Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
+
+  Task<Status> store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
+                           std::vector<Extent> extents);
+
+  ServerContext& server_;
+  ReadBudget read_budget_;
+  WriteReservations reservations_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,70 @@
+// The data server's side of control.proto.
+#pragma once
+
+#include "data/copy/copier.h"
+#include "data/server_context.h"
+#include "data/log/storage.pb.h"
+
+namespace leasefs::data {
+
+class ControlLoop {
+ public:
+  // `on_startup` is invoked when the server starts to serve clients, or is refused for good.
+  ControlLoop(ServerContext& server, Copier& copier, pb::DiskIdentity identity, std::string address,
+              std::function<void(Status)> on_startup);
+  ~ControlLoop() { stop_serving(); }
+
+  // Admits no client request from now on. Heartbeats continue.
+  void stop_serving();
+
+ private:
+  template <typename M>
+  using Outcome = Task<Result<rpc::Response<M>>>;
+
+  // The position in the repeated listing of the stored files.
+  struct Listing {
+    FileId last_file_id = 0;
+    std::optional<LocalTime> next_page_time;  // Unset during the first pass.
+  };
+
+  Task<Status> register_server(rpc::ChannelPointer channel);
+  // Durably overwrites the fields of the identity that are not zero in `changes`.
+  Task<Status> update_identity(pb::DiskIdentity changes);
+  Outcome<pb::ApplyFences> handle_apply_fences(rpc::Call<pb::ApplyFences> call);
+  Outcome<pb::UpdateReplicas> handle_update_replicas(rpc::Call<pb::UpdateReplicas> call);
+
+  Task<> run_heartbeats();
+  Task<> run_housekeeping();
+  Task<> send_heartbeat(rpc::ChannelPointer channel);
+  pb::Heartbeat::Request make_heartbeat();
+  void add_reports(pb::Heartbeat::Request& request);
+  void add_stored_files(pb::Heartbeat::Request& request);
+  void apply_heartbeat_reply(const pb::Heartbeat::Reply& reply);
+  Task<> run_scrubs();
+  void update_gauges();
+
+  ServerContext& server_;
+  Copier& copier_;
+  pb::DiskIdentity identity_;
+  Semaphore identity_mutex_;
+  std::string address_;
+  std::function<void(Status)> on_startup_;
+  uint64_t boot_id_;
+  uint64_t incarnation_ = 0;
+  bool has_listing_ = false;
+  bool is_ready_ = false;
+  bool is_stopping_ = false;
+  std::weak_ptr<rpc::Channel> channel_;  // The latest channel to the metadata server.
+  uint64_t last_update_number_ = 0;      // On that channel.
+  uint64_t last_report_number_ = 0;
+  size_t unacknowledged_report_count_ = 0;
+  Listing listing_;
+  uint64_t requested_scrub_id_;
+  pb::ScrubProgress scrub_progress_;
+  Condition scrub_requested_;
+  rpc::Dispatcher dispatcher_;
+  std::optional<rpc::MetadataLink> link_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::data

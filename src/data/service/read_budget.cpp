@@ -1,0 +1,92 @@
+#include "data/service/read_budget.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kStallCheckInterval = 1s;
+
+}  // namespace
+
+// Exists while the channel has a READ.
+struct ReadBudget::ChannelShare {
+  ChannelShare(ReadBudget& owner, rpc::ChannelPointer shared_channel)
+      : budget(owner), channel(std::move(shared_channel)), bytes(owner.runtime_, kChannelBytes) {}
+  ~ChannelShare() { budget.shares_.erase(channel.get()); }
+
+  ReadBudget& budget;
+  rpc::ChannelPointer channel;
+  Semaphore bytes;
+};
+
+// A network thread may release a payload after the budget is destroyed.
+struct ReadBudget::ReleaseTarget : std::enable_shared_from_this<ReleaseTarget> {
+  explicit ReleaseTarget(ReadBudget& owner) : budget(&owner) {}
+
+  // Thread-safe.
+  void release_reply(uint64_t reply_id) {
+    const std::lock_guard lock(mutex);
+    if (budget == nullptr) return;
+    budget->runtime_.post_from_any_thread([self = shared_from_this(), reply_id] {
+      if (self->budget != nullptr) self->budget->unsent_replies_.erase(reply_id);
+    });
+  }
+
+  std::mutex mutex;
+  ReadBudget* budget;  // Callbacks of the runtime may read it without `mutex`.
+};
+
+ReadBudget::ReadBudget(Runtime& runtime)
+    : runtime_(runtime),
+      total_(runtime, kTotalBytes),
+      release_target_(std::make_shared<ReleaseTarget>(*this)) {}
+
+ReadBudget::~ReadBudget() {
+  const std::lock_guard lock(release_target_->mutex);
+  release_target_->budget = nullptr;
+}
+
+Task<Result<ReadBudget::Permit>> ReadBudget::acquire_permit(rpc::ChannelPointer channel,
+                                                            uint64_t byte_count) {
+  Permit permit{.share = shares_[channel.get()].lock()};
+  if (!permit.share) {
+    permit.share = std::make_shared<ChannelShare>(*this, channel);
+    shares_[channel.get()] = permit.share;
+  }
+  permit.channel_permit = co_await permit.share->bytes.acquire(byte_count);
+  if (channel->is_open()) permit.total_permit = co_await total_.acquire(byte_count);
+  if (!channel->is_open()) co_return make_error(ErrorCode::kDisconnected, "connection closed");
+  co_return permit;
+}
+
+void ReadBudget::attach_permit(Permit permit, BufferList& payload) {
+  if (payload.empty()) return;
+  const uint64_t reply_id = next_reply_id_++;
+  unsent_replies_.emplace(reply_id, UnsentReply{std::move(permit), runtime_.get_time()});
+  Buffer& buffer = payload.back();
+  auto release = [target = release_target_, reply_id, buffer](char* /*memory*/) {
+    target->release_reply(reply_id);
+  };
+  buffer = {std::shared_ptr<char>(buffer.data(), std::move(release)), buffer.size(), buffer.size()};
+  if (scope_.get_task_count() == 0) scope_.spawn(close_stalled_channels());
+}
+
+Task<> ReadBudget::close_stalled_channels() {
+  while (!unsent_replies_.empty()) {
+    co_await sleep_for(runtime_, kStallCheckInterval);
+    for (const auto& [reply_id, reply] : unsent_replies_) {
+      const Duration age = runtime_.get_time() - reply.start_time;
+      if (age < kSendTimeout || total_.get_waiter_count() == 0) break;
+      rpc::Channel& channel = *reply.permit.share->channel;
+      if (!channel.is_open()) continue;
+      spdlog::warn("closing the connection with {}: a READ reply is unsent after {:.0f} s",
+                   channel.get_peer().address, convert_to_seconds(age));
+      channel.close();
+    }
+  }
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,351 @@
+#include "etcd/member/member.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <regex>
+#include <thread>
+
+#include "etcd/member/start_order.h"
+#include "etcd/store/transaction.h"
+#include "etcd/member/wal.h"
+#include "system/files.h"
+#include "system/process.h"
+
+namespace leasefs::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kRetryDelay = 1s;
+// Then the member counts as damaged, and the others start without its entries.
+constexpr int kMaxFailedTrialCount = 3;
+// A start of all members together takes less.
+constexpr Duration kWaitReportDelay = 5s;
+
+std::string join_host_and_port(const std::string& host, uint16_t port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+// etcd keeps all its state below "member".
+fs::path get_mark_path(const fs::path& directory) {
+  return directory / "member" / "current";
+}
+
+// While the log ends at the position in this file, a start does not wait for the other members.
+fs::path get_exemption_path(const fs::path& directory) {
+  return directory / "member" / "exempt";
+}
+
+std::string format_position(const pb::LogPosition& position) {
+  return fmt::format("{} {}\n", position.term(), position.index());
+}
+
+// Brings the directory to a state in which the member may vote.
+class MemberStarter {
+ public:
+  MemberStarter(const MemberOptions& options, MemberAddress self, const Credentials& credentials)
+      : options_(options),
+        self_(std::move(self)),
+        own_client_(runtime_, {self_.get_client_address()}, credentials) {
+    std::vector<std::string> addresses;
+    for (const MemberAddress& member : options.members) {
+      if (member.name != self_.name) addresses.push_back(member.get_client_address());
+    }
+    if (!addresses.empty()) peers_.emplace(runtime_, std::move(addresses), credentials);
+  }
+
+  Status prepare_directory() {
+    if (!peers_) {
+      if (is_directory_current(options_.directory)) return {};
+      return make_error(ErrorCode::kNotReady,
+                        "{} is empty or a copy, and there is no other member; to use it as it is, "
+                        "run `leasefs etcd init`",
+                        options_.directory.string());
+    }
+    while (true) {
+      ASSIGN_OR_RETURN(const Permission permission, wait_for_permission());
+      if (permission == Permission::kExemption) return {};
+      if (is_directory_current(options_.directory)) {
+        // etcd exits if its files are damaged. After a rollback below the file system, it also does
+        // when the leader refers to an entry that it lacks.
+        ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
+        if (wait_until_serving(etcd)) return {};
+        if (etcd.was_killed())
+          return make_error(ErrorCode::kIo, "etcd was killed during its start");
+        spdlog::warn("etcd exited on the data in {}", options_.directory.string());
+        ++failed_trial_count_;
+      }
+      if (permission != Permission::kQuorum) {
+        std::this_thread::sleep_for(kRetryDelay);
+        continue;
+      }
+      Status status = rejoin_as_learner();
+      if (status) return mark_directory_current(options_.directory);
+      if (!has_error(status, ErrorCode::kTimeout) && !has_error(status, ErrorCode::kDisconnected)) {
+        return status;
+      }
+      spdlog::warn("{} is empty or old, and cannot rejoin yet: {}", options_.directory.string(),
+                   status.error().message);
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
+  // `joined_members` is the membership that a learner joins; null for the configured one.
+  [[nodiscard]] std::vector<std::string> build_command(
+      const api::AddMember::Reply* joined_members = nullptr) const {
+    fs::path tls = options_.directory / "tls";
+    std::vector<std::string> command = {
+        options_.program,
+        "--name=" + self_.name,
+        "--data-dir=" + options_.directory.string(),
+        "--listen-client-urls=https://" + get_listen_address(self_.client_port),
+        "--listen-peer-urls=https://" + get_listen_address(self_.peer_port),
+        "--advertise-client-urls=https://" + self_.get_client_address(),
+        "--initial-advertise-peer-urls=" + self_.get_peer_url(),
+        "--initial-cluster=" + format_initial_cluster(joined_members),
+        std::string("--initial-cluster-state=") + (joined_members != nullptr ? "existing" : "new"),
+        "--experimental-peer-skip-client-san-verification",  // The certificate proves membership.
+        "--enable-grpc-gateway=false",
+        "--pre-vote",
+        "--strict-reconfig-check=false",  // It refuses changes for 5 s after a peer connects.
+        "--snapshot-count=5000",          // Bounds the Raft entries that stay in memory.
+        fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+        "--logger=zap",
+        "--log-level=warn"};
+    for (const std::string prefix : {"--", "--peer-"}) {
+      command.push_back(prefix + "client-cert-auth");
+      command.push_back(prefix + "trusted-ca-file=" + (tls / "ca.crt").string());
+      command.push_back(prefix + "cert-file=" + (tls / "etcd.crt").string());
+      command.push_back(prefix + "key-file=" + (tls / "etcd.key").string());
+    }
+    return command;
+  }
+
+ private:
+  enum class Permission {
+    kQuorum,  // A majority without this member has every entry.
+    kTurn,    // See StartOrder.
+    kExemption
+  };
+
+  // etcd binds only IP addresses.
+  [[nodiscard]] std::string get_listen_address(uint16_t port) const {
+    return join_host_and_port(is_ip_address(self_.host) ? self_.host : "0.0.0.0", port);
+  }
+
+  Result<Permission> wait_for_permission() {
+    // Running members keep connecting to the peer port, and each refusal is a warning.
+    const absl::Cleanup restore = [level = spdlog::get_level()] {
+      spdlog::set_level(level);
+      prctl(PR_SET_NAME, program_invocation_short_name);
+    };
+    spdlog::set_level(spdlog::level::err);
+    ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(options_.directory));
+    const bool may_vote =
+        failed_trial_count_ < kMaxFailedTrialCount && is_directory_current(options_.directory);
+    StartOrder order(options_);
+    RETURN_IF_ERROR(order.offer_position(get_listen_address(self_.peer_port),
+                                         may_vote ? std::optional(position) : std::nullopt));
+    const LocalTime start_time = runtime_.get_time();
+    for (std::string reported_reason;;) {
+      const Result<StartOrder::Step> step = order.find_next_step();
+      Status status = step.map([](auto) {});
+      if (step == StartOrder::Step::kUseQuorum) {
+        status = write_through_peers();
+        if (status) return Permission::kQuorum;
+      }
+      if (system::read_file(get_exemption_path(options_.directory)) == format_position(position) &&
+          is_directory_current(options_.directory)) {
+        return Permission::kExemption;
+      }
+      if (status) return Permission::kTurn;
+      const bool is_delayed = runtime_.get_time() - start_time >= kWaitReportDelay;
+      if (is_delayed && reported_reason != status.error().message) {
+        reported_reason = status.error().message;
+        spdlog::error("{} cannot start yet: {}", self_.name, reported_reason);
+        prctl(PR_SET_NAME, kWaitingProcessName);
+      }
+      std::this_thread::sleep_for(is_delayed ? kRetryDelay : kPollInterval);
+    }
+  }
+
+  [[nodiscard]] std::string format_initial_cluster(
+      const api::AddMember::Reply* joined_members) const {
+    std::vector<std::string> items;
+    if (joined_members == nullptr) {
+      for (const MemberAddress& member : options_.members) {
+        items.push_back(member.name + "=" + member.get_peer_url());
+      }
+    } else {
+      for (const api::Member& member : joined_members->members()) {
+        bool is_self = member.id() == joined_members->member().id();
+        std::string name = is_self ? self_.name : fmt::format("{:x}", member.id());
+        for (const std::string& url : member.peer_urls()) {
+          items.push_back(fmt::format("{}={}", name, url));
+        }
+      }
+    }
+    return absl::StrJoin(items, ",");
+  }
+
+  template <typename M>
+  Result<typename M::Reply> call_peers(typename M::Request request) {
+    return runtime_.run_task(peers_->call<M>(std::move(request)));
+  }
+
+  Status write_through_peers() {
+    RETURN_IF_ERROR(runtime_.run_task(
+        run_transaction(*peers_, {.on_success = {make_put("leasefs-member/start", self_.name)}})));
+    return {};
+  }
+
+  // A linearizable read succeeds only on a voting member that has caught up.
+  bool is_serving() {
+    return runtime_
+        .run_task(run_transaction(own_client_, {.on_success = {make_get("leasefs-member/start")}}))
+        .has_value();
+  }
+
+  bool wait_until_serving(system::ChildProcess& etcd) {
+    while (!is_serving()) {
+      if (etcd.has_exited()) return false;
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return true;
+  }
+
+  // A member that moved to another host is recognized by its name.
+  Status remove_old_identity() {
+    ASSIGN_OR_RETURN(auto list, call_peers<api::ListMembers>({}));
+    for (const api::Member& member : list.members()) {
+      const auto& urls = member.peer_urls();
+      if (member.name() != self_.name && std::ranges::count(urls, self_.get_peer_url()) == 0) {
+        continue;
+      }
+      api::RemoveMember::Request request;
+      request.set_id(member.id());
+      RETURN_IF_ERROR(call_peers<api::RemoveMember>(request));
+    }
+    return {};
+  }
+
+  // Can be interrupted and repeated at any point.
+  Status rejoin_as_learner() {
+    RETURN_IF_ERROR(write_through_peers());
+    spdlog::info("{} rejoins as a learner", self_.name);
+    fs::remove_all(options_.directory / "member");
+    RETURN_IF_ERROR(remove_old_identity());
+    api::AddMember::Request addition;
+    addition.add_peer_urls(self_.get_peer_url());
+    addition.set_is_learner(true);
+    ASSIGN_OR_RETURN(auto added, call_peers<api::AddMember>(addition));
+    // etcd compares --initial-cluster with the list of any peer, so they must apply the change.
+    RETURN_IF_ERROR(write_through_peers());
+
+    ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command(&added)));
+    api::PromoteMember::Request promotion;
+    promotion.set_id(added.member().id());
+    while (!is_serving()) {
+      if (etcd.has_exited()) return make_error(ErrorCode::kDisconnected, "the learner exited");
+      if (call_peers<api::PromoteMember>(promotion)) continue;
+      // Without a quorum the learner stops, or a restarting voter would count it as running.
+      RETURN_IF_ERROR(write_through_peers());
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    spdlog::info("{} has caught up and votes again", self_.name);
+    return {};
+  }
+
+  const MemberOptions& options_;
+  MemberAddress self_;
+  RealRuntime runtime_{1};
+  Client own_client_;
+  std::optional<Client> peers_;
+  // Not stored, because the cause may be transient, and two such members could never start.
+  int failed_trial_count_ = 0;
+};
+
+}  // namespace
+
+std::string MemberAddress::get_client_address() const {
+  return join_host_and_port(host, client_port);
+}
+
+std::string MemberAddress::get_peer_address() const {
+  return join_host_and_port(host, peer_port);
+}
+
+std::string MemberAddress::get_peer_url() const {
+  return "https://" + get_peer_address();
+}
+
+Result<MemberAddress> parse_member_address(std::string_view text) {
+  static const std::regex kPattern(
+      R"(\s*([\w.-]+)\s*=\s*(?:([\w.-]+)|\[([0-9A-Fa-f:.]+)\]):(\d{1,5}):(\d{1,5})\s*)");
+  constexpr size_t kMaxLength = 512;
+  std::match_results<std::string_view::iterator> match;
+  if (text.size() <= kMaxLength && std::regex_match(text.begin(), text.end(), match, kPattern)) {
+    int client_port = std::stoi(match[4]);
+    int peer_port = std::stoi(match[5]);
+    if (std::min(client_port, peer_port) > 0 && std::max(client_port, peer_port) <= UINT16_MAX) {
+      return MemberAddress{match[1], match[2].str() + match[3].str(),
+                           static_cast<uint16_t>(client_port), static_cast<uint16_t>(peer_port)};
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "etcd member \"{}\" is not of the form NAME=HOST:CLIENT_PORT:PEER_PORT", text);
+}
+
+Status mark_directory_current(const fs::path& directory) {
+  fs::path path = get_mark_path(directory);
+  RETURN_IF_ERROR(system::create_private_directory(directory));
+  RETURN_IF_ERROR(system::create_private_directory(path.parent_path()));
+  RETURN_IF_ERROR(system::replace_file(path, ""));
+  ASSIGN_OR_RETURN(std::string identity, system::get_file_identity(path));
+  return system::overwrite_file(path, identity);
+}
+
+Status initialize_directory(const fs::path& directory) {
+  RETURN_IF_ERROR(mark_directory_current(directory));
+  ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(directory));
+  return system::replace_file(get_exemption_path(directory), format_position(position));
+}
+
+bool is_directory_current(const fs::path& directory) {
+  Result<std::string> mark = system::read_file(get_mark_path(directory));
+  Result<std::string> identity = system::get_file_identity(get_mark_path(directory));
+  return mark && identity && *mark == *identity;
+}
+
+Status run_member(const MemberOptions& options) {
+  auto self = std::ranges::find(options.members, options.name, &MemberAddress::name);
+  if (self == options.members.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "name \"{}\" is not among the etcd members",
+                      options.name);
+  }
+  RETURN_IF_ERROR(system::create_private_directory(options.directory));
+  ASSIGN_OR_RETURN(system::FileLock lock,
+                   system::FileLock::try_acquire(options.directory / "lock"));
+  ASSIGN_OR_RETURN(Credentials credentials, issue_credentials(options.server_key, {self->host}));
+  RETURN_IF_ERROR(save_credentials(credentials, options.directory / "tls"));
+  setenv("NO_PROXY", "*", 1);  // Raft traffic must not follow HTTPS_PROXY.
+
+  std::vector<std::string> command;
+  {
+    MemberStarter starter(options, *self, credentials);
+    RETURN_IF_ERROR(starter.prepare_directory());
+    command = starter.build_command();
+  }
+  // That of a new cluster would apply again if the log were lost.
+  fs::remove(get_exemption_path(options.directory));
+  lock.keep_across_exec();
+  return system::replace_process(command);
+}
+
+}  // namespace leasefs::etcd

@@ -1,0 +1,64 @@
+// Calls to an etcd cluster that ride through dead, paused and partitioned members.
+#pragma once
+
+#include "etcd/store/api.pb.h"
+#include "etcd/store/transport.h"
+
+namespace leasefs::etcd {
+
+template <typename M>
+inline constexpr const char* kMethodPath = nullptr;
+template <>
+inline constexpr const char* kMethodPath<api::Transaction> = "/etcdserverpb.KV/Txn";
+template <>
+inline constexpr const char* kMethodPath<api::Compact> = "/etcdserverpb.KV/Compact";
+template <>
+inline constexpr const char* kMethodPath<api::GetStatus> = "/etcdserverpb.Maintenance/Status";
+template <>
+inline constexpr const char* kMethodPath<api::ListMembers> = "/etcdserverpb.Cluster/MemberList";
+template <>
+inline constexpr const char* kMethodPath<api::AddMember> = "/etcdserverpb.Cluster/MemberAdd";
+template <>
+inline constexpr const char* kMethodPath<api::RemoveMember> = "/etcdserverpb.Cluster/MemberRemove";
+template <>
+inline constexpr const char* kMethodPath<api::PromoteMember> =
+    "/etcdserverpb.Cluster/MemberPromote";
+
+// Construct and destroy it outside the runtime's callbacks, and destroy it after its callers'
+// tasks.
+class Client {
+ public:
+  // `addresses` are the members' client addresses; it must not be empty.
+  Client(RealRuntime& runtime, std::vector<std::string> addresses, const Credentials& credentials);
+  ~Client();
+
+  // Sends `request` to the preferred member, and to the next one whenever an attempt fails or is
+  // slow; the first reply wins. So the request may execute several times, also after the call has
+  // completed. Fails with kDisconnected once every member has failed, or with kTimeout.
+  template <typename M>
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
+    co_return parse_reply<M>(co_await call_any_member(kMethodPath<M>, request.SerializeAsString()));
+  }
+
+  [[nodiscard]] RealRuntime& get_runtime() const { return runtime_; }
+
+ private:
+  template <typename M>
+  static Result<typename M::Reply> parse_reply(Result<std::string> bytes) {
+    if (!bytes) return tl::unexpected(std::move(bytes.error()));
+    typename M::Reply reply;
+    if (reply.ParseFromString(*bytes)) return reply;
+    return make_error(ErrorCode::kCorrupt, "malformed etcd reply to {}", kMethodPath<M>);
+  }
+
+  Task<Result<std::string>> call_any_member(const char* method, std::string request);
+  Task<> track_leader();
+
+  RealRuntime& runtime_;
+  std::vector<std::string> addresses_;
+  size_t preferred_index_ = 0;
+  Transport transport_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::etcd

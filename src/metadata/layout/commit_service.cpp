@@ -1,0 +1,191 @@
+#include "metadata/layout/commit_service.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+// After this wait for a repair, the client is told the reason and retries.
+constexpr Duration kRedundancyTimeout = 2s;
+// After a takeover, every server comes up while thousands of commits wait. They share one check.
+constexpr Duration kRecheckDelay = 20ms;
+
+// False for a close without writes, and for a transaction that is already committed.
+bool has_new_transaction(const Layout& layout, const pb::LayoutCommit::Request& request) {
+  return request.transaction() != 0 && request.transaction() != layout.last_transaction;
+}
+
+Status check_transaction(const Layout& layout, const File& file,
+                         const pb::LayoutCommit::Request& request) {
+  const auto& stripes = request.stripes();
+  if (request.transaction() < layout.last_transaction ||
+      request.known_epoch() > file.placement.epoch) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "transaction {} of epoch {} cannot follow transaction {} in epoch {}",
+                      request.transaction(), request.known_epoch(), layout.last_transaction,
+                      file.placement.epoch);
+  }
+  if (stripes.size() != request.batch_counts_size() ||
+      request.server_ids_size() != request.incarnations_size() ||
+      std::ranges::adjacent_find(stripes, std::greater_equal()) != stripes.end() ||
+      (!stripes.empty() && *stripes.rbegin() >= file.stripes.size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stripes must ascend below {} with one batch count each, and server_ids must "
+                      "have one incarnation each",
+                      file.stripes.size());
+  }
+  const uint64_t end = request.end_offset();
+  if (!layout.segments.overlaps(end == 0 ? kWholeFile : ByteRange{end - 1, end},
+                                pb::IOMODE_WRITE)) {
+    return make_error(ErrorCode::kBadStateid, "layout {} has no writable segment at end_offset {}",
+                      layout.id, end);
+  }
+  return {};
+}
+
+pb::LayoutCommit::Reply make_applied_reply() {
+  pb::LayoutCommit::Reply reply;
+  reply.set_is_applied(true);
+  return reply;
+}
+
+}  // namespace
+
+CommitService::CommitService(Term& term, Sessions& sessions, DataServers& servers,
+                             LayoutEncoder& encoder)
+    : term_(term),
+      sessions_(sessions),
+      servers_(servers),
+      encoder_(encoder),
+      replicas_changed_(term.runtime) {
+  servers.add_observer([this] {
+    if (recheck_timer_) return;
+    recheck_timer_.emplace(term_.runtime, kRecheckDelay, [this] {
+      replicas_changed_.notify_all();
+      recheck_timer_.reset();
+    });
+  });
+  term.add_observer([this](const Effects& effects) {
+    for (const auto& change : effects.changed_stripes) replicas_changed_.notify_key(change.file_id);
+  });
+}
+
+Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
+    const Caller& caller, const pb::LayoutCommit::Request& request) {
+  const LocalTime deadline = term_.runtime.get_time() + kRedundancyTimeout;
+  while (!caller.outcome) {
+    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    if (has_new_transaction(*layout, request)) {
+      const File& file = term_.state.files.at(layout->file_id);
+      CO_RETURN_IF_ERROR(check_transaction(*layout, file, request));
+      if (pb::LayoutCommit::Reply reply; !check_acknowledgements(file, request, reply)) {
+        co_return make_reply(request, caller, std::move(reply));
+      }
+      if (const Status redundancy = check_redundancy(file, request); !redundancy) {
+        const Duration timeout = deadline - term_.runtime.get_time();
+        if (timeout <= 0s) co_return tl::unexpected(redundancy.error());
+        co_await replicas_changed_.wait(file.id, timeout);
+        continue;
+      }
+    }
+    write_commit(caller, *layout, request);
+    break;
+  }
+  co_return make_reply(request, caller, make_applied_reply());
+}
+
+bool CommitService::check_acknowledgements(const File& file,
+                                           const pb::LayoutCommit::Request& request,
+                                           pb::LayoutCommit::Reply& reply) const {
+  enum class Acknowledgement : uint8_t { kMissing, kCurrent, kStale, kReported };
+  const State& state = term_.state;
+  absl::InlinedVector<Acknowledgement, 1024> acknowledgements(state.servers.size() + 1);
+  for (int index = 0; index < request.server_ids_size(); ++index) {
+    const ServerId server_id = request.server_ids(index);
+    if (!state.has_server(server_id)) continue;
+    const bool is_current =
+        state.get_server(server_id).incarnation() == request.incarnations(index);
+    acknowledgements[server_id] =
+        std::max(acknowledgements[server_id],
+                 is_current ? Acknowledgement::kCurrent : Acknowledgement::kStale);
+  }
+  bool is_epoch_current = true;
+  for (uint32_t index : request.stripes()) {
+    const StripePlacement& stripe = file.placement.stripes[index];
+    is_epoch_current &= stripe.changed_epoch <= request.known_epoch();
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      Acknowledgement& acknowledgement = acknowledgements[replica.server_id];
+      if (!replica.is_writable() || acknowledgement == Acknowledgement::kCurrent) continue;
+      if (std::exchange(acknowledgement, Acknowledgement::kReported) !=
+          Acknowledgement::kReported) {
+        reply.add_stale_server_ids(replica.server_id);
+      }
+    }
+  }
+  return is_epoch_current && reply.stale_server_ids().empty();
+}
+
+Status CommitService::check_redundancy(const File& file,
+                                       const pb::LayoutCommit::Request& request) const {
+  for (uint32_t index : request.stripes()) {
+    const StripePlacement& stripe = file.placement.stripes[index];
+    const uint32_t count = servers_.count_available_replicas(stripe);
+    if (count >= file.mirror_count) continue;
+    return make_error(
+        ErrorCode::kRetryLater,
+        "stripe {} of file {} has {} of {} replicas in sync and up ({}); each needs a "
+        "data server with room in its own failure domain",
+        index, file.id, count, file.mirror_count, describe_replicas(stripe));
+  }
+  return {};
+}
+
+std::string CommitService::describe_replicas(const StripePlacement& stripe) const {
+  return absl::StrJoin(stripe.replicas, ", ", [&](std::string* text, ReplicaPlacement replica) {
+    std::string_view condition = "is in sync";
+    if (replica.state == pb::REPLICA_SYNCING) condition = "is syncing";
+    if (replica.state == pb::REPLICA_RETIRED) condition = "is retired";
+    if (!servers_.get_server(replica.server_id).is_up()) condition = "is down";
+    *text += fmt::format("{} {}", term_.state.get_server(replica.server_id).name(), condition);
+  });
+}
+
+void CommitService::write_commit(const Caller& caller, const Layout& layout,
+                                 const pb::LayoutCommit::Request& request) {
+  stored::Record record;
+  if (has_new_transaction(layout, request)) {
+    stored::Commit& commit = *record.add_mutations()->mutable_commit();
+    commit.set_layout_id(layout.id);
+    commit.set_transaction(request.transaction());
+    commit.set_end_offset(request.end_offset());
+    *commit.mutable_stripes() = request.stripes();
+    *commit.mutable_batch_counts() = request.batch_counts();
+    term_.metrics.commits.Increment();
+  }
+  if (request.close()) {
+    stored::RemoveLayout& removal = *record.add_mutations()->mutable_remove_layout();
+    removal.set_layout_id(layout.id);
+    removal.set_is_abort(request.abort());
+    if (request.abort()) {
+      report_lost_transactions(term_, {layout.id}, "the client gave up its writes");
+    }
+  }
+  // A refresh of the view changes nothing, so it may be repeated and needs no outcome.
+  if (!record.mutations().empty()) sessions_.write_outcome(caller, std::move(record));
+}
+
+pb::LayoutCommit::Reply CommitService::make_reply(const pb::LayoutCommit::Request& request,
+                                                  const Caller& caller,
+                                                  pb::LayoutCommit::Reply reply) {
+  const Layout* layout = term_.state.find_layout(request.layout_id());
+  if (layout != nullptr && layout->client_id == caller.client_id) {
+    encoder_.encode_layout(*layout, request.known_epoch(), *reply.mutable_layout());
+  }
+  return reply;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,39 @@
+// LAYOUTCOMMIT: the commit point of every write.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+#include "metadata/layout/layout_encoder.h"
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+
+class CommitService {
+ public:
+  CommitService(Term& term, Sessions& sessions, DataServers& servers, LayoutEncoder& encoder);
+
+  Task<Result<pb::LayoutCommit::Reply>> commit_layout(const Caller& caller,
+                                                      const pb::LayoutCommit::Request& request);
+
+ private:
+  // Returns true if every writable replica of every listed stripe has acknowledged the batches in
+  // its current incarnation. Otherwise adds the servers that have not to `reply`.
+  bool check_acknowledgements(const File& file, const pb::LayoutCommit::Request& request,
+                              pb::LayoutCommit::Reply& reply) const;
+  // Fails with kRetryLater and the reason if a listed stripe lacks a full set of replicas.
+  [[nodiscard]] Status check_redundancy(const File& file,
+                                        const pb::LayoutCommit::Request& request) const;
+  [[nodiscard]] std::string describe_replicas(const StripePlacement& stripe) const;
+  void write_commit(const Caller& caller, const Layout& layout,
+                    const pb::LayoutCommit::Request& request);
+  pb::LayoutCommit::Reply make_reply(const pb::LayoutCommit::Request& request, const Caller& caller,
+                                     pb::LayoutCommit::Reply reply);
+
+  Term& term_;
+  Sessions& sessions_;
+  const DataServers& servers_;
+  LayoutEncoder& encoder_;
+  KeyedCondition replicas_changed_;  // By file id.
+  std::optional<Timer> recheck_timer_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,110 @@
+// Orders conflicting demands on a file, and clears their way with recalls and fences.
+#pragma once
+
+#include "metadata/layout/fences.h"
+#include "metadata/layout/recalls.h"
+
+namespace leasefs::metadata {
+
+// What an operation needs before it can take effect.
+struct Demand {
+  FileId file_id = 0;
+  ByteRange range;
+  pb::Iomode iomode = pb::IOMODE_NONE;
+  // The highest iomode that other layouts may hold in `range`.
+  pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
+  bool recalls_only_writer = false;
+  bool needs_fence = false;       // Against the tickets of released ranges that conflict.
+  LayoutId exempt_layout_id = 0;  // Is not recalled.
+  ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
+
+  static Demand for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, LayoutId layout_id);
+  // `size` must differ from the file's.
+  static Demand for_resize(const File& file, uint64_t size, LayoutId layout_id);
+  static Demand for_recall(FileId file_id, ByteRange range, ClientId client_id);
+
+  // Two demands conflict only if one of them is restrictive.
+  [[nodiscard]] bool is_restrictive() const { return tolerated_iomode < pb::IOMODE_WRITE; }
+  [[nodiscard]] bool is_exclusive_grant() const {
+    return iomode == pb::IOMODE_EXCLUSIVE && needs_fence;
+  }
+  [[nodiscard]] bool is_incompatible_with(const Demand& other) const {
+    return iomode > other.tolerated_iomode || other.iomode > tolerated_iomode;
+  }
+  bool operator==(const Demand&) const = default;
+};
+
+class Arbiter {
+ public:
+  // An operation's position in the FIFO order of a file. Later demands that conflict with it wait
+  // until it is destroyed.
+  class Claim {
+   public:
+    explicit Claim(Arbiter& arbiter) : arbiter_(arbiter), sequence_(++arbiter.last_sequence_) {}
+    Claim(const Claim&) = delete;
+    ~Claim() { leave_queue(); }
+
+    // Returns true, without suspending, if `demand` is met now. Otherwise waits for one step of
+    // progress and returns false; the caller then validates its request again and repeats the call.
+    Task<bool> try_acquire(Demand demand);
+
+    // Returns the part of `desired` around the acquired range that conflicts with nothing.
+    [[nodiscard]] ByteRange widen_range(ByteRange desired) const;
+    // True if the acquired grant makes its layout the file's only writer.
+    [[nodiscard]] bool confers_only_writer() const;
+
+    [[nodiscard]] uint64_t get_recalled_count() const { return recalled_count_; }
+    [[nodiscard]] uint64_t get_revoked_count() const { return revoked_count_; }
+
+   private:
+    void enter_queue(const Demand& demand);
+    void leave_queue();
+    [[nodiscard]] std::optional<uint64_t> find_predecessor() const;
+    std::vector<Recalls::RecallPointer> start_recalls(const File& file);
+
+    Arbiter& arbiter_;
+    const uint64_t sequence_;
+    std::optional<Demand> demand_;
+    bool is_past_predecessors_ = false;  // For `demand_`.
+    uint64_t recalled_count_ = 0;
+    uint64_t revoked_count_ = 0;
+  };
+
+  Arbiter(Term& term, Recalls& recalls, Fences& fences)
+      : term_(term),
+        recalls_(recalls),
+        fences_(fences),
+        claim_left_(term.runtime),
+        resumption_permits_(term.runtime, kResumptionGroupSize) {}
+
+  // True if a whole-file write grant would have to wait for more than the only writer.
+  [[nodiscard]] bool has_exclusive_user(const File& file) const;
+
+ private:
+  static constexpr size_t kResumptionGroupSize = 256;
+
+  using Demands = absl::btree_map<uint64_t, Demand>;  // By sequence.
+  struct Queue {
+    Demands all;
+    Demands restrictive;
+    uint64_t mass_recall_sequence = 0;  // Of the claim that recalls whole shared segments.
+
+    [[nodiscard]] const Demands& get_rivals(const Demand& demand) const {
+      return demand.is_restrictive() ? all : restrictive;
+    }
+  };
+
+  // Each returns the range in which old tickets that may be valid conflict with `iomode`.
+  [[nodiscard]] ByteRange get_unfenced_range(const File& file, pb::Iomode iomode) const;
+  [[nodiscard]] ByteRange get_fencing_range(const File& file, pb::Iomode iomode) const;
+
+  Term& term_;
+  Recalls& recalls_;
+  Fences& fences_;
+  uint64_t last_sequence_ = 0;
+  absl::node_hash_map<FileId, Queue> queues_;
+  KeyedCondition claim_left_;  // By sequence.
+  Semaphore resumption_permits_;
+};
+
+}  // namespace leasefs::metadata

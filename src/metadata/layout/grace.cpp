@@ -1,0 +1,44 @@
+#include "metadata/layout/grace.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::metadata {
+
+Grace::Grace(Term& term) : term_(term), file_released_(term.runtime) {
+  for (const auto& [client_id, client] : term.state.clients) {
+    if (!client.identity.is_expired()) unreclaimed_client_ids_.insert(client_id);
+  }
+  for (FileId file_id : term.state.written_file_ids) {
+    unreclaimed_writer_counts_[file_id] = term.state.files.at(file_id).writer_ids.size();
+  }
+  term.add_observer([this](const Effects& effects) {
+    for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+      if (removed.was_writer && unreclaimed_client_ids_.contains(removed.client_id)) {
+        release_writer(removed.file_id);
+      }
+    }
+  });
+}
+
+void Grace::release_client(const Client& client) {
+  if (unreclaimed_client_ids_.erase(client.identity.client_id()) == 0) return;
+  for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
+    if (layout->is_writer()) release_writer(layout->file_id);
+  }
+  if (unreclaimed_client_ids_.empty()) {
+    duration_ = term_.get_age();
+    spdlog::info("grace has ended after {:.3f} s", convert_to_seconds(duration_));
+  }
+}
+
+Task<> Grace::wait_until_may_stamp(FileId file_id) {
+  while (!may_stamp(file_id)) co_await file_released_.wait(file_id);
+}
+
+void Grace::release_writer(FileId file_id) {
+  if (--unreclaimed_writer_counts_.at(file_id) > 0) return;
+  unreclaimed_writer_counts_.erase(file_id);
+  file_released_.notify_key(file_id);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,241 @@
+#include "metadata/layout/layout_service.h"
+
+#include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/permissions.h"
+#include "protocol/open_request.h"
+
+namespace leasefs::metadata {
+namespace {
+
+void set_segment(pb::Segment& segment, ByteRange range, pb::Iomode iomode) {
+  *segment.mutable_range() = encode_range(range);
+  segment.set_iomode(iomode);
+}
+
+Status check_iomode(pb::Iomode iomode) {
+  if (pb::Iomode_IsValid(iomode)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "invalid iomode {}", static_cast<int>(iomode));
+}
+
+Status check_segment_count(const Layout& layout, const SegmentSet& segments) {
+  if (segments.get_segments().size() <= kMaxSegmentCount) return {};
+  return make_error(ErrorCode::kLimitExceeded, "layout {} would have more than {} segments",
+                    layout.id, kMaxSegmentCount);
+}
+
+Result<const File*> check_existing_file(const State& state, const pb::Credentials& credentials,
+                                        const pb::Open::Request& request,
+                                        const ResolvedPath& path) {
+  if (request.must_create()) return make_error(ErrorCode::kExists, "\"{}\" exists", path.name);
+  if (path.inode->is_symlink()) {
+    return make_error(ErrorCode::kSymlinkLoop, "\"{}\" is a symbolic link", path.name);
+  }
+  ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *path.inode));
+  int access = request.write() || request.truncate() ? W_OK : 0;
+  if (request.execute()) {
+    access |= X_OK;
+  } else if (request.read()) {
+    access |= R_OK;
+  }
+  RETURN_IF_ERROR(check_access(credentials, *path.inode, access));
+  return file;
+}
+
+}  // namespace
+
+Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
+                                                       const pb::Open::Request& request) {
+  LayoutId layout_id = caller.outcome.value_or(0);
+  if (!caller.outcome) {
+    CO_ASSIGN_OR_RETURN(layout_id, co_await open_layout(caller, request));
+  } else if (term_.state.find_layout(layout_id) == nullptr) {
+    if (caller.outcome_file_id != 0) {
+      pb::Open::Reply reply;
+      reply.mutable_attributes()->set_file_id(caller.outcome_file_id);
+      co_return reply;
+    }
+    // kExpired would tell the client that the request had no effect.
+    co_return make_error(ErrorCode::kBadStateid, "layout {} ended before its OPEN was answered",
+                         layout_id);
+  }
+  CO_ASSIGN_OR_RETURN(pb::Open::Reply reply,
+                      encoder_.make_layout_reply<pb::Open::Reply>(caller, layout_id, 0));
+  *reply.mutable_attributes() =
+      encode_attributes(term_.state, term_.state.inodes.at(reply.layout().file_id()));
+  co_return reply;
+}
+
+Status LayoutService::check_open(const Caller& caller, const pb::Open::Request& request) const {
+  RETURN_IF_ERROR(sessions_.check_caller(caller));
+  RETURN_IF_ERROR(check_iomode(request.iomode()));
+  if (request.iomode() > (request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ)) {
+    return make_error(ErrorCode::kInvalidArgument, "OPEN with write={} cannot grant {}",
+                      request.write(), pb::Iomode_Name(request.iomode()));
+  }
+  if (term_.state.clients.at(caller.client_id).layout_ids.size() >= kMaxLayoutCount) {
+    return make_error(ErrorCode::kLimitExceeded, "client {} has {} open files", caller.client_id,
+                      kMaxLayoutCount);
+  }
+  return {};
+}
+
+Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
+                                                  const pb::Open::Request& request) {
+  const bool follow_symlink = request.location().follow_symlink() && !request.must_create();
+  const auto resolve =
+      request.create() || request.must_create() ? resolve_path : resolve_existing_path;
+  Arbiter::Claim claim(arbiter_);
+  while (true) {
+    CO_RETURN_IF_ERROR(check_open(caller, request));
+    CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
+                                                         request.location(), follow_symlink, {}));
+    if (path.inode == nullptr) co_return create_file(caller, request, path);
+    CO_ASSIGN_OR_RETURN(const File* file,
+                        check_existing_file(term_.state, caller.credentials, request, path));
+
+    InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
+    if (grant.iomode == pb::IOMODE_WRITE && arbiter_.has_exclusive_user(*file)) {
+      grant.iomode = pb::IOMODE_READ;
+    }
+    const Demand demand = request.truncate() && file->size > 0
+                              ? Demand::for_resize(*file, 0, 0)
+                              : Demand::for_grant(file->id, kWholeFile, grant.iomode, 0);
+    if (!co_await claim.try_acquire(demand)) continue;
+
+    if (grant.iomode == pb::IOMODE_WRITE) {
+      repair_.prepare_for_writing(*file);
+      grant.is_only_writer = claim.confers_only_writer();
+    }
+    stored::Record record;
+    if (request.truncate()) add_truncation(record, caller, *file);
+    co_return write_layout(caller, request, grant, std::move(record));
+  }
+}
+
+Result<LayoutId> LayoutService::create_file(const Caller& caller, const pb::Open::Request& request,
+                                            const ResolvedPath& path) {
+  if (path.has_trailing_slash) {
+    return make_error(ErrorCode::kIsDirectory, "\"{}/\" can only name a directory", path.name);
+  }
+  pb::MakeNode::Request creation;
+  creation.set_mode(S_IFREG | (request.mode() & ALLPERMS));
+  *creation.mutable_striping() = request.striping();
+  stored::Record record;
+  ASSIGN_OR_RETURN(const FileId file_id,
+                   add_new_inode(record, term_, servers_, caller.credentials, path, creation));
+  const InitialGrant grant{file_id, request.iomode(), request.iomode() == pb::IOMODE_WRITE};
+  return write_layout(caller, request, grant, std::move(record));
+}
+
+void LayoutService::add_truncation(stored::Record& record, const Caller& caller,
+                                   const File& file) const {
+  stored::Attributes& attributes = *record.add_mutations()->mutable_set_attributes() =
+      term_.state.inodes.at(file.id).attributes;
+  attributes.set_modify_time_ns(term_.runtime.get_wall_time_ns());
+  if (!is_superuser(caller.credentials)) attributes.set_mode(clear_set_id_bits(attributes.mode()));
+  add_size_change(record, term_, file, 0);
+}
+
+LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Request& request,
+                                     const InitialGrant& grant, stored::Record record) {
+  const LayoutId layout_id = term_.allocate_id(record);
+  stored::Layout& layout = *record.add_mutations()->mutable_add_layout();
+  layout.set_layout_id(layout_id);
+  layout.set_file_id(grant.file_id);
+  layout.set_client_id(caller.client_id);
+  layout.set_may_read(request.read() || request.execute());
+  layout.set_may_write(request.write());
+  layout.set_is_privileged(is_superuser(caller.credentials));
+  if (grant.iomode != pb::IOMODE_NONE) {
+    set_segment(*layout.add_segments(), kWholeFile, grant.iomode);
+  }
+  layout.set_is_only_writer(grant.is_only_writer);
+  sessions_.write_outcome(caller, std::move(record), layout_id,
+                          is_repeatable(request) ? 0 : grant.file_id);
+  return layout_id;
+}
+
+Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
+    const Caller& caller, const pb::LayoutGet::Request& request) {
+  if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
+    CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));
+  }
+  co_return encoder_.make_layout_reply<pb::LayoutGet::Reply>(caller, request.layout_id(),
+                                                             request.known_epoch());
+}
+
+Task<Status> LayoutService::grant_segment(const Caller& caller,
+                                          const pb::LayoutGet::Request& request) {
+  const pb::Iomode iomode = request.iomode();
+  CO_RETURN_IF_ERROR(check_iomode(iomode));
+  const ByteRange required = decode_range(request.required());
+  if (required.is_empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the required range [{}, {}) is empty",
+                         required.offset, required.end);
+  }
+  const bool is_writable = iomode >= pb::IOMODE_WRITE;
+  Arbiter::Claim claim(arbiter_);
+  while (true) {
+    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    if (is_writable && !layout->may_write) {
+      co_return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
+    }
+    const FileId file_id = layout->file_id;
+    if (is_writable && !grace_.may_stamp(file_id)) {
+      co_await grace_.wait_until_may_stamp(file_id);
+      continue;
+    }
+    const Demand demand = Demand::for_grant(file_id, required, iomode, layout->id);
+    if (!co_await claim.try_acquire(demand)) continue;
+
+    const ByteRange range = claim.widen_range(decode_range(request.desired()));
+    SegmentSet segments = layout->segments;
+    segments.raise_iomode(range, iomode);
+    CO_RETURN_IF_ERROR(check_segment_count(*layout, segments));
+    if (is_writable) repair_.prepare_for_writing(term_.state.files.at(file_id));
+    stored::Record record;
+    stored::SegmentChange& change = *record.add_mutations()->mutable_grant_segment();
+    change.set_layout_id(layout->id);
+    set_segment(*change.mutable_segment(), range, iomode);
+    change.set_includes_only_writer(claim.confers_only_writer());
+    sessions_.write_outcome(caller, std::move(record));
+    co_return {};
+  }
+}
+
+Result<pb::LayoutReturn::Reply> LayoutService::return_layout(
+    const Caller& caller, const pb::LayoutReturn::Request& request) {
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  if (!caller.outcome) {
+    RETURN_IF_ERROR(check_iomode(request.retained_iomode()));
+    const ByteRange range = decode_range(request.range());
+    SegmentSet segments = layout->segments;
+    segments.lower_iomode(range, request.retained_iomode());
+    RETURN_IF_ERROR(check_segment_count(*layout, segments));
+    stored::Record record;
+    stored::SegmentChange& change = *record.add_mutations()->mutable_return_segment();
+    change.set_layout_id(layout->id);
+    set_segment(*change.mutable_segment(), range, request.retained_iomode());
+    change.set_includes_only_writer(request.return_only_writer());
+    sessions_.write_outcome(caller, std::move(record));
+  }
+  pb::LayoutReturn::Reply reply;
+  encoder_.encode_state(*layout, *reply.mutable_layout());
+  return reply;
+}
+
+Result<pb::LayoutError::Reply> LayoutService::report_error(
+    const Caller& caller, const pb::LayoutError::Request& request) {
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  if (!term_.state.has_server(request.server_id())) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown server_id {}", request.server_id());
+  }
+  // A reader has the other replicas.
+  if (!layout->may_write) return {};
+  RETURN_IF_ERROR(repair_.reject_server(*layout, request));
+  return {};
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,61 @@
+// OPEN, LAYOUTGET, LAYOUTRETURN and LAYOUTERROR.
+#pragma once
+
+#include "metadata/layout/conflict_queue.h"
+#include "metadata/layout/layout_encoder.h"
+#include "metadata/namespace/path_resolution.h"
+#include "metadata/placement/repair.h"
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+
+class LayoutService {
+ public:
+  // Per client, so that one RENEW reply holds them all.
+  static constexpr size_t kMaxLayoutCount = 65'536;
+
+  LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
+                Arbiter& arbiter, LayoutEncoder& encoder, Repair& repair)
+      : term_(term),
+        sessions_(sessions),
+        servers_(servers),
+        grace_(grace),
+        arbiter_(arbiter),
+        encoder_(encoder),
+        repair_(repair) {}
+
+  Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
+  Task<Result<pb::LayoutGet::Reply>> get_layout(const Caller& caller,
+                                                const pb::LayoutGet::Request& request);
+  Result<pb::LayoutReturn::Reply> return_layout(const Caller& caller,
+                                                const pb::LayoutReturn::Request& request);
+  Result<pb::LayoutError::Reply> report_error(const Caller& caller,
+                                              const pb::LayoutError::Request& request);
+
+ private:
+  struct InitialGrant {
+    FileId file_id = 0;
+    pb::Iomode iomode = pb::IOMODE_NONE;
+    bool is_only_writer = false;
+  };
+
+  [[nodiscard]] Status check_open(const Caller& caller, const pb::Open::Request& request) const;
+  Task<Result<LayoutId>> open_layout(const Caller& caller, const pb::Open::Request& request);
+  Result<LayoutId> create_file(const Caller& caller, const pb::Open::Request& request,
+                               const ResolvedPath& path);
+  void add_truncation(stored::Record& record, const Caller& caller, const File& file) const;
+  // Writes `record` together with the new layout.
+  LayoutId write_layout(const Caller& caller, const pb::Open::Request& request,
+                        const InitialGrant& grant, stored::Record record);
+  Task<Status> grant_segment(const Caller& caller, const pb::LayoutGet::Request& request);
+
+  Term& term_;
+  Sessions& sessions_;
+  const DataServers& servers_;
+  Grace& grace_;
+  Arbiter& arbiter_;
+  LayoutEncoder& encoder_;
+  Repair& repair_;
+};
+
+}  // namespace leasefs::metadata

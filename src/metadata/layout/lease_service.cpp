@@ -1,0 +1,197 @@
+#include "metadata/layout/lease_service.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kExpiryCheckInterval = 100ms;
+constexpr Duration kOutcomeRetention = 10min;
+// Bounds the layouts that one check removes, so that the expiry of a whole job does not delay the
+// journal past the leader lease. A client costs about as much as kRemovalsPerClient layouts.
+constexpr size_t kMaxRemovalsPerInterval = 20'000;
+constexpr size_t kRemovalsPerClient = 16;
+constexpr size_t kMaxClientNameLength = 255;
+
+}  // namespace
+
+LeaseService::LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls& recalls,
+                           LayoutEncoder& encoder, const DataServers& servers)
+    : term_(term),
+      sessions_(sessions),
+      grace_(grace),
+      recalls_(recalls),
+      encoder_(encoder),
+      servers_(servers) {
+  for (const auto& [client_id, client] : term.state.clients) {
+    sessions.get_sessions()[client_id].deadline = client.identity.is_expired()
+                                                      ? term.get_time() + kOutcomeRetention.count()
+                                                      : term.get_ticket_horizon();
+  }
+  scope_.spawn(expire_leases());
+}
+
+Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
+                                                        const pb::Connect::Request& request) {
+  ASSIGN_OR_RETURN(const ClientId client_id, find_or_add_client(request));
+  pb::Connect::Reply reply;
+  reply.mutable_lease()->set_client_id(client_id);
+  reply.mutable_lease()->set_term(term_.number);
+  const Client* client = term_.state.find_client(client_id);
+  if (client == nullptr) {
+    caller.channel->set_owner_id(client_id);
+    reply.set_is_expired(true);
+    return reply;
+  }
+  if (client->identity.verifier() != request.verifier()) {
+    return make_error(ErrorCode::kNotPermitted, "wrong verifier for client {}", client_id);
+  }
+  RETURN_IF_ERROR(bind_channel(client_id, caller.channel, request.connection_number()));
+  reply.set_is_expired(client->identity.is_expired());
+  if (!reply.is_expired()) {
+    grace_.release_client(*client);
+    extend_lease(*client, *reply.mutable_lease());
+    recalls_.resend_callbacks(*client);
+  }
+  return reply;
+}
+
+Result<ClientId> LeaseService::find_or_add_client(const pb::Connect::Request& request) {
+  if (request.client_id() != 0) return request.client_id();
+  // The reply to an earlier attempt may have been lost.
+  if (const ClientId* client_id = find_value(term_.state.clients_by_verifier, request.verifier())) {
+    return *client_id;
+  }
+  if (term_.state.clients.size() >= kMaxClientCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} clients", kMaxClientCount);
+  }
+  stored::Record record;
+  const ClientId client_id = term_.allocate_id(record);
+  stored::Client& identity = *record.add_mutations()->mutable_add_client();
+  identity.set_client_id(client_id);
+  identity.set_verifier(request.verifier());
+  identity.set_name(request.name().substr(0, kMaxClientNameLength));
+  term_.write_record(std::move(record));
+  sessions_.get_sessions().try_emplace(client_id);
+  return client_id;
+}
+
+Status LeaseService::bind_channel(ClientId client_id, const rpc::ChannelPointer& channel,
+                                  uint64_t connection_number) {
+  Session& session = sessions_.get_sessions().at(client_id);
+  if (session.channel && session.channel != channel) {
+    if (connection_number <= session.connection_number) {
+      return make_error(ErrorCode::kDisconnected,
+                        "connection_number {} of client {} is not above {}", connection_number,
+                        client_id, session.connection_number);
+    }
+    session.channel->close();
+    session.attempts.clear();
+  }
+  session.channel = channel;
+  session.connection_number = std::max(session.connection_number, connection_number);
+  channel->set_owner_id(client_id);
+  return {};
+}
+
+Result<pb::Renew::Reply> LeaseService::renew_lease(const Caller& caller,
+                                                   const pb::Renew::Request& /*request*/) {
+  pb::Renew::Reply reply;
+  extend_lease(term_.state.clients.at(caller.client_id), *reply.mutable_lease());
+  return reply;
+}
+
+void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
+  Session& session = sessions_.get_sessions().at(client.identity.client_id());
+  session.ticket_expiry = term_.issue_expiry();
+  session.deadline = term_.get_ticket_horizon();
+  lease.set_client_id(client.identity.client_id());
+  lease.set_term(term_.number);
+  lease.set_expiry(session.ticket_expiry);
+  lease.set_duration_ns(term_.options.lease.count());
+  lease.set_server_map_version(servers_.get_map_version());
+  for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
+    encoder_.append_state(*layout, lease);
+  }
+}
+
+Result<pb::Disconnect::Reply> LeaseService::disconnect_client(
+    const Caller& caller, const pb::Disconnect::Request& /*request*/) {
+  end_lease(term_.state.clients.at(caller.client_id), "the client disconnected",
+            /*have_tickets_expired=*/false);
+  remove_client(caller.client_id);
+  return pb::Disconnect::Reply();
+}
+
+uint64_t LeaseService::evict_client(const Client& client) {
+  pb::Fence scope;
+  scope.set_client_id(client.identity.client_id());
+  stored::Record record;
+  const uint64_t fence_id = term_.add_fence(record, scope);
+  end_lease(client, "the client was evicted", /*have_tickets_expired=*/false, std::move(record));
+  return fence_id;
+}
+
+size_t LeaseService::count_clients() const {
+  return std::ranges::count_if(
+      term_.state.clients, [](const auto& entry) { return !entry.second.identity.is_expired(); });
+}
+
+void LeaseService::end_lease(const Client& client, std::string_view cause,
+                             bool have_tickets_expired, stored::Record record) {
+  report_lost_transactions(term_, client.layout_ids, cause);
+  stored::EndLease& change = *record.add_mutations()->mutable_end_lease();
+  change.set_client_id(client.identity.client_id());
+  change.set_have_tickets_expired(have_tickets_expired);
+  term_.write_record(std::move(record));
+  grace_.release_client(client);
+  sessions_.get_sessions().at(client.identity.client_id()).deadline =
+      term_.get_time() + kOutcomeRetention.count();
+}
+
+void LeaseService::remove_client(ClientId client_id) {
+  stored::Record record;
+  record.add_mutations()->set_remove_client(client_id);
+  term_.write_record(std::move(record));
+  sessions_.get_sessions().erase(client_id);
+}
+
+Task<> LeaseService::expire_leases() {
+  while (true) {
+    const ClusterTime due_time = term_.get_time() + kExpiryCheckInterval.count();
+    co_await sleep_for(term_.runtime, kExpiryCheckInterval);
+    co_await term_.wait_until_durable();
+    // Clients could not renew while this process or the journal was stalled.
+    const ClusterTime now = term_.get_time();
+    const ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
+    std::vector<ClientId> overdue_ids;
+    for (auto& [client_id, session] : sessions_.get_sessions()) {
+      session.deadline += stall;
+      if (now > session.deadline) overdue_ids.push_back(client_id);
+    }
+    std::ranges::sort(overdue_ids);
+    expire_clients(overdue_ids);
+  }
+}
+
+void LeaseService::expire_clients(std::span<const ClientId> client_ids) {
+  size_t removed_count = 0;
+  for (ClientId client_id : client_ids) {
+    if (removed_count >= kMaxRemovalsPerInterval) return;
+    const Client& client = term_.state.clients.at(client_id);
+    removed_count += kRemovalsPerClient + client.layout_ids.size();
+    if (client.identity.is_expired()) {
+      remove_client(client_id);
+      continue;
+    }
+    spdlog::info("the lease of client {} (\"{}\") has expired", client_id,
+                 absl::CEscape(client.identity.name()));
+    term_.metrics.expired_leases.Increment();
+    end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
+  }
+}
+
+}  // namespace leasefs::metadata

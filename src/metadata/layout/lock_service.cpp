@@ -1,0 +1,195 @@
+#include "metadata/layout/lock_service.h"
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kWaitTimeout = 1s;
+constexpr Duration kClosingLockTimeout = 500ms;
+constexpr Duration kPositionRetention = 2s;
+
+bool has_open_handle(const State& state, const Client& client, const File& file) {
+  if (client.layout_ids.size() <= file.layout_ids.size()) {
+    return std::ranges::any_of(client.layout_ids, [&](LayoutId layout_id) {
+      return state.layouts.at(layout_id).file_id == file.id;
+    });
+  }
+  return std::ranges::any_of(file.layout_ids, [&](LayoutId layout_id) {
+    return state.layouts.at(layout_id).client_id == client.identity.client_id();
+  });
+}
+
+}  // namespace
+
+// A blocked request's entry in the queue of its file.
+class LockService::Waiter {
+ public:
+  Waiter(LockService& service, FileId file_id, const Lock& requested_lock)
+      : lock(requested_lock),
+        service_(service),
+        file_id_(file_id),
+        key_(file_id, lock.client_id, lock.owner, lock.is_flock),
+        sequence_(service.take_position(key_)) {
+    service.queues_[file_id].emplace(sequence_, this);
+  }
+  Waiter(const Waiter&) = delete;
+  ~Waiter() {
+    auto& queue = service_.queues_.at(file_id_);
+    queue.erase(sequence_);
+    if (queue.empty()) service_.queues_.erase(file_id_);
+    pass_turn();
+  }
+
+  Task<bool> wait_for_turn(Duration timeout) {
+    pass_turn();
+    return service_.woken_.wait(sequence_, timeout);
+  }
+  void save_position() { service_.save_position(key_, sequence_); }
+
+  const Lock lock;
+  bool has_turn = false;  // Woken, and ahead of every waiter that conflicts with it.
+
+ private:
+  void pass_turn() {
+    if (std::exchange(has_turn, false)) service_.wake_waiters(file_id_, lock.range);
+  }
+
+  LockService& service_;
+  const FileId file_id_;
+  const OwnerKey key_;
+  const uint64_t sequence_;
+};
+
+LockService::LockService(Term& term, Sessions& sessions)
+    : term_(term),
+      sessions_(sessions),
+      next_pruning_time_(term.runtime.get_time()),
+      woken_(term.runtime) {
+  term.add_observer([this](const Effects& effects) {
+    for (const auto& [file_id, range] : effects.released_locks) wake_waiters(file_id, range);
+  });
+}
+
+Task<Result<pb::SetLock::Reply>> LockService::set_lock(const Caller& caller,
+                                                       const pb::SetLock::Request& request) {
+  if (!caller.outcome) CO_RETURN_IF_ERROR(co_await acquire_lock(caller, request));
+  pb::SetLock::Reply reply;
+  if (const File* file = term_.state.find_file(request.file_id())) {
+    *reply.mutable_view() = encode_view(*file);
+    reply.set_epoch(file->placement.epoch);
+  }
+  co_return reply;
+}
+
+Task<Result<pb::TestLock::Reply>> LockService::test_lock(const Caller& caller,
+                                                         const pb::TestLock::Request& request) {
+  const Lock lock = decode_lock(caller.client_id, request.lock());
+  std::optional<Waiter> waiter;
+  CO_ASSIGN_OR_RETURN(const auto conflict, co_await wait_until_free(caller, request.file_id(), lock,
+                                                                    /*wait=*/false, waiter));
+  pb::TestLock::Reply reply;
+  if (conflict) *reply.mutable_conflict() = encode_lock(*conflict);
+  co_return reply;
+}
+
+Status LockService::check_request(const Caller& caller, FileId file_id, const Lock& lock) const {
+  RETURN_IF_ERROR(sessions_.check_caller(caller));
+  if (!pb::LockType_IsValid(lock.type) || lock.range.is_empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid lock type {} or range [{}, {})",
+                      static_cast<int>(lock.type), lock.range.offset, lock.range.end);
+  }
+  const Client& client = term_.state.clients.at(caller.client_id);
+  const bool is_unlock = lock.type == pb::LOCK_TYPE_UNLOCKED;
+  // Unlocking the middle of a range adds one too; unlocking the whole file never does.
+  if (client.lock_count >= (is_unlock ? 2 : 1) * kMaxLockCount &&
+      !(is_unlock && lock.range == kWholeFile)) {
+    return make_error(ErrorCode::kLimitExceeded, "client {} holds {} locks; the limit is {}",
+                      caller.client_id, client.lock_count, kMaxLockCount);
+  }
+  const File* file = term_.state.find_file(file_id);
+  if (is_unlock || (file != nullptr && has_open_handle(term_.state, client, *file))) return {};
+  return make_error(ErrorCode::kBadHandle, "client {} has no open handle of file {}",
+                    caller.client_id, file_id);
+}
+
+const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {
+  const LockTable* table = find_value(term_.state.locks, file_id);
+  return table == nullptr ? nullptr : table->find_conflict(lock);
+}
+
+Task<Result<std::optional<Lock>>> LockService::wait_until_free(const Caller& caller, FileId file_id,
+                                                               Lock lock, bool wait,
+                                                               std::optional<Waiter>& waiter) {
+  const LocalTime start_time = term_.runtime.get_time();
+  while (true) {
+    CO_RETURN_IF_ERROR(check_request(caller, file_id, lock));
+    const Lock* conflict = find_conflict(file_id, lock);
+    if (conflict == nullptr) co_return std::nullopt;
+    const Duration limit = wait ? kWaitTimeout : conflict->is_closing ? kClosingLockTimeout : 0s;
+    const Duration timeout = start_time + limit - term_.runtime.get_time();
+    if (timeout <= 0s) co_return *conflict;
+    if (!waiter) waiter.emplace(*this, file_id, lock);
+    co_await waiter->wait_for_turn(timeout);
+  }
+}
+
+Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::Request& request) {
+  const FileId file_id = request.file_id();
+  const Lock lock = decode_lock(caller.client_id, request.lock());
+  std::optional<Waiter> waiter;
+  CO_ASSIGN_OR_RETURN(const auto conflict,
+                      co_await wait_until_free(caller, file_id, lock, request.wait(), waiter));
+  if (conflict) {
+    if (waiter) waiter->save_position();
+    co_return make_error(ErrorCode::kWouldBlock, "client {} has locked [{}, {}) of file {}",
+                         conflict->client_id, conflict->range.offset, conflict->range.end, file_id);
+  }
+  stored::Record record;
+  if (term_.state.files.contains(file_id)) {
+    stored::SetLock& change = *record.add_mutations()->mutable_set_lock();
+    change.set_file_id(file_id);
+    change.set_client_id(caller.client_id);
+    *change.mutable_lock() = encode_lock(lock);
+  }
+  // The new lock blocks everything that the turn did, so there is nobody to wake.
+  if (waiter) waiter->has_turn = false;
+  waiter.reset();
+  sessions_.write_outcome(caller, std::move(record));
+  co_return {};
+}
+
+void LockService::wake_waiters(FileId file_id, ByteRange range) {
+  const auto* queue = find_value(queues_, file_id);
+  if (queue == nullptr) return;
+  std::vector<const Lock*> reserved_locks;
+  for (const auto& [sequence, waiter] : *queue) {
+    const Lock& lock = waiter->lock;
+    if (!waiter->has_turn) {
+      const auto conflicts = [&](const Lock* reserved) { return reserved->conflicts_with(lock); };
+      if (!lock.range.overlaps(range) || std::ranges::any_of(reserved_locks, conflicts) ||
+          find_conflict(file_id, lock) != nullptr) {
+        continue;
+      }
+      waiter->has_turn = true;
+      woken_.notify_key(sequence);
+    }
+    reserved_locks.push_back(&lock);
+  }
+}
+
+uint64_t LockService::take_position(const OwnerKey& key) {
+  const auto saved = saved_positions_.extract(key);
+  const bool is_valid = saved && term_.runtime.get_time() < saved.mapped().expiry;
+  return is_valid ? saved.mapped().sequence : ++last_sequence_;
+}
+
+void LockService::save_position(const OwnerKey& key, uint64_t sequence) {
+  const LocalTime now = term_.runtime.get_time();
+  saved_positions_[key] = {sequence, now + kPositionRetention};
+  if (now < next_pruning_time_) return;
+  std::erase_if(saved_positions_, [&](const auto& entry) { return entry.second.expiry <= now; });
+  next_pruning_time_ = now + kPositionRetention;
+}
+
+}  // namespace leasefs::metadata

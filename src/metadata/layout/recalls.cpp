@@ -1,0 +1,190 @@
+#include "metadata/layout/recalls.h"
+
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCallbackTimeout = 2s;
+// A client refuses a recall that overtakes the reply to its OPEN, which is just behind it.
+constexpr Duration kFirstRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+Task<bool> send_callback(const Recall& recall, uint64_t term, rpc::Channel& channel) {
+  if (recall.terms.is_flush) {
+    pb::LayoutFlush::Request request;
+    request.set_layout_id(recall.layout_id);
+    *request.mutable_range() = encode_range(recall.terms.range);
+    co_return (co_await channel.call<pb::LayoutFlush>(request, kCallbackTimeout)).has_value();
+  }
+  pb::LayoutRecall::Request request;
+  request.set_layout_id(recall.layout_id);
+  request.set_term(term);
+  request.set_seqid(recall.seqid);
+  *request.mutable_range() = encode_range(recall.terms.range);
+  request.set_retained_iomode(recall.terms.retained_iomode);
+  request.set_recall_only_writer(recall.terms.includes_only_writer);
+  co_return (co_await channel.call<pb::LayoutRecall>(request, kCallbackTimeout)).has_value();
+}
+
+}  // namespace
+
+Recalls::Recalls(Term& term, Sessions& sessions)
+    : term_(term), sessions_(sessions), finished_(term.runtime) {
+  term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+}
+
+Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallTerms& terms) {
+  auto& running = running_recalls_[layout.id];
+  if (!terms.is_flush) {
+    for (const auto& recall : running) {
+      if (recall->terms == terms) return recall;
+    }
+    ++change_counts_[layout.id];
+    term_.metrics.recalls.Increment();
+  }
+  auto recall = std::make_shared<Recall>(
+      Recall{.layout_id = layout.id,
+             .terms = terms,
+             .seqid = get_seqid(layout, term_.state.files.at(layout.file_id)),
+             .deadline = term_.get_ticket_horizon()});
+  running.push_back(recall);
+  scope_.spawn(enforce_deadline(recall));
+  scope_.spawn(deliver_callback(recall, sessions_.find_channel(layout.client_id)));
+  return recall;
+}
+
+Task<> Recalls::wait_until_finished(std::vector<RecallPointer> recalls) {
+  for (const RecallPointer& recall : recalls) {
+    while (!recall->is_finished) co_await finished_.wait(recall->layout_id);
+  }
+}
+
+void Recalls::resend_callbacks(const Client& client) {
+  if (running_recalls_.empty()) return;
+  const rpc::ChannelPointer channel = sessions_.find_channel(client.identity.client_id());
+  for (LayoutId layout_id : client.layout_ids) {
+    if (const auto* running = find_value(running_recalls_, layout_id)) {
+      for (const auto& recall : *running) scope_.spawn(deliver_callback(recall, channel));
+    }
+  }
+}
+
+uint64_t Recalls::get_seqid(const Layout& layout, const File& file) const {
+  const uint64_t* change_count = find_value(change_counts_, layout.id);
+  return file.placement.epoch + (change_count == nullptr ? 0 : *change_count);
+}
+
+ClusterTime Recalls::limit_ticket_expiry(LayoutId layout_id, ClusterTime expiry) const {
+  const auto* running = find_value(running_recalls_, layout_id);
+  return running == nullptr ? expiry : std::min(expiry, running->front()->deadline);
+}
+
+void Recalls::handle_effects(const Effects& effects) {
+  for (LayoutId layout_id : effects.changed_layout_ids) {
+    ++change_counts_[layout_id];
+    finish_complied_recalls(layout_id);
+  }
+  for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+    change_counts_.erase(removed.layout_id);
+    finish_complied_recalls(removed.layout_id);
+  }
+  for (const Effects::NewEpoch& change : effects.new_epochs) announce_epoch(change);
+}
+
+bool Recalls::has_complied(const Recall& recall) const {
+  const Layout* layout = term_.state.find_layout(recall.layout_id);
+  if (layout == nullptr) return true;
+  const RecallTerms& terms = recall.terms;
+  if (terms.is_flush) return false;
+  if (terms.includes_only_writer &&
+      term_.state.files.at(layout->file_id).only_writer_id == layout->id) {
+    return false;
+  }
+  return !layout->segments.overlaps(terms.range,
+                                    static_cast<pb::Iomode>(terms.retained_iomode + 1));
+}
+
+void Recalls::finish_recall(Recall& recall) {
+  if (std::exchange(recall.is_finished, true)) return;
+  const LayoutId layout_id = recall.layout_id;
+  auto& running = running_recalls_.at(layout_id);
+  std::erase_if(running, [](const auto& other) { return other->is_finished; });
+  if (running.empty()) running_recalls_.erase(layout_id);
+  finished_.notify_key(layout_id);
+}
+
+void Recalls::finish_complied_recalls(LayoutId layout_id) {
+  const auto* running = find_value(running_recalls_, layout_id);
+  if (running == nullptr) return;
+  for (const auto& recall : std::vector(*running)) {
+    if (has_complied(*recall)) finish_recall(*recall);
+  }
+}
+
+Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
+  while (!recall->is_finished && term_.get_time() <= recall->deadline) {
+    co_await finished_.wait(recall->layout_id, term_.get_time_until(recall->deadline) + 1ms);
+  }
+  if (recall->is_finished) co_return;
+
+  const Layout& layout = term_.state.layouts.at(recall->layout_id);
+  const ClientId client_id = layout.client_id;
+  const uint64_t epoch = term_.state.files.at(layout.file_id).placement.epoch;
+  report_lost_transactions(term_, {layout.id},
+                           recall->terms.is_flush ? "revoked: no answer to a flush within one lease"
+                                                  : "revoked: not returned within one lease");
+  term_.metrics.revocations.Increment();
+  recall->has_revoked = true;
+  stored::Record record;
+  stored::RemoveLayout& removal = *record.add_mutations()->mutable_remove_layout();
+  removal.set_layout_id(layout.id);
+  removal.set_is_abort(true);
+  removal.set_have_tickets_expired(true);
+  term_.write_record(std::move(record));
+  co_await announce_change({{client_id, recall->layout_id}}, epoch);
+}
+
+Task<> Recalls::deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel) {
+  if (!channel) co_return;
+  // Replies wait for the journal, and a holder discards a grant that its recall has overtaken. It
+  // can write without the only-writer status, so that recall, which delays every new writer, is
+  // sent at once. See journal/fixed-cost.md.
+  const bool may_overtake_replies = recall->terms.includes_only_writer &&
+                                    recall->terms.range.is_empty() && term_.has_leader_lease();
+  if (!may_overtake_replies) co_await term_.wait_until_durable();
+  for (Duration delay = kFirstRetryDelay; !recall->is_finished && channel->is_open();
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (co_await send_callback(*recall, term_.number, *channel)) {
+      if (recall->terms.is_flush) finish_recall(*recall);
+      co_return;
+    }
+    co_await sleep_for(term_.runtime, delay);
+  }
+}
+
+void Recalls::announce_epoch(const Effects::NewEpoch& change) {
+  const File* file = term_.state.find_file(change.file_id);
+  if (file == nullptr) return;
+  std::vector<std::pair<ClientId, LayoutId>> holders;
+  for (LayoutId layout_id : change.affects_readers ? file->layout_ids : file->writer_ids) {
+    holders.emplace_back(term_.state.layouts.at(layout_id).client_id, layout_id);
+  }
+  if (!holders.empty()) scope_.spawn(announce_change(std::move(holders), file->placement.epoch));
+}
+
+// Best effort: a holder that misses the notice learns of the change from a data server or RENEW.
+Task<> Recalls::announce_change(std::vector<std::pair<ClientId, LayoutId>> holders,
+                                uint64_t epoch) {
+  co_await term_.wait_until_durable();
+  pb::LayoutChanged::Request request;
+  request.set_epoch(epoch);
+  for (const auto& [client_id, layout_id] : holders) {
+    request.set_layout_id(layout_id);
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+      channel->send_notification<pb::LayoutChanged>(request);
+    }
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,49 @@
+#include "metadata/layout/sync_read_service.h"
+
+namespace leasefs::metadata {
+
+Task<Result<pb::SyncRead::Reply>> SyncReadService::synchronize_read(
+    const Caller& caller, const pb::SyncRead::Request& request) {
+  CO_ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  const File& file = term_.state.files.at(layout->file_id);
+  if (file.writer_ids.size() > file.writer_ids.count(layout->id)) {
+    // Writes beyond the range decide whether its tail is a hole or past the end of the file.
+    ByteRange range = decode_range(request.range());
+    if (range.end > file.size) range.end = kMaxFileSize;
+
+    auto [position, is_idle] = next_rounds_.try_emplace(file.id);
+    std::unique_ptr<Round>& round = position->second;
+    if (!round) {
+      round = std::make_unique<Round>(term_.runtime);
+      round->sole_reader_id = layout->id;
+    }
+    if (round->sole_reader_id != layout->id) round->sole_reader_id = 0;
+    round->range = round->range.get_hull(range);
+    auto finished = round->finished.wait();
+    if (is_idle) scope_.spawn(run_rounds(file.id));
+    co_await finished;
+  }
+  co_return encoder_.make_layout_reply<pb::SyncRead::Reply>(caller, request.layout_id(),
+                                                            request.known_epoch());
+}
+
+Task<> SyncReadService::run_rounds(FileId file_id) {
+  while (const std::unique_ptr<Round> round = std::move(next_rounds_.at(file_id))) {
+    std::vector<Recalls::RecallPointer> flushes;
+    if (const File* file = term_.state.find_file(file_id)) {
+      for (LayoutId layout_id : file->writer_ids) {
+        const Layout& layout = term_.state.layouts.at(layout_id);
+        if (layout_id != round->sole_reader_id &&
+            layout.segments.overlaps(round->range, pb::IOMODE_WRITE)) {
+          flushes.push_back(
+              recalls_.start_recall(layout, {.range = round->range, .is_flush = true}));
+        }
+      }
+    }
+    co_await recalls_.wait_until_finished(std::move(flushes));
+    round->finished.notify_all();
+  }
+  next_rounds_.erase(file_id);
+}
+
+}  // namespace leasefs::metadata

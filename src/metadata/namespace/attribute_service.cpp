@@ -1,0 +1,173 @@
+#include "metadata/namespace/attribute_service.h"
+
+#include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/permissions.h"
+
+namespace leasefs::metadata {
+namespace {
+
+auto make_missing_attribute_error(const Inode& inode, const std::string& name) {
+  return make_error(ErrorCode::kNoAttribute, "inode {} has no attribute \"{}\"", inode.get_id(),
+                    name);
+}
+
+// Applies the rules of Linux's namespaces. Access control lists would not be enforced, so the
+// namespace "system" is not supported.
+Status check_extended_access(const pb::Credentials& credentials, const Inode& inode,
+                             const std::string& name, int access) {
+  if (name.size() > kMaxNameLength || name.find('\0') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an attribute name must have at most {} bytes and no NUL", kMaxNameLength);
+  }
+  bool is_permitted = is_superuser(credentials);
+  if (name.starts_with("user.")) {
+    const bool is_sticky = inode.is_directory() && (inode.attributes.mode() & S_ISVTX) != 0;
+    is_permitted = (inode.is_regular() || inode.is_directory()) &&
+                   (access == R_OK || !is_sticky || is_owner_or_superuser(credentials, inode));
+    if (is_permitted) return check_access(credentials, inode, access);
+  } else if (name.starts_with("security.")) {
+    is_permitted |= access == R_OK;
+  } else if (!name.starts_with("trusted.")) {
+    return make_error(ErrorCode::kNotSupported, "the namespace of \"{}\" is not supported", name);
+  }
+  if (is_permitted) return {};
+  if (access == R_OK) return make_missing_attribute_error(inode, name);
+  return make_error(ErrorCode::kNotPermitted, "user {} may not change \"{}\" of inode {}",
+                    credentials.user_id(), name, inode.get_id());
+}
+
+Status check_extended_change(const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
+  const bool exists = inode.extended_attributes.contains(request.name());
+  if (exists && request.must_create()) {
+    return make_error(ErrorCode::kExists, "inode {} has the attribute \"{}\"", inode.get_id(),
+                      request.name());
+  }
+  if (!exists && (request.must_replace() || !request.has_value())) {
+    return make_missing_attribute_error(inode, request.name());
+  }
+  size_t total_size = request.name().size() + request.value().size();
+  for (const auto& [name, value] : inode.extended_attributes) {
+    if (name != request.name()) total_size += name.size() + value.size();
+  }
+  if (request.value().size() > AttributeService::kMaxExtendedValueSize ||
+      total_size > AttributeService::kMaxExtendedTotalSize) {
+    return make_error(ErrorCode::kNoSpace,
+                      "extended attributes are limited to {} per value and {} per inode",
+                      format_size(AttributeService::kMaxExtendedValueSize),
+                      format_size(AttributeService::kMaxExtendedTotalSize));
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
+                                                           const pb::Stat::Request& request) {
+  const PendingChanges* changes = term_.find_pending_changes();
+  size_t step_count = 0;
+  bool is_durable = false;  // Also without any step: the removal of the base may be pending.
+  const auto check_step = [&](const ResolvedPath& step) {
+    is_durable =
+        (step_count++ == 0 || is_durable) && changes != nullptr && changes->is_step_durable(step);
+  };
+  auto result =
+      resolve_inode(term_.state, caller.credentials, request.location(), std::ref(check_step))
+          .map([&](const Inode* inode) {
+            pb::Stat::Reply reply;
+            *reply.mutable_attributes() = is_durable ? changes->encode_durable_attributes(*inode)
+                                                     : encode_attributes(term_.state, *inode);
+            return reply;
+          });
+  if (!is_durable) co_await term_.wait_until_durable();
+  co_return result;
+}
+
+Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
+    const Caller& caller, const pb::SetAttributes::Request& request) {
+  FileId file_id = caller.outcome.value_or(0);
+  if (!caller.outcome) {
+    CO_ASSIGN_OR_RETURN(file_id, co_await apply_attributes(caller, request));
+  }
+  pb::SetAttributes::Reply reply;
+  *reply.mutable_attributes() = encode_outcome_attributes(term_.state, file_id);
+  co_return reply;
+}
+
+Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
+                                                        const pb::SetAttributes::Request& request) {
+  Arbiter::Claim claim(arbiter_);
+  while (true) {
+    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
+    CO_ASSIGN_OR_RETURN(const Inode* inode,
+                        resolve_inode(term_.state, caller.credentials, request.location()));
+    stored::Record record;
+    CO_ASSIGN_OR_RETURN(
+        *record.add_mutations()->mutable_set_attributes(),
+        change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
+    if (request.has_size()) {
+      CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
+      const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
+      if (size != file->size &&
+          !co_await claim.try_acquire(Demand::for_resize(*file, size, request.layout_id()))) {
+        continue;
+      }
+      add_size_change(record, term_, *file, size);
+    }
+    sessions_.write_outcome(caller, std::move(record), inode->get_id());
+    co_return inode->get_id();
+  }
+}
+
+Result<const File*> AttributeService::check_resize(
+    const Caller& caller, const Inode& inode, const pb::SetAttributes::Request& request) const {
+  ASSIGN_OR_RETURN(const File* file, get_regular_file(term_.state, inode));
+  if (request.size() > kMaxFileSize) {
+    return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size(), kMaxFileSize);
+  }
+  if (request.layout_id() == 0) {
+    RETURN_IF_ERROR(check_access(caller.credentials, inode, W_OK));
+    return file;
+  }
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  if (layout->file_id != file->id || !layout->may_write) {
+    return make_error(ErrorCode::kInvalidArgument, "layout {} is not open for writing on file {}",
+                      layout->id, file->id);
+  }
+  return file;
+}
+
+Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attributes(
+    const Caller& caller, const pb::GetExtendedAttributes::Request& request) {
+  ASSIGN_OR_RETURN(const Inode* inode,
+                   resolve_inode(term_.state, caller.credentials, request.location()));
+  pb::GetExtendedAttributes::Reply reply;
+  if (!request.has_name()) {
+    for (const auto& [name, value] : inode->extended_attributes) {
+      if (is_superuser(caller.credentials) || !name.starts_with("trusted.")) reply.add_names(name);
+    }
+    return reply;
+  }
+  RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), R_OK));
+  const std::string* value = find_value(inode->extended_attributes, request.name());
+  if (value == nullptr) return make_missing_attribute_error(*inode, request.name());
+  reply.set_value(*value);
+  return reply;
+}
+
+Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute(
+    const Caller& caller, const pb::SetExtendedAttribute::Request& request) {
+  if (caller.outcome) return {};
+  ASSIGN_OR_RETURN(const Inode* inode,
+                   resolve_inode(term_.state, caller.credentials, request.location()));
+  RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), W_OK));
+  RETURN_IF_ERROR(check_extended_change(*inode, request));
+  stored::Record record;
+  stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();
+  change.set_file_id(inode->get_id());
+  change.set_name(request.name());
+  if (request.has_value()) change.set_value(request.value());
+  sessions_.write_outcome(caller, std::move(record));
+  return {};
+}
+
+}  // namespace leasefs::metadata

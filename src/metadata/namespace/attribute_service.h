@@ -1,0 +1,38 @@
+// The methods that read and change the attributes of one inode, truncate included.
+#pragma once
+
+#include "metadata/layout/conflict_queue.h"
+
+namespace leasefs::metadata {
+
+class AttributeService {
+ public:
+  static constexpr size_t kMaxExtendedValueSize = 64 * kKiB;
+  // For all the names and values of one inode.
+  static constexpr size_t kMaxExtendedTotalSize = 256 * kKiB;
+
+  AttributeService(Term& term, Sessions& sessions, Arbiter& arbiter)
+      : term_(term), sessions_(sessions), arbiter_(arbiter) {}
+
+  // Completes once the result may be revealed.
+  Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
+  Task<Result<pb::SetAttributes::Reply>> set_attributes(const Caller& caller,
+                                                        const pb::SetAttributes::Request& request);
+  Result<pb::GetExtendedAttributes::Reply> get_extended_attributes(
+      const Caller& caller, const pb::GetExtendedAttributes::Request& request);
+  Result<pb::SetExtendedAttribute::Reply> set_extended_attribute(
+      const Caller& caller, const pb::SetExtendedAttribute::Request& request);
+
+ private:
+  // Returns the inode's id.
+  Task<Result<FileId>> apply_attributes(const Caller& caller,
+                                        const pb::SetAttributes::Request& request);
+  [[nodiscard]] Result<const File*> check_resize(const Caller& caller, const Inode& inode,
+                                                 const pb::SetAttributes::Request& request) const;
+
+  Term& term_;
+  Sessions& sessions_;
+  Arbiter& arbiter_;
+};
+
+}  // namespace leasefs::metadata

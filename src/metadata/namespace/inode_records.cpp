@@ -1,0 +1,137 @@
+#include "metadata/namespace/inode_records.h"
+
+#include <algorithm>
+
+#include "metadata/namespace/permissions.h"
+
+namespace leasefs::metadata {
+namespace {
+
+void set_entry(stored::Entry& entry, const ResolvedPath& path) {
+  entry.set_directory_id(path.directory->get_id());
+  entry.set_name(path.name);
+}
+
+Status check_node_type(const pb::Credentials& credentials, const pb::MakeNode::Request& request) {
+  const std::string& target = request.symlink_target();
+  switch (request.mode() & S_IFMT) {
+    case S_IFREG:
+    case S_IFDIR:
+      return check_striping(request.striping());
+    case S_IFIFO:
+    case S_IFSOCK:
+      return {};
+    case S_IFCHR:
+    case S_IFBLK:
+      if (is_superuser(credentials)) return {};
+      return make_error(ErrorCode::kNotPermitted, "only user 0 may create a device node");
+    case S_IFLNK:
+      if (target.empty()) return make_error(ErrorCode::kNotFound, "symlink_target is empty");
+      if (target.size() > kMaxPathLength) {
+        return make_error(ErrorCode::kNameTooLong, "symlink_target has {} bytes; the limit is {}",
+                          target.size(), kMaxPathLength);
+      }
+      if (target.find('\0') == std::string::npos) return {};
+      return make_error(ErrorCode::kInvalidArgument, "symlink_target contains a NUL byte");
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no valid file type",
+                        request.mode());
+  }
+}
+
+pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingOptions& requested) {
+  pb::StripingOptions striping = directory.attributes.striping();
+  if (requested.size_hint() != 0) striping.clear_stripe_count();
+  striping.MergeFrom(requested);
+  return striping;
+}
+
+Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
+                  stored::File& file) {
+  if (servers.is_awaiting_registrations()) {
+    return make_error(ErrorCode::kRetryLater, "{} data servers have yet to register",
+                      servers.count_servers(Health::kConnecting));
+  }
+  if (striping.stripe_unit() == 0) striping.set_stripe_unit(term.options.stripe_unit);
+  if (striping.mirror_count() == 0) striping.set_mirror_count(term.options.mirror_count);
+  std::vector<Candidate> candidates = servers.get_candidates();
+  if (candidates.size() < striping.mirror_count()) {
+    const size_t full_count = std::ranges::count_if(servers.get_servers(), [](const auto& server) {
+      return server.is_up() && server.report.is_full();
+    });
+    if (full_count > 0) {
+      return make_error(ErrorCode::kNoSpace,
+                        "{} data servers are full; {} have room for the {} mirrors", full_count,
+                        candidates.size(), striping.mirror_count());
+    }
+    if (candidates.empty() || servers.count_servers(Health::kConnecting) > 0) {
+      return make_error(ErrorCode::kRetryLater, "{} data servers can take a file with {} mirrors",
+                        candidates.size(), striping.mirror_count());
+    }
+  }
+  file.set_mirror_count(striping.mirror_count());
+  // The files of one checkpoint then share an order.
+  if (term.state.written_file_ids.empty()) term.server_ring.discard_order();
+  *file.mutable_placement() = encode_placement(
+      select_placement(term.runtime, term.server_ring, std::move(candidates), striping));
+  return {};
+}
+
+}  // namespace
+
+Status check_new_entry(const pb::Credentials& credentials, const ResolvedPath& path,
+                       bool is_directory) {
+  if (path.inode != nullptr) return make_error(ErrorCode::kExists, "\"{}\" exists", path.name);
+  if (path.directory == nullptr || (path.has_trailing_slash && !is_directory)) {
+    return make_error(ErrorCode::kNotFound, "no such directory: \"{}\"", path.name);
+  }
+  return check_access(credentials, *path.directory, W_OK | X_OK);
+}
+
+void add_entry(stored::Record& record, const ResolvedPath& path, FileId file_id) {
+  stored::Entry& entry = *record.add_mutations()->mutable_add_entry();
+  set_entry(entry, path);
+  entry.set_file_id(file_id);
+}
+
+void remove_entry(stored::Record& record, const ResolvedPath& path) {
+  set_entry(*record.add_mutations()->mutable_remove_entry(), path);
+}
+
+Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServers& servers,
+                             const pb::Credentials& credentials, const ResolvedPath& path,
+                             const pb::MakeNode::Request& request) {
+  const uint32_t mode = S_ISLNK(request.mode()) ? S_IFLNK | ACCESSPERMS : request.mode();
+  RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
+  RETURN_IF_ERROR(check_node_type(credentials, request));
+
+  stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
+  stored::Attributes& attributes = *creation.mutable_attributes() =
+      make_initial_attributes(credentials, *path.directory, mode);
+  attributes.set_file_id(term.allocate_id(record));
+  attributes.set_access_time_ns(term.runtime.get_wall_time_ns());
+  attributes.set_modify_time_ns(attributes.access_time_ns());
+  const pb::StripingOptions striping = inherit_striping(*path.directory, request.striping());
+  if (S_ISREG(mode)) RETURN_IF_ERROR(place_file(term, servers, striping, *creation.mutable_file()));
+  if (S_ISDIR(mode)) *attributes.mutable_striping() = striping;
+  if (S_ISLNK(mode)) attributes.set_symlink_target(request.symlink_target());
+  if (S_ISCHR(mode) || S_ISBLK(mode)) attributes.set_device(request.device());
+  add_entry(record, path, attributes.file_id());
+  return attributes.file_id();
+}
+
+void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size) {
+  stored::SetSize& change = *record.add_mutations()->mutable_set_size();
+  change.set_file_id(file.id);
+  change.set_size(size);
+  if (size < file.size) term.add_epoch_fence(record, file);
+}
+
+pb::Attributes encode_outcome_attributes(const State& state, FileId file_id) {
+  if (const Inode* inode = state.find_inode(file_id)) return encode_attributes(state, *inode);
+  pb::Attributes attributes;
+  attributes.set_file_id(file_id);
+  return attributes;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,27 @@
+// Builds the mutations that several namespace and layout methods share.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+#include "metadata/namespace/path_resolution.h"
+
+namespace leasefs::metadata {
+
+// Checks that the caller may create the entry `path`.
+Status check_new_entry(const pb::Credentials& credentials, const ResolvedPath& path,
+                       bool is_directory);
+void add_entry(stored::Record& record, const ResolvedPath& path, FileId file_id);
+void remove_entry(stored::Record& record, const ResolvedPath& path);
+
+// Checks the creation of an inode at `path`, and adds it and its entry to `record`. Fails with
+// kRetryLater for a regular file while data servers have yet to register.
+Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServers& servers,
+                             const pb::Credentials& credentials, const ResolvedPath& path,
+                             const pb::MakeNode::Request& request);
+
+// Adds the new size, and the fence that a lower one needs.
+void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size);
+
+// Returns the attributes of `file_id` for a retried request; only the id if it has been deleted.
+pb::Attributes encode_outcome_attributes(const State& state, FileId file_id);
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,34 @@
+// The methods that read and change directories.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+class NamespaceService {
+ public:
+  static constexpr uint32_t kMaxLinkCount = 1 << 20;
+
+  NamespaceService(Term& term, Sessions& sessions, const DataServers& servers)
+      : term_(term), sessions_(sessions), servers_(servers) {}
+
+  Result<pb::MakeNode::Reply> make_node(const Caller& caller, const pb::MakeNode::Request& request);
+  Result<pb::Link::Reply> link_inode(const Caller& caller, const pb::Link::Request& request);
+  Result<pb::Remove::Reply> remove_name(const Caller& caller, const pb::Remove::Request& request);
+  Result<pb::Rename::Reply> rename_entry(const Caller& caller, const pb::Rename::Request& request);
+  Result<pb::ReadDirectory::Reply> read_directory(const Caller& caller,
+                                                  const pb::ReadDirectory::Request& request);
+  Result<pb::StatFileSystem::Reply> stat_file_system(const Caller& caller,
+                                                     const pb::StatFileSystem::Request& request);
+
+ private:
+  template <typename Reply>
+  [[nodiscard]] Reply make_attributes_reply(FileId file_id) const;
+
+  Term& term_;
+  Sessions& sessions_;
+  const DataServers& servers_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,154 @@
+#include "metadata/placement/file_planner.h"
+
+#include <algorithm>
+
+#include "metadata/placement/placement_scan.h"
+
+namespace leasefs::metadata {
+namespace {
+
+uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
+  const uint32_t* count = find_value(counts, server_id);
+  return count != nullptr ? *count : 0;
+}
+
+}  // namespace
+
+std::optional<FilePlan> FilePlanner::plan_file() {
+  std::optional<FilePlan> plan;
+  for (uint32_t stripe = 0; stripe < file_.stripes.size(); ++stripe) {
+    if (is_regular(stripe)) continue;
+    if (!plan) plan = FilePlan{.placement = file_.placement};
+    plan_irregular_stripe(stripe, *plan);
+  }
+  return plan;
+}
+
+void FilePlanner::count_copies(CopyCounts& counts) const {
+  if (file_.writer_ids.empty()) return;
+  for (uint32_t stripe = 0; stripe < file_.stripes.size(); ++stripe) {
+    if (is_regular(stripe)) continue;
+    for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+      ++counts[replica.server_id];
+    }
+  }
+}
+
+Fitness FilePlanner::get_fitness(uint32_t stripe, ServerId server_id) const {
+  const DataServer& server = servers_.get_server(server_id);
+  const bool is_draining = term_.state.get_server(server_id).is_draining();
+  if (server.health == Health::kConnecting) return Fitness::kAbsent;
+  if (server.health == Health::kDown) {
+    const bool is_due = options_.is_written || is_draining ||
+                        now_ - server.health_change_time >= term_.options.repair_delay;
+    return is_due ? Fitness::kDown : Fitness::kAbsent;
+  }
+  const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
+  const bool is_avoided =
+      now_ < server.slow_until || (rejected_until != nullptr && now_ < *rejected_until);
+  if ((options_.is_written && is_avoided) || tracker_.has_failed(file_.id, stripe, server_id)) {
+    return Fitness::kUnwritable;
+  }
+  if (server.report.is_full()) {
+    const ReplicaPlacement* replica = find_replica(file_.placement.stripes[stripe], server_id);
+    const bool is_syncing = replica != nullptr && replica->state == pb::REPLICA_SYNCING;
+    if (options_.is_written || is_syncing) return Fitness::kUnwritable;
+  }
+  const PlacementHints::Move* move = find_value(hints_.moves, stripe);
+  if (is_draining || (move != nullptr && move->source_id == server_id)) return Fitness::kLeaving;
+  return Fitness::kHealthy;
+}
+
+bool FilePlanner::is_regular(uint32_t stripe) const {
+  const auto& replicas = file_.placement.stripes[stripe].replicas;
+  return replicas.size() == file_.mirror_count &&
+         std::ranges::all_of(replicas, [&](const ReplicaPlacement& replica) {
+           return replica.state == pb::REPLICA_IN_SYNC &&
+                  get_fitness(stripe, replica.server_id) == Fitness::kHealthy;
+         });
+}
+
+void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
+  const auto get_stripe_fitness = [&](ServerId id) { return get_fitness(stripe, id); };
+  const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
+  const auto find_stripe_target = [&](const StripePlacement& placement,
+                                      std::span<const uint32_t> excluded_domains) {
+    return find_target(stripe, placement, excluded_domains);
+  };
+  StripePlacement& placement = plan.placement.stripes[stripe];
+  const StripePlan result =
+      plan_stripe({.mirror_count = file_.mirror_count,
+                   .is_empty = file_.stripes[stripe].version == 0 && file_.writer_ids.empty(),
+                   .may_start_move = options_.may_start_moves,
+                   .get_fitness = get_stripe_fitness,
+                   .get_domain = get_domain,
+                   .find_target = find_stripe_target},
+                  placement);
+
+  const uint64_t next_epoch = file_.placement.epoch + 1;
+  if (result.has_new_writable_replica) placement.changed_epoch = next_epoch;
+  if (result.has_new_writable_replica || result.has_lost_writable_replica) {
+    plan.placement.epoch = next_epoch;
+  }
+  if (!result.lacks_target) return;
+  for (const ReplicaPlacement& replica : placement.replicas) {
+    if (replica.is_writable() && get_fitness(stripe, replica.server_id) != Fitness::kHealthy) {
+      plan.stuck_server_ids.insert(replica.server_id);
+    }
+  }
+}
+
+std::vector<Candidate>& FilePlanner::get_candidates() {
+  if (candidates_) return *candidates_;
+  std::vector<uint32_t> replica_counts(servers_.get_servers().size() + 1);
+  for (const StripePlacement& stripe : file_.placement.stripes) {
+    for (const ReplicaPlacement& replica : stripe.replicas) ++replica_counts[replica.server_id];
+  }
+  CopyCounts copy_counts;
+  count_copies(copy_counts);
+  candidates_ = servers_.get_candidates();
+  for (Candidate& candidate : *candidates_) {
+    candidate.replica_count = replica_counts[candidate.server_id];
+    if (file_.writer_ids.empty()) continue;
+    candidate.copy_count = get_copy_count(copy_counts, candidate.server_id);
+    candidate.total_copy_count =
+        get_copy_count(options_.get_total_copy_counts(), candidate.server_id);
+  }
+  return *candidates_;
+}
+
+std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePlacement& placement,
+                                                 std::span<const uint32_t> excluded_domains) {
+  // A sparse file is smaller than its size, but no replica exceeds what its server stores.
+  uint64_t max_used_bytes = 0;
+  for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+    max_used_bytes =
+        std::max(max_used_bytes, servers_.get_server(replica.server_id).report.used_bytes());
+  }
+  const uint64_t needed_bytes = std::min(max_used_bytes, estimate_replica_bytes(file_, stripe));
+  const PlacementHints::Move* move = find_value(hints_.moves, stripe);
+
+  // The first choice is the target of a rebalance, or a retired replica, which lacks little.
+  for (const bool is_first_choice : {true, false}) {
+    Candidate* target =
+        select_target(term_.runtime, get_candidates(), [&](const Candidate& candidate) {
+          const ReplicaPlacement* replica = find_replica(placement, candidate.server_id);
+          const bool is_preferred =
+              replica != nullptr || (move != nullptr && move->target_id == candidate.server_id);
+          if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
+          return (replica == nullptr ? candidate.free_bytes >= needed_bytes
+                                     : !replica->is_writable()) &&
+                 std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
+                 get_fitness(stripe, candidate.server_id) == Fitness::kHealthy;
+        });
+    if (target == nullptr) continue;
+    if (!file_.writer_ids.empty()) {
+      ++target->copy_count;
+      target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];
+    }
+    return target->server_id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace leasefs::metadata

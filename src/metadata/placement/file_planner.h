@@ -1,0 +1,72 @@
+// Applies the stripe planner to every stripe of a file, given the health of the servers.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+#include "metadata/placement/replica_tracker.h"
+#include "metadata/placement/stripe_planner.h"
+
+namespace leasefs::metadata {
+
+// Reasons to move replicas of one file that are not journaled.
+struct PlacementHints {
+  struct Move {
+    ServerId source_id = 0;
+    ServerId target_id = 0;
+  };
+
+  std::map<uint32_t, Move> moves;                // By stripe, from a rebalance.
+  std::map<ServerId, LocalTime> rejected_until;  // From LAYOUTERROR.
+};
+
+struct FilePlan {
+  Placement placement;  // With the next epoch if the writable replicas change.
+  // Servers with a replica that should move but has no target.
+  absl::btree_set<ServerId> stuck_server_ids;
+};
+
+// By server id, the copies that writers wait for, with that server as source or target.
+using CopyCounts = absl::flat_hash_map<ServerId, uint32_t>;
+
+class FilePlanner {
+ public:
+  struct Options {
+    bool is_written = false;
+    bool may_start_moves = false;
+    // Returns the result of count_copies() for all files. Each new target is added to it.
+    std::function<CopyCounts&()> get_total_copy_counts;
+  };
+
+  FilePlanner(const Term& term, const DataServers& servers, const ReplicaTracker& tracker,
+              const File& file, const PlacementHints& hints, Options options)
+      : term_(term),
+        servers_(servers),
+        tracker_(tracker),
+        file_(file),
+        hints_(hints),
+        options_(options),
+        now_(term.runtime.get_time()) {}
+
+  // Returns nullopt if every replica is in sync and fit to stay.
+  std::optional<FilePlan> plan_file();
+  // If the file has writers, adds the servers of its irregular stripes to `counts`.
+  void count_copies(CopyCounts& counts) const;
+
+ private:
+  [[nodiscard]] Fitness get_fitness(uint32_t stripe, ServerId server_id) const;
+  [[nodiscard]] bool is_regular(uint32_t stripe) const;
+  void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
+  std::vector<Candidate>& get_candidates();
+  std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
+                                      std::span<const uint32_t> excluded_domains);
+
+  const Term& term_;
+  const DataServers& servers_;
+  const ReplicaTracker& tracker_;
+  const File& file_;
+  const PlacementHints& hints_;
+  const Options options_;
+  const LocalTime now_;
+  std::optional<std::vector<Candidate>> candidates_;
+};
+
+}  // namespace leasefs::metadata

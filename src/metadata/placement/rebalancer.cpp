@@ -1,0 +1,189 @@
+#include "metadata/placement/rebalancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/placement/file_scan.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kStepInterval = 100ms;
+constexpr size_t kMaxQueuedFileCount = 100'000;
+// A move must lower the higher utilization of its two servers by this factor, so moves end.
+constexpr double kMinImprovement = 1.01;
+
+}  // namespace
+
+// The projected load of the servers. It uses estimates from file sizes rather than reported usage,
+// which lags behind moves and includes preallocated space.
+class Rebalancer::Balance {
+ public:
+  Balance(const DataServers& servers, const CensusResult& census) : servers_(servers) {
+    for (const DataServer& server : servers.get_servers()) {
+      loads_.push_back(census.get_load(server.id).estimated_bytes);
+      capacities_.push_back(
+          static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
+    }
+    for (const Candidate& candidate : servers.get_candidates()) {
+      // The planner would choose another target, and the imbalance would start the move again.
+      if (candidate.is_suspected) continue;
+      targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
+    }
+  }
+
+  FileMoves plan_file(const File& file) {
+    FileMoves result{.file_id = file.id};
+    if (targets_.empty()) return result;
+    // Servers that have registered during the scan are no targets, but may hold replicas.
+    loads_.resize(servers_.get_servers().size());
+    capacities_.resize(loads_.size(), std::numeric_limits<double>::infinity());
+    absl::flat_hash_map<ServerId, size_t> replica_counts;
+    size_t total_count = 0;
+    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+      if (file.stripes[stripe].version == 0) continue;
+      for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+        ++replica_counts[replica.server_id];
+        ++total_count;
+      }
+    }
+    // No server gets more than its share of one file, which would slow that file down.
+    const size_t max_count = (total_count + targets_.size() - 1) / targets_.size();
+    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+      const uint64_t bytes = estimate_replica_bytes(file, stripe);
+      const StripePlacement& placement = file.placement.stripes[stripe];
+      if (bytes == 0 || placement.replicas.size() != file.mirror_count ||
+          servers_.count_available_replicas(placement) != file.mirror_count) {
+        continue;
+      }
+      const auto move = find_move(placement, static_cast<double>(bytes), [&](ServerId server_id) {
+        return replica_counts[server_id] < max_count;
+      });
+      if (!move) continue;
+      add_load(move->source_id, -static_cast<double>(bytes));
+      add_load(move->target_id, static_cast<double>(bytes));
+      ++replica_counts[move->target_id];
+      result.moves[stripe] = *move;
+      result.bytes += bytes;
+    }
+    return result;
+  }
+
+ private:
+  [[nodiscard]] double get_utilization(ServerId id, double added_bytes) const {
+    return (loads_[id - 1] + added_bytes) / capacities_[id - 1];
+  }
+
+  void add_load(ServerId id, double bytes) {
+    const bool is_target = targets_.erase({get_utilization(id, 0), id}) > 0;
+    loads_[id - 1] += bytes;
+    if (is_target) targets_.emplace(get_utilization(id, 0), id);
+  }
+
+  [[nodiscard]] std::optional<PlacementHints::Move> find_move(
+      const StripePlacement& stripe, double bytes,
+      absl::FunctionRef<bool(ServerId)> is_below_share) const {
+    const ServerId source_id =
+        std::ranges::max(stripe.replicas, {}, [&](const ReplicaPlacement& replica) {
+          return get_utilization(replica.server_id, 0);
+        }).server_id;
+    const double limit = get_utilization(source_id, 0) / kMinImprovement;
+    for (const auto& [utilization, target_id] : targets_) {
+      if (utilization >= limit) break;
+      const uint32_t domain_index = servers_.get_server(target_id).domain_index;
+      const bool shares_domain =
+          std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
+            return replica.server_id != source_id &&
+                   servers_.get_server(replica.server_id).domain_index == domain_index;
+          });
+      if (!shares_domain && get_utilization(target_id, bytes) < limit &&
+          is_below_share(target_id)) {
+        return PlacementHints::Move{source_id, target_id};
+      }
+    }
+    return std::nullopt;
+  }
+
+  const DataServers& servers_;
+  std::vector<double> loads_;
+  std::vector<double> capacities_;
+  absl::btree_set<std::pair<double, ServerId>> targets_;  // By utilization.
+};
+
+Rebalancer::Rebalancer(Term& term, const DataServers& servers, Census& census, Repair& repair)
+    : term_(term), servers_(servers), census_(census), repair_(repair) {
+  scope_.spawn(run_rebalance());
+}
+
+uint64_t Rebalancer::get_remaining_bytes() const {
+  uint64_t bytes = 0;
+  for (const FileMoves& entry : queued_moves_) bytes += entry.bytes;
+  for (const FileMoves& entry : running_moves_) bytes += entry.bytes;
+  return bytes;
+}
+
+Task<> Rebalancer::run_rebalance() {
+  bool has_made_progress = true;
+  while (true) {
+    co_await sleep_for(term_.runtime, kStepInterval);
+    if (!term_.state.settings.is_rebalancing()) continue;
+    std::erase_if(running_moves_, [&](const FileMoves& entry) {
+      const File* file = term_.state.find_file(entry.file_id);
+      return file == nullptr || count_syncing_replicas(*file) == 0;
+    });
+    if (queued_moves_.empty()) {
+      if (!co_await is_ready_to_plan()) continue;
+      // A plan of which no move could start would only be planned again.
+      if (std::exchange(has_made_progress, false)) co_await plan_moves();
+    }
+    if (queued_moves_.empty()) {
+      stored::Settings settings = term_.state.settings;
+      settings.set_is_rebalancing(false);
+      term_.write_settings(settings);
+      spdlog::info("the rebalance has finished");
+      has_made_progress = true;
+    }
+    start_queued_moves();
+    has_made_progress |= !running_moves_.empty();
+  }
+}
+
+// A moving stripe would count twice. After a failover, Repair first ends the interrupted moves.
+Task<bool> Rebalancer::is_ready_to_plan() {
+  if (!running_moves_.empty() || servers_.count_servers(Health::kConnecting) > 0) {
+    co_return false;
+  }
+  co_await census_.wait_for_new_result();
+  co_return census_.get_last_result().moving_stripe_count == 0;
+}
+
+Task<> Rebalancer::plan_moves() {
+  Balance balance(servers_, census_.get_last_result());
+  for (const bool is_written : {false, true}) {
+    co_await scan_files(term_, [&](const File& file) {
+      if (queued_moves_.size() == kMaxQueuedFileCount) return false;
+      if (file.writer_ids.empty() == is_written) return true;
+      FileMoves entry = balance.plan_file(file);
+      if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));
+      return true;
+    });
+  }
+}
+
+void Rebalancer::start_queued_moves() {
+  for (size_t count = queued_moves_.size(); count > 0 && repair_.can_start_copy(); --count) {
+    FileMoves entry = std::move(queued_moves_.front());
+    queued_moves_.pop_front();
+    const File* file = term_.state.find_file(entry.file_id);
+    if (file == nullptr) continue;
+    if (!repair_.admit_moves(*file)) {
+      queued_moves_.push_back(std::move(entry));
+      continue;
+    }
+    repair_.start_moves(*file, std::move(entry.moves));
+    if (count_syncing_replicas(*file) > 0) running_moves_.push_back(std::move(entry));
+  }
+}
+
+}  // namespace leasefs::metadata

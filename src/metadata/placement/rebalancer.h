@@ -1,0 +1,38 @@
+// Moves replicas until the servers hold equal shares of their capacities.
+#pragma once
+
+#include "metadata/placement/repair.h"
+
+namespace leasefs::metadata {
+
+class Rebalancer {
+ public:
+  // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance.
+  Rebalancer(Term& term, const DataServers& servers, Census& census, Repair& repair);
+
+  // An estimate from file sizes.
+  [[nodiscard]] uint64_t get_remaining_bytes() const;
+
+ private:
+  struct FileMoves {
+    FileId file_id = 0;
+    std::map<uint32_t, PlacementHints::Move> moves;  // By stripe.
+    uint64_t bytes = 0;
+  };
+  class Balance;
+
+  Task<> run_rebalance();
+  Task<bool> is_ready_to_plan();
+  Task<> plan_moves();
+  void start_queued_moves();
+
+  Term& term_;
+  const DataServers& servers_;
+  Census& census_;
+  Repair& repair_;
+  std::deque<FileMoves> queued_moves_;
+  std::vector<FileMoves> running_moves_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,284 @@
+#include "metadata/placement/repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/placement/file_scan.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Lets failures and reports that arrive together share one epoch.
+constexpr Duration kPlanningDelay = 2ms;
+constexpr Duration kBacklogInterval = 50ms;
+constexpr Duration kCensusInterval = 500ms;
+constexpr size_t kMaxStripesPerInterval = 50'000;
+constexpr size_t kMaxFilesPerInterval = 256;
+constexpr size_t kMaxCopiesPerServer = 4;
+// A copy that cannot finish, for lack of a source, stops counting against the limit.
+constexpr Duration kCopyAccountingTimeout = 10min;
+
+constexpr Duration kUnreachableDuration = 60s;
+constexpr Duration kFullDuration = 1s;  // Until heartbeats say the same.
+// A client that cannot reach more servers than this is cut off itself.
+constexpr size_t kMaxRejectionsPerClient = 2;
+
+}  // namespace
+
+Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker, Census& census)
+    : term_(term),
+      servers_(servers),
+      tracker_(tracker),
+      census_(census),
+      planning_requested_(term.runtime),
+      next_census_time_(term.runtime.get_time()) {
+  servers.add_observer([this] { request_planning(); });
+  term.add_observer([this](const Effects& effects) {
+    for (const auto& change : effects.changed_stripes) schedule_file(change.file_id);
+    for (const File& file : effects.deleted_files) hints_.erase(file.id);
+  });
+  scope_.spawn(plan_scheduled_files());
+  scope_.spawn(plan_backlog());
+}
+
+void Repair::schedule_file(FileId file_id) {
+  scheduled_file_ids_.insert(file_id);
+  needs_census_ = true;
+  planning_requested_.notify_all();
+}
+
+void Repair::prepare_for_writing(const File& file) {
+  if (file.writer_ids.empty()) plan_file(file, {.is_written = true});
+}
+
+Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Request& request) {
+  const ServerId server_id = request.server_id();
+  const bool is_full = request.is_full();
+  const File& file = term_.state.files.at(layout.file_id);
+  const LocalTime now = term_.runtime.get_time();
+  const DataServer& server = servers_.get_server(server_id);
+  if (request.is_client_isolated()) {
+    reports_.log_isolated_client(term_.state.clients.at(layout.client_id).identity, now);
+    return {};
+  }
+  if (!is_full &&
+      !(request.is_suspicion() ? reports_.confirm_suspicion(server, now)
+                               : reports_.confirm_failure(server, file, layout.id, now))) {
+    return {};
+  }
+  const bool is_known = !server.is_up() || (is_full && server.report.is_full());
+  if (!is_known && (is_full || admit_rejection(layout.client_id, request))) {
+    LocalTime& rejected_until = hints_[file.id].rejected_until[server_id];
+    rejected_until =
+        std::max(rejected_until, now + (is_full ? kFullDuration : kUnreachableDuration));
+  }
+  if (!plan_file(file, {.is_written = true}).contains(server_id) || !is_full) return {};
+
+  // A server that is merely avoided, as slow or recently unreachable, may have room.
+  servers_.forget_slow_disks();
+  if (PlacementHints* hints = find_value(hints_, file.id)) {
+    std::erase_if(hints->rejected_until,
+                  [&](const auto& entry) { return entry.second > now + kFullDuration; });
+  }
+  if (plan_file(file, {.is_written = true}).contains(server_id) &&
+      !servers_.is_any_server_expected_back()) {
+    return make_error(ErrorCode::kNoSpace, "data server {} is full and no other server has room",
+                      term_.state.get_server(server_id).name());
+  }
+  return {};
+}
+
+bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request& request) {
+  const ServerId server_id = request.server_id();
+  auto& rejections = rejections_[client_id];
+  if (rejections.contains(server_id)) return true;
+  if (rejections.size() >= kMaxRejectionsPerClient) return false;
+  const LocalTime now = term_.runtime.get_time();
+  rejections[server_id] = now + kUnreachableDuration;
+
+  const auto& servers = servers_.get_servers();
+  if (now < servers_.get_server(server_id).suspected_until) return true;
+  spdlog::warn("client {} cannot reach data server {}{}", client_id,
+               term_.state.get_server(server_id).name(),
+               request.is_suspicion() ? ", which receives no writes" : "");
+  const size_t suspected_count = std::ranges::count_if(
+      servers, [&](const DataServer& server) { return now < server.suspected_until; });
+  if (suspected_count < std::max<size_t>(1, servers.size() / 4)) {
+    servers_.suspect_server(server_id, kUnreachableDuration);
+  }
+  return true;
+}
+
+void Repair::handle_drain_change() {
+  stuck_passes_.clear();
+  backlog_.clear();
+  census_.discard_result();
+  next_census_time_ = term_.runtime.get_time();
+  request_planning();
+}
+
+bool Repair::admit_moves(const File& file) {
+  if (file.writer_ids.empty()) return true;
+  const LocalTime now = term_.runtime.get_time();
+  return now >= move_deadlines_.try_emplace(file.id, now + term_.options.move_delay).first->second;
+}
+
+void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves) {
+  hints_[file.id].moves = std::move(moves);
+  plan_background_file(file);
+}
+
+bool Repair::can_start_copy() const {
+  return copy_count_ < kMaxCopiesPerServer * servers_.get_servers().size();
+}
+
+bool Repair::is_stuck(ServerId server_id) const {
+  const uint64_t* pass_number = find_value(stuck_passes_, server_id);
+  return pass_number != nullptr && *pass_number + 1 >= pass_number_;
+}
+
+FilePlanner Repair::make_planner(const File& file, FilePlanner::Options options) {
+  static const PlacementHints kNoHints;
+  options.get_total_copy_counts = [this]() -> CopyCounts& { return get_copy_counts(); };
+  const PlacementHints* hints = find_value(hints_, file.id);
+  return {term_, servers_, tracker_, file, hints != nullptr ? *hints : kNoHints, options};
+}
+
+absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Options options) {
+  std::optional<FilePlan> plan = make_planner(file, options).plan_file();
+  if (plan && plan->placement != file.placement) {
+    stored::Record record;
+    stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+    change.set_file_id(file.id);
+    *change.mutable_placement() = encode_placement(plan->placement);
+    if (plan->placement.epoch > file.placement.epoch) term_.add_epoch_fence(record, file);
+    term_.metrics.placement_changes.Increment();
+    term_.write_record(std::move(record));
+  }
+  remove_finished_moves(file);
+  if (!plan) return {};
+  for (ServerId server_id : plan->stuck_server_ids) stuck_passes_[server_id] = pass_number_;
+  return std::move(plan->stuck_server_ids);
+}
+
+void Repair::plan_background_file(const File& file) {
+  const size_t previous_count = count_syncing_replicas(file);
+  plan_file(file, {.is_written = !file.writer_ids.empty(), .may_start_moves = admit_moves(file)});
+  const size_t count = count_syncing_replicas(file);
+  if (count <= previous_count) return;
+  copy_count_ += count - previous_count;
+  copying_files_[file.id] = {count, term_.runtime.get_time()};
+}
+
+void Repair::remove_finished_moves(const File& file) {
+  PlacementHints* hints = find_value(hints_, file.id);
+  if (hints == nullptr) return;
+  std::erase_if(hints->moves, [&](const auto& entry) {
+    return file.placement.stripes[entry.first].replicas.size() <= file.mirror_count;
+  });
+  if (hints->moves.empty() && hints->rejected_until.empty()) hints_.erase(file.id);
+}
+
+void Repair::request_planning() {
+  copy_counts_.reset();
+  are_written_files_scheduled_ = true;
+  needs_census_ = true;
+  planning_requested_.notify_all();
+}
+
+CopyCounts& Repair::get_copy_counts() {
+  if (copy_counts_) return *copy_counts_;
+  CopyCounts& counts = copy_counts_.emplace();
+  size_t stripe_count = 0;
+  for (FileId file_id : term_.state.written_file_ids) {
+    const File& file = term_.state.files.at(file_id);
+    // Bounds the time without a suspension. With more stripes, every server is a source anyway.
+    stripe_count += file.stripes.size();
+    if (stripe_count > kMaxStripesPerInterval) break;
+    make_planner(file, {.is_written = true}).count_copies(counts);
+  }
+  return counts;
+}
+
+Task<> Repair::plan_scheduled_files() {
+  while (true) {
+    while (scheduled_file_ids_.empty() && !are_written_files_scheduled_) {
+      co_await planning_requested_.wait();
+    }
+    co_await sleep_for(term_.runtime, kPlanningDelay);
+    if (std::exchange(are_written_files_scheduled_, false)) {
+      const auto& file_ids = term_.state.written_file_ids;
+      scheduled_file_ids_.insert(file_ids.begin(), file_ids.end());
+    }
+    ScanPacer pacer(term_.runtime);
+    for (FileId file_id : std::exchange(scheduled_file_ids_, {})) {
+      const File* file = term_.state.find_file(file_id);
+      if (file == nullptr) continue;
+      plan_file(*file, {.is_written = !file->writer_ids.empty()});
+      if (pacer.count_file(*file)) co_await pacer.pause_scan();
+    }
+  }
+}
+
+Task<> Repair::plan_backlog() {
+  while (true) {
+    co_await sleep_for(term_.runtime, kBacklogInterval);
+    copy_counts_.reset();
+    update_copying_files();
+    remove_expired_rejections();
+    std::erase_if(move_deadlines_, [this](const auto& entry) {
+      return !term_.state.written_file_ids.contains(entry.first);
+    });
+    reports_.remove_expired_reports(term_.runtime.get_time());
+    if (backlog_.empty()) co_await refill_backlog();
+    size_t stripe_count = 0;
+    for (size_t file_count = 0;
+         !backlog_.empty() && can_start_copy() && file_count < kMaxFilesPerInterval &&
+         stripe_count < kMaxStripesPerInterval;
+         ++file_count) {
+      if (const File* file = term_.state.find_file(backlog_.front())) {
+        stripe_count += file->stripes.size();
+        plan_background_file(*file);
+      }
+      backlog_.pop_front();
+    }
+  }
+}
+
+Task<> Repair::refill_backlog() {
+  const LocalTime now = term_.runtime.get_time();
+  if (!needs_census_ || now < next_census_time_) co_return;
+  needs_census_ = false;
+  co_await census_.wait_for_new_result();
+  const std::vector<FileId>& file_ids = census_.get_last_result().irregular_file_ids;
+  backlog_.assign(file_ids.begin(), file_ids.end());
+  needs_census_ |= !backlog_.empty();
+  next_census_time_ = now + kCensusInterval;
+  pass_number_ += backlog_.empty() ? 2 : 1;
+}
+
+void Repair::update_copying_files() {
+  const LocalTime now = term_.runtime.get_time();
+  copy_count_ = 0;
+  for (auto& [file_id, copying] : copying_files_) {
+    const File* file = term_.state.find_file(file_id);
+    const bool is_counted = file != nullptr && now - copying.start_time < kCopyAccountingTimeout;
+    copying.copy_count = is_counted ? count_syncing_replicas(*file) : 0;
+    copy_count_ += copying.copy_count;
+  }
+  std::erase_if(copying_files_, [](const auto& entry) { return entry.second.copy_count == 0; });
+}
+
+void Repair::remove_expired_rejections() {
+  const auto has_expired = [now = term_.runtime.get_time()](const auto& entry) {
+    return entry.second <= now;
+  };
+  for (auto& [client_id, rejections] : rejections_) std::erase_if(rejections, has_expired);
+  std::erase_if(rejections_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [file_id, hints] : hints_) {
+    if (std::erase_if(hints.rejected_until, has_expired) > 0) schedule_file(file_id);
+  }
+}
+
+}  // namespace leasefs::metadata

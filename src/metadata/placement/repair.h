@@ -1,0 +1,81 @@
+// Decides when the placement of each file is planned again, and journals the result. Written files
+// come at once; all others come from the census, with a bounded number of concurrent copies.
+#pragma once
+
+#include "metadata/placement/placement_scan.h"
+#include "metadata/servers/failure_reports.h"
+#include "metadata/placement/file_planner.h"
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+
+class Repair {
+ public:
+  Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker, Census& census);
+
+  // Plans the file soon, without starting a drain or rebalance copy.
+  void schedule_file(FileId file_id);
+  // Moves a file that is about to get its first writer away from servers that take no writes.
+  void prepare_for_writing(const File& file);
+  // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
+  Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
+  // Starts or stops moving replicas after a change of Server::is_draining.
+  void handle_drain_change();
+
+  // True if `file` has no writers, or has had them for move_delay since the first call.
+  // A move would add a replica to every write, and each commit would wait for its copy.
+  bool admit_moves(const File& file);
+  // Starts rebalance moves, by stripe.
+  void start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves);
+  [[nodiscard]] bool can_start_copy() const;
+  // True if a replica on the server has recently found no target.
+  [[nodiscard]] bool is_stuck(ServerId server_id) const;
+
+ private:
+  struct CopyingFile {
+    size_t copy_count = 0;
+    LocalTime start_time;
+  };
+
+  [[nodiscard]] FilePlanner make_planner(const File& file, FilePlanner::Options options);
+  CopyCounts& get_copy_counts();
+  // Returns the servers with a replica that should move but has no target.
+  absl::btree_set<ServerId> plan_file(const File& file, FilePlanner::Options options);
+  void plan_background_file(const File& file);
+  void remove_finished_moves(const File& file);
+  bool admit_rejection(ClientId client_id, const pb::LayoutError::Request& request);
+  void request_planning();
+  Task<> plan_scheduled_files();
+  Task<> plan_backlog();
+  Task<> refill_backlog();
+  void update_copying_files();
+  void remove_expired_rejections();
+
+  Term& term_;
+  DataServers& servers_;
+  const ReplicaTracker& tracker_;
+  Census& census_;
+
+  absl::btree_set<FileId> scheduled_file_ids_;
+  bool are_written_files_scheduled_ = false;
+  Condition planning_requested_;
+
+  std::deque<FileId> backlog_;
+  bool needs_census_ = true;
+  LocalTime next_census_time_;
+  uint64_t pass_number_ = 0;                     // Of the backlog.
+  std::map<ServerId, uint64_t> stuck_passes_;    // The last pass in which a server was stuck.
+  std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
+  size_t copy_count_ = 0;
+  std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.
+
+  std::map<FileId, PlacementHints> hints_;
+  // Counted on demand, at most once per backlog interval and change of a server.
+  std::optional<CopyCounts> copy_counts_;
+  // The servers that each client has reported as unreachable, and until when that counts.
+  std::map<ClientId, std::map<ServerId, LocalTime>> rejections_;
+  FailureReports reports_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,180 @@
+#include "metadata/placement/replica_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kTrimInterval = 250ms;
+
+bool is_settled(const File& file) {
+  return count_syncing_replicas(file) == 0 &&
+         std::ranges::all_of(file.stripes,
+                             [](const Stripe& stripe) { return stripe.records.empty(); });
+}
+
+}  // namespace
+
+const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id) {
+  const auto* replica = std::ranges::find(stripe.replicas, server_id, &ReplicaPlacement::server_id);
+  return replica == stripe.replicas.end() ? nullptr : replica;
+}
+
+size_t count_syncing_replicas(const StripePlacement& stripe) {
+  return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state);
+}
+
+size_t count_syncing_replicas(const File& file) {
+  size_t count = 0;
+  for (const StripePlacement& stripe : file.placement.stripes) {
+    count += count_syncing_replicas(stripe);
+  }
+  return count;
+}
+
+ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
+  for (const auto& [file_id, file] : term.state.files) {
+    if (!is_settled(file)) files_.try_emplace(file_id);
+  }
+  term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+  scope_.spawn(trim_records());
+}
+
+void ReplicaTracker::process_report(ServerId server_id, const pb::ReplicaReport& report) {
+  const File* file = term_.state.find_file(report.file_id());
+  if (file == nullptr || report.stripe() >= file->stripes.size()) return;
+  const StripePlacement& stripe = file->placement.stripes[report.stripe()];
+  const ReplicaPlacement* replica = find_replica(stripe, server_id);
+  if (replica == nullptr || !(replica->is_writable() || file->is_restored)) return;
+  const uint64_t version = file->stripes[report.stripe()].version;
+  if (report.durable_version() > version) adopt_version(report, server_id);
+  if (file->is_restored && report.durable_version() >= version &&
+      report.end_offset() > file->size) {
+    adopt_size(report);
+  }
+  if (!replica->is_writable()) return;
+  const bool is_complete = !report.is_incomplete() && !report.has_failed();
+  if (is_complete && !files_.contains(file->id)) return;
+
+  ReplicaProgress& progress = get_progress(file->id, report.stripe(), server_id);
+  progressed_file_ids_.insert(file->id);
+  if (report.report_number() < progress.report_number) return;
+  progress.report_number = report.report_number();
+  progress.durable_version = report.durable_version();
+  progress.has_failed = report.has_failed();
+  if (replica->state == pb::REPLICA_IN_SYNC) {
+    if (!is_complete) set_replica_state(report, server_id, pb::REPLICA_SYNCING);
+  } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
+             report.durable_version() >= *progress.sync_version) {
+    set_replica_state(report, server_id, pb::REPLICA_IN_SYNC);
+  }
+}
+
+ReplicaProgress& ReplicaTracker::get_progress(FileId file_id, uint32_t stripe, ServerId server_id) {
+  ReplicaProgress& progress = files_[file_id][{stripe, server_id}];
+  const uint64_t incarnation = term_.state.get_server(server_id).incarnation();
+  if (progress.incarnation != incarnation) progress = {.incarnation = incarnation};
+  return progress;
+}
+
+bool ReplicaTracker::has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const {
+  const FileProgress* file = find_value(files_, file_id);
+  if (file == nullptr) return false;
+  const ReplicaProgress* progress = find_value(*file, std::pair(stripe, server_id));
+  return progress != nullptr && progress->has_failed &&
+         progress->incarnation == term_.state.get_server(server_id).incarnation();
+}
+
+void ReplicaTracker::handle_effects(const Effects& effects) {
+  for (FileId file_id : effects.files_with_new_records) {
+    if (files_.try_emplace(file_id).second) progressed_file_ids_.insert(file_id);
+  }
+  for (const Effects::ChangedStripe& change : effects.changed_stripes) reset_new_replicas(change);
+  for (const File& file : effects.deleted_files) files_.erase(file.id);
+}
+
+void ReplicaTracker::reset_new_replicas(const Effects::ChangedStripe& change) {
+  progressed_file_ids_.insert(change.file_id);
+  const File& file = term_.state.files.at(change.file_id);
+  for (const ReplicaPlacement& replica : file.placement.stripes[change.stripe].replicas) {
+    const ReplicaPlacement* previous = find_replica(change.previous, replica.server_id);
+    if (replica.state != pb::REPLICA_SYNCING || (previous != nullptr && *previous == replica)) {
+      continue;
+    }
+    ReplicaProgress& progress = get_progress(file.id, change.stripe, replica.server_id);
+    progress.stream_id = 0;
+    progress.sync_version.reset();
+    progress.durable_version = 0;
+  }
+}
+
+void ReplicaTracker::set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
+                                       pb::ReplicaState state) {
+  stored::Record record;
+  stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
+  change.set_file_id(report.file_id());
+  change.set_stripe(report.stripe());
+  change.set_server_id(server_id);
+  change.set_state(state);
+  term_.write_record(std::move(record));
+}
+
+// A replica is ahead only after a restore from a backup. It would ignore new records with versions
+// that it has already applied.
+void ReplicaTracker::adopt_version(const pb::ReplicaReport& report, ServerId server_id) {
+  spdlog::warn("file {} stripe {} is at version {} on {}, ahead of the metadata", report.file_id(),
+               report.stripe(), report.durable_version(), term_.state.get_server(server_id).name());
+  stored::Record record;
+  stored::TrimRecords& change = *record.add_mutations()->mutable_trim_records();
+  change.set_file_id(report.file_id());
+  change.add_stripes(report.stripe());
+  change.add_versions(report.durable_version());
+  term_.write_record(std::move(record));
+}
+
+// Bytes beyond the size would otherwise reappear in place of zeros when the file grows.
+void ReplicaTracker::adopt_size(const pb::ReplicaReport& report) {
+  stored::Record record;
+  stored::SetSize& change = *record.add_mutations()->mutable_set_size();
+  change.set_file_id(report.file_id());
+  change.set_size(std::min(report.end_offset(), kMaxFileSize));
+  term_.write_record(std::move(record));
+}
+
+void ReplicaTracker::trim_file(const File& file) {
+  stored::Record record;
+  stored::TrimRecords& change = *record.add_mutations()->mutable_trim_records();
+  change.set_file_id(file.id);
+  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
+    const Stripe& stripe = file.stripes[index];
+    if (stripe.records.empty()) continue;
+    uint64_t version = stripe.version;
+    uint32_t writable_count = 0;
+    for (const ReplicaPlacement& replica : file.placement.stripes[index].replicas) {
+      if (!replica.is_writable()) continue;
+      ++writable_count;
+      version = std::min(version, get_progress(file.id, index, replica.server_id).durable_version);
+    }
+    // With too few copies of the records, one lost disk would make the version unreachable.
+    if (writable_count < file.mirror_count || version <= stripe.get_trimmed_version()) continue;
+    change.add_stripes(index);
+    change.add_versions(version);
+  }
+  if (!change.stripes().empty()) term_.write_record(std::move(record));
+}
+
+Task<> ReplicaTracker::trim_records() {
+  while (true) {
+    co_await sleep_for(term_.runtime, kTrimInterval);
+    for (FileId file_id : std::exchange(progressed_file_ids_, {})) {
+      if (!files_.contains(file_id)) continue;
+      const File& file = term_.state.files.at(file_id);
+      trim_file(file);
+      if (is_settled(file)) files_.erase(file_id);
+    }
+  }
+}
+
+}  // namespace leasefs::metadata

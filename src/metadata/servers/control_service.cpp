@@ -1,0 +1,81 @@
+#include "metadata/servers/control_service.h"
+
+namespace leasefs::metadata {
+namespace {
+
+bool matches_placement(const State& state, ServerId server_id, const pb::StoredReplica& stored) {
+  const File* file = state.find_file(stored.file_id());
+  if (file == nullptr || stored.epoch() != file->placement.epoch ||
+      stored.stripe() >= file->stripes.size()) {
+    return false;
+  }
+  const auto* replica = find_replica(file->placement.stripes[stored.stripe()], server_id);
+  return replica != nullptr && replica->state == stored.state();
+}
+
+}  // namespace
+
+Result<pb::Register::Reply> ControlService::register_server(const Caller& caller,
+                                                            const pb::Register::Request& request) {
+  Result<ServerId> server_id = servers_.identify_server(*caller.channel);
+  // A repeated REGISTER on one channel changes nothing.
+  if (!server_id) {
+    server_id = servers_.register_server(caller.channel, request);
+    RETURN_IF_ERROR(server_id);
+    fences_.restart_delivery(*server_id);
+    updates_.restart_stream(*server_id, request.needs_listing());
+  }
+  pb::Register::Reply reply;
+  reply.set_server_id(*server_id);
+  reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
+  reply.set_cluster_id(term_.state.settings.cluster_id());
+  *reply.mutable_restore() = term_.state.settings.restore();
+  return reply;
+}
+
+void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report) {
+  const File* file = term_.state.find_file(report.file_id());
+  if (file == nullptr || report.stripe() >= file->stripes.size() || report.durable_version() == 0 ||
+      !servers_.accepts_unplaced_replicas(*file, report.stripe()) ||
+      find_replica(file->placement.stripes[report.stripe()], server_id) != nullptr) {
+    return;
+  }
+  Placement placement = file->placement;
+  placement.stripes[report.stripe()].replicas.push_back({server_id, pb::REPLICA_RETIRED});
+  stored::Record record;
+  stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+  change.set_file_id(file->id);
+  *change.mutable_placement() = encode_placement(placement);
+  term_.write_record(std::move(record));
+}
+
+Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& caller,
+                                                               pb::Heartbeat::Request& request) {
+  ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
+  // The reports come first: once the server is up, its in-sync replicas are relied on.
+  for (const pb::ReplicaReport& report : request.reports()) {
+    adopt_unplaced_replica(server_id, report);
+    tracker_.process_report(server_id, report);
+    if (report.has_failed()) repair_.schedule_file(report.file_id());
+  }
+  // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
+  const auto is_issued = [this](FileId file_id) { return file_id < term_.state.next_id; };
+  for (FileId file_id : request.stored_file_ids()) {
+    if (is_issued(file_id)) updates_.queue_file(server_id, file_id);
+  }
+  for (const pb::StoredReplica& replica : request.stored_replicas()) {
+    if (is_issued(replica.file_id()) && !matches_placement(term_.state, server_id, replica)) {
+      updates_.queue_file(server_id, replica.file_id());
+    }
+  }
+  pb::Heartbeat::Reply reply;
+  reply.set_term(term_.number);
+  reply.set_serve_until(servers_.record_heartbeat(server_id, request));
+  fences_.encode_pending_fences(server_id, *reply.mutable_fences());
+  reply.set_scrub_id(term_.state.settings.scrub_id());
+  reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());
+  reply.set_scrub_bytes_per_second(term_.state.settings.scrub_bytes_per_second());
+  return reply;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,40 @@
+// The methods of data servers: REGISTER and HEARTBEAT.
+#pragma once
+
+#include "metadata/layout/fences.h"
+#include "metadata/placement/repair.h"
+#include "metadata/sessions.h"
+#include "metadata/servers/update_stream.h"
+
+namespace leasefs::metadata {
+
+class ControlService {
+ public:
+  ControlService(Term& term, DataServers& servers, Fences& fences, ReplicaTracker& tracker,
+                 UpdateStream& updates, Repair& repair)
+      : term_(term),
+        servers_(servers),
+        fences_(fences),
+        tracker_(tracker),
+        updates_(updates),
+        repair_(repair) {}
+
+  Result<pb::Register::Reply> register_server(const Caller& caller,
+                                              const pb::Register::Request& request);
+  // Clears the lists of `request`.
+  Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
+                                                 pb::Heartbeat::Request& request);
+
+ private:
+  // Adds the reported replica to the placement of a restored file that needs it, as retired.
+  void adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report);
+
+  Term& term_;
+  DataServers& servers_;
+  Fences& fences_;
+  ReplicaTracker& tracker_;
+  UpdateStream& updates_;
+  Repair& repair_;
+};
+
+}  // namespace leasefs::metadata

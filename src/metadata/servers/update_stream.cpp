@@ -1,0 +1,297 @@
+#include "metadata/servers/update_stream.h"
+
+#include <algorithm>
+
+#include "metadata/placement/file_scan.h"
+#include "metadata/layout/serialized_field.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Updates are coalesced for longer in larger clusters, where each round costs more messages.
+constexpr Duration kMinRoundInterval = 1ms;
+constexpr Duration kRoundIntervalPerServer = 50us;
+// A burst of commits lengthens the interval, by one more multiple for this many in a round.
+constexpr size_t kChangesPerIntervalMultiple = 64;
+constexpr size_t kMaxIntervalMultiple = 4;
+constexpr size_t kMaxStripeIndexCount = 1024;
+constexpr size_t kMaxSerializedRangeCount = 16'384;
+constexpr Duration kUpdateTimeout = 5s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr int kMaxFilesPerUpdate = 2048;
+constexpr size_t kMaxRecordsPerUpdate = 200'000;
+// Replicas that have not reported are asked again, in case a report was lost.
+constexpr Duration kPollInterval = 1s;
+constexpr size_t kMaxFilesPerPoll = 4096;
+
+// False if no server can store anything for the stripe.
+bool may_have_data(const File& file, uint32_t stripe) {
+  return file.stripes[stripe].version > 0 || file.is_restored || !file.writer_ids.empty() ||
+         !file.aborted_layout_ids.empty() ||
+         count_syncing_replicas(file.placement.stripes[stripe]) > 0;
+}
+
+}  // namespace
+
+UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracker& tracker)
+    : term_(term),
+      servers_(servers),
+      tracker_(tracker),
+      streams_(servers.get_servers().size()),
+      listing_requested_(term.runtime),
+      distribution_requested_(term.runtime) {
+  term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+  scope_.spawn(distribute_changes());
+  scope_.spawn(queue_listings());
+  scope_.spawn(poll_replicas());
+}
+
+void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
+  streams_.resize(servers_.get_servers().size());
+  Stream& stream = streams_[server_id - 1];
+  stream.id = ++last_stream_id_;
+  stream.listing = needs_listing ? Listing::kRequested : Listing::kNone;
+  has_new_stream_ = true;
+  listing_requested_.notify_all();
+  request_distribution();
+}
+
+void UpdateStream::queue_file(ServerId server_id, FileId file_id) {
+  streams_[server_id - 1].dirty_file_ids.insert(file_id);
+  request_distribution();
+}
+
+void UpdateStream::handle_effects(const Effects& effects) {
+  for (FileId file_id : effects.files_with_new_records) {
+    changed_file_ids_.insert(file_id);
+    ++change_count_;
+    request_distribution();
+  }
+  for (const auto& [file_id, stripe, previous] : effects.changed_stripes) {
+    stripe_indexes_.erase(file_id);
+    const File& file = term_.state.files.at(file_id);
+    if (!may_have_data(file, stripe) && count_syncing_replicas(previous) == 0) continue;
+    queue_stripe(file_id, previous);
+    queue_stripe(file_id, file.placement.stripes[stripe]);
+  }
+  for (const File& file : effects.deleted_files) {
+    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+      if (may_have_data(file, stripe)) queue_stripe(file.id, file.placement.stripes[stripe]);
+    }
+  }
+}
+
+void UpdateStream::queue_stripe(FileId file_id, const StripePlacement& stripe) {
+  for (const ReplicaPlacement& replica : stripe.replicas) queue_file(replica.server_id, file_id);
+}
+
+void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
+  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
+    const Stripe& stripe = file.stripes[index];
+    for (const ReplicaPlacement& replica : file.placement.stripes[index].replicas) {
+      const bool is_syncing = replica.state == pb::REPLICA_SYNCING;
+      if (stripe.records.empty() && !is_syncing) continue;
+      Stream& stream = streams_[replica.server_id - 1];
+      const ReplicaProgress& progress = tracker_.get_progress(file.id, index, replica.server_id);
+      const bool is_unsent =
+          progress.stream_id != stream.id || progress.sent_version < stripe.version;
+      const bool is_unreported =
+          is_syncing || (replica.is_writable() && progress.durable_version < stripe.version);
+      if (is_unsent || (is_poll && is_unreported)) stream.dirty_file_ids.insert(file.id);
+    }
+  }
+}
+
+// One scan serves every server that has asked for a listing since the last one.
+Task<> UpdateStream::queue_listings() {
+  const auto advance_listings = [this](Listing current, Listing next) {
+    for (Stream& stream : streams_) {
+      if (stream.listing == current) stream.listing = next;
+    }
+  };
+  while (true) {
+    while (std::ranges::count(streams_, Listing::kRequested, &Stream::listing) == 0) {
+      co_await listing_requested_.wait();
+    }
+    advance_listings(Listing::kRequested, Listing::kScanning);
+    const size_t stripe_count = co_await scan_files(term_, [this](const File& file) {
+      queue_listed_file(file);
+      return true;
+    });
+    advance_listings(Listing::kScanning, Listing::kQueued);
+    request_distribution();
+    co_await sleep_for(term_.runtime, kMinRoundInterval + get_scan_interval(stripe_count));
+  }
+}
+
+void UpdateStream::queue_listed_file(const File& file) {
+  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+    if (!may_have_data(file, stripe)) continue;
+    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+      Stream& stream = streams_[replica.server_id - 1];
+      if (stream.listing == Listing::kScanning) stream.dirty_file_ids.insert(file.id);
+    }
+  }
+}
+
+void UpdateStream::request_distribution() {
+  if (!std::exchange(needs_distribution_, true)) distribution_requested_.notify_all();
+}
+
+Task<> UpdateStream::distribute_changes() {
+  while (true) {
+    while (!std::exchange(needs_distribution_, false)) co_await distribution_requested_.wait();
+    if (std::exchange(has_new_stream_, false)) {
+      for (const auto& entry : tracker_.get_unsettled_files()) {
+        changed_file_ids_.insert(entry.first);
+      }
+    }
+    const size_t interval_multiple = std::min(
+        1 + std::exchange(change_count_, 0) / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
+    ScanPacer pacer(term_.runtime);
+    for (FileId file_id : std::exchange(changed_file_ids_, {})) {
+      const File* file = term_.state.find_file(file_id);
+      if (file == nullptr) continue;
+      queue_lagging_replicas(*file, false);
+      if (pacer.count_file(*file)) co_await pacer.pause_scan();
+    }
+    for (ServerId id = 1; id <= streams_.size(); ++id) {
+      const DataServer& server = servers_.get_server(id);
+      Stream& stream = streams_[id - 1];
+      if (!stream.has_work() || !server.is_connected()) continue;
+      if (std::exchange(stream.sending_channel, server.channel.get()) == server.channel.get()) {
+        continue;
+      }
+      scope_.spawn(send_updates(id, server.channel));
+    }
+    const Duration interval =
+        kMinRoundInterval + kRoundIntervalPerServer * static_cast<int>(streams_.size());
+    co_await sleep_for(term_.runtime, interval * static_cast<int>(interval_multiple));
+    serialized_records_.clear();
+  }
+}
+
+Task<> UpdateStream::poll_replicas() {
+  FileId next_file_id = 0;
+  while (true) {
+    co_await sleep_for(term_.runtime, kPollInterval);
+    const auto& files = tracker_.get_unsettled_files();
+    auto position = files.lower_bound(next_file_id);
+    for (size_t count = 0; position != files.end() && count < kMaxFilesPerPoll; ++count) {
+      queue_lagging_replicas(term_.state.files.at(position++->first), true);
+      request_distribution();
+    }
+    next_file_id = position == files.end() ? 0 : position->first;
+  }
+}
+
+Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channel) {
+  Stream& stream = streams_[server_id - 1];
+  while (channel->is_open() && stream.has_work()) {
+    const pb::UpdateReplicas::Request request = take_update(server_id);
+    co_await term_.wait_until_durable();
+    if (co_await channel->call<pb::UpdateReplicas>(request, kUpdateTimeout)) continue;
+
+    for (const pb::FileUpdate& update : request.files()) queue_file(server_id, update.file_id());
+    if (!channel->is_open()) break;
+    stream.id = ++last_stream_id_;
+    if (request.is_listing_complete() && stream.listing == Listing::kNone) {
+      stream.listing = Listing::kQueued;
+    }
+    co_await sleep_for(term_.runtime, kRetryDelay);
+  }
+  if (stream.sending_channel == channel.get()) stream.sending_channel = nullptr;
+}
+
+pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
+  Stream& stream = streams_[server_id - 1];
+  pb::UpdateReplicas::Request request;
+  request.set_update_number(++stream.update_number);
+  auto position = stream.dirty_file_ids.begin();
+  for (size_t record_count = 0;
+       position != stream.dirty_file_ids.end() && request.files_size() < kMaxFilesPerUpdate &&
+       record_count < kMaxRecordsPerUpdate;
+       ++position) {
+    record_count += encode_file(server_id, *position, *request.add_files());
+  }
+  stream.dirty_file_ids.erase(stream.dirty_file_ids.begin(), position);
+  if (stream.listing == Listing::kQueued && stream.dirty_file_ids.empty()) {
+    request.set_is_listing_complete(true);
+    stream.listing = Listing::kNone;
+  }
+  return request;
+}
+
+std::span<const uint32_t> UpdateStream::find_stripes(const File& file, ServerId server_id) {
+  if (stripe_indexes_.size() > kMaxStripeIndexCount) stripe_indexes_.clear();
+  const auto entry =
+      stripe_indexes_.try_emplace(file.id, file.placement, term_.state.servers.size());
+  return entry.first->second.get_stripes(server_id);
+}
+
+size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update) {
+  update.set_file_id(file_id);
+  const File* file = term_.state.find_file(file_id);
+  if (file == nullptr) {
+    update.set_epoch(kDeletedEpoch);
+    return 0;
+  }
+  update.set_epoch(file->placement.epoch);
+  for (uint32_t index = 0; file->is_restored && index < file->stripes.size(); ++index) {
+    if (find_replica(file->placement.stripes[index], server_id) == nullptr &&
+        servers_.accepts_unplaced_replicas(*file, index)) {
+      update.add_unprotected_stripes(index);
+    }
+  }
+  size_t record_count = 0;
+  for (const uint32_t index : find_stripes(*file, server_id)) {
+    const StripePlacement& stripe = file->placement.stripes[index];
+    const ReplicaPlacement* replica = find_replica(stripe, server_id);
+    pb::ReplicaUpdate& message = *update.add_replicas();
+    message.set_stripe(index);
+    message.set_state(replica->state);
+    message.set_version(file->stripes[index].version);
+    message.set_is_urgent(servers_.count_available_replicas(stripe) < file->mirror_count);
+    for (const ReplicaPlacement& peer : stripe.replicas) {
+      if (&peer != replica) *message.add_peers() = servers_.encode_address(peer.server_id);
+    }
+    record_count += encode_records(*file, server_id, message);
+  }
+  return record_count;
+}
+
+size_t UpdateStream::encode_records(const File& file, ServerId server_id,
+                                    pb::ReplicaUpdate& update) {
+  const Stripe& stripe = file.stripes[update.stripe()];
+  uint64_t sent_version = stripe.get_trimmed_version();
+  const bool is_syncing = update.state() == pb::REPLICA_SYNCING;
+  if (is_syncing || !stripe.records.empty()) {
+    ReplicaProgress& progress = tracker_.get_progress(file.id, update.stripe(), server_id);
+    const uint64_t stream_id = streams_[server_id - 1].id;
+    if (std::exchange(progress.stream_id, stream_id) == stream_id) {
+      sent_version = std::max(sent_version, progress.sent_version);
+    }
+    progress.sent_version = stripe.version;
+    if (is_syncing && !progress.sync_version) progress.sync_version = stripe.version;
+  }
+  add_serialized_field(update, pb::ReplicaUpdate::kRecordsFieldNumber) =
+      serialize_records(file, update.stripe(), sent_version);
+  return stripe.version - sent_version;
+}
+
+const std::string& UpdateStream::serialize_records(const File& file, uint32_t stripe_index,
+                                                   uint64_t sent_version) {
+  const Stripe& stripe = file.stripes[stripe_index];
+  if (serialized_records_.size() > kMaxSerializedRangeCount) serialized_records_.clear();
+  std::string& bytes = serialized_records_[{file.id, stripe_index, sent_version, stripe.version}];
+  if (bytes.empty()) {
+    records_message_.Clear();
+    records_message_.set_first_version(sent_version + 1);
+    append_stripe_records(std::span(stripe.records).last(stripe.version - sent_version),
+                          records_message_);
+    records_message_.SerializeToString(&bytes);
+  }
+  return bytes;
+}
+
+}  // namespace leasefs::metadata

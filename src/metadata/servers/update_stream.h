@@ -1,0 +1,71 @@
+// Streams stripe records, placement changes and deletions to the data servers.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+#include "metadata/placement/replica_tracker.h"
+#include "metadata/state/stripe_index.h"
+
+namespace leasefs::metadata {
+
+class UpdateStream {
+ public:
+  UpdateStream(Term& term, const DataServers& servers, ReplicaTracker& tracker);
+
+  // Starts the stream on the channel on which the server has just registered.
+  void restart_stream(ServerId server_id, bool needs_listing);
+  // Sends the server the current state of a file, which may be deleted.
+  void queue_file(ServerId server_id, FileId file_id);
+
+ private:
+  enum class Listing : uint8_t { kNone, kRequested, kScanning, kQueued };
+  struct Stream {
+    uint64_t id = 0;  // Changes whenever sent updates may have been lost.
+    uint64_t update_number = 0;
+    absl::btree_set<FileId> dirty_file_ids;
+    Listing listing = Listing::kNone;
+    const rpc::Channel* sending_channel = nullptr;
+
+    [[nodiscard]] bool has_work() const {
+      return !dirty_file_ids.empty() || listing == Listing::kQueued;
+    }
+  };
+
+  void handle_effects(const Effects& effects);
+  void queue_stripe(FileId file_id, const StripePlacement& stripe);
+  void queue_lagging_replicas(const File& file, bool is_poll);
+  Task<> queue_listings();
+  void queue_listed_file(const File& file);
+  void request_distribution();
+  Task<> distribute_changes();
+  Task<> poll_replicas();
+
+  Task<> send_updates(ServerId server_id, rpc::ChannelPointer channel);
+  pb::UpdateReplicas::Request take_update(ServerId server_id);
+  std::span<const uint32_t> find_stripes(const File& file, ServerId server_id);
+  // Each returns the number of stripe records that it has encoded.
+  size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
+  size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
+  // Returns the pb::StripeRecords after `sent_version`. The reference is valid until the next call.
+  const std::string& serialize_records(const File& file, uint32_t stripe_index,
+                                       uint64_t sent_version);
+
+  Term& term_;
+  const DataServers& servers_;
+  ReplicaTracker& tracker_;
+  std::deque<Stream> streams_;  // Indexed by server id - 1.
+  uint64_t last_stream_id_ = 0;
+  absl::btree_set<FileId> changed_file_ids_;  // With records that are not queued yet.
+  bool has_new_stream_ = false;
+  bool needs_distribution_ = false;
+  size_t change_count_ = 0;  // Of stripe records, since the last round.
+  absl::flat_hash_map<FileId, StripeIndex> stripe_indexes_;  // A cache.
+  // The mirrors of a stripe mostly get the same records in a round. By file, stripe and versions.
+  absl::flat_hash_map<std::tuple<FileId, uint32_t, uint64_t, uint64_t>, std::string>
+      serialized_records_;
+  pb::StripeRecords records_message_;  // Reused for its capacity.
+  Condition listing_requested_;
+  Condition distribution_requested_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

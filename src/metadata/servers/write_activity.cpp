@@ -1,0 +1,93 @@
+#include "metadata/servers/write_activity.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kTimeConstant = 1s;
+// A server that was idle reaches this after 1.4 s of uninterrupted backlog.
+constexpr double kSaturatedUtilization = 0.75;
+constexpr Duration kSaturatedLatency = 100ms;
+constexpr double kMinUtilizationRatio = 2;
+constexpr double kMinServiceRateRatio = 4;
+// Another server's load is comparable if its rate is this share of this server's rate and backlog.
+constexpr double kComparableRateShare = 0.5;
+constexpr double kComparableBacklogShare = 0.125;
+
+// Returns the weight in a moving average of a sample that covers `seconds`.
+double get_weight(double seconds) {
+  return -std::expm1(-seconds / convert_to_seconds(kTimeConstant));
+}
+
+}  // namespace
+
+void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
+                                  const pb::Heartbeat::Request& current, LocalTime now) {
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  const Duration latency(current.write_latency_ns());
+  backlog_bytes_ = current.backlog_bytes();
+  has_high_latency_ = backlog_bytes_ > 0 && (latency == 0ns || latency >= kSaturatedLatency);
+  if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes()) {
+    last_active_time_ = now;
+  }
+  // The counters start from 0 in each process, and the first heartbeat of a term has no base.
+  if (!previous.is_ready() || !current.is_ready() ||
+      current.written_bytes() < previous.written_bytes() ||
+      current.copied_bytes() < previous.copied_bytes() ||
+      current.write_busy_ns() < previous.write_busy_ns() || elapsed <= 0ns) {
+    return;
+  }
+  const double seconds = convert_to_seconds(elapsed);
+  const uint64_t byte_count = current.written_bytes() - previous.written_bytes();
+  const double busy_seconds =
+      convert_to_seconds(Duration(current.write_busy_ns() - previous.write_busy_ns()));
+  bytes_per_second_ = std::lerp(bytes_per_second_, byte_count / seconds, get_weight(seconds));
+  utilization_ = std::lerp(utilization_, busy_seconds / seconds, get_weight(seconds));
+  min_service_rate_.add_interval(seconds, busy_seconds, byte_count, backlog_bytes_);
+  max_service_rate_.add_interval(seconds, busy_seconds,
+                                 byte_count + current.copied_bytes() - previous.copied_bytes(),
+                                 backlog_bytes_ + current.copy_backlog_bytes());
+}
+
+void WriteActivity::ServiceRate::add_interval(double seconds, double busy_seconds,
+                                              uint64_t finished_bytes, uint64_t backlog_bytes) {
+  backlog_bytes_ = backlog_bytes;
+  // Group commit finishes writes in bursts, so only a heartbeat with progress gives a sample.
+  pending_busy_seconds_ += busy_seconds;
+  if (finished_bytes == 0 || pending_busy_seconds_ == 0) return;
+  const double sample_seconds = std::exchange(pending_busy_seconds_, 0);
+  const double retained_share = 1 - get_weight(std::max(sample_seconds, seconds));
+  served_bytes_ = served_bytes_ * retained_share + finished_bytes;
+  service_seconds_ = service_seconds_ * retained_share + sample_seconds;
+}
+
+double WriteActivity::ServiceRate::get_bytes_per_second() const {
+  const double rate = service_seconds_ > 0 ? served_bytes_ / service_seconds_ : INFINITY;
+  if (pending_busy_seconds_ == 0 || backlog_bytes_ == 0) return rate;
+  return std::min(rate, static_cast<double>(backlog_bytes_) / pending_busy_seconds_);
+}
+
+bool WriteActivity::is_saturated() const {
+  return has_high_latency_ && utilization_ >= kSaturatedUtilization;
+}
+
+bool WriteActivity::is_far_slower_than(std::span<const WriteActivity* const> others) const {
+  const double min_rate = std::max(kComparableRateShare * bytes_per_second_,
+                                   kComparableBacklogShare * static_cast<double>(backlog_bytes_));
+  size_t comparable_count = 0;
+  size_t faster_count = 0;
+  for (const WriteActivity* other : others) {
+    if (other->bytes_per_second_ < min_rate) continue;
+    ++comparable_count;
+    if (kMinUtilizationRatio * other->utilization_ <= utilization_ &&
+        other->min_service_rate_.get_bytes_per_second() >=
+            kMinServiceRateRatio * max_service_rate_.get_bytes_per_second()) {
+      ++faster_count;
+    }
+  }
+  return 2 * faster_count > comparable_count;
+}
+
+}  // namespace leasefs::metadata

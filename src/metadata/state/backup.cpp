@@ -1,0 +1,60 @@
+#include "metadata/state/backup.h"
+
+#include "metadata/state/snapshot.h"
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
+constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
+constexpr Duration kRestoreTimeGap = std::chrono::years(2);
+// Leaves 92 of the 292 representable years of cluster time for operation.
+constexpr uint32_t kMaxRestoreNumber = 100;
+
+Status remove_all_clients(State& state) {
+  stored::Record record;
+  record.set_format_version(kFormatVersion);
+  for (ClientId client_id : state.get_sorted_client_ids()) {
+    record.add_mutations()->mutable_end_lease()->set_client_id(client_id);
+    record.add_mutations()->set_remove_client(client_id);
+  }
+  RETURN_IF_ERROR(apply_record(state, record));
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> prepare_restored_state(std::string_view snapshot,
+                                           std::span<const std::string> records,
+                                           pb::RestoreIdentity restore) {
+  State state;
+  RETURN_IF_ERROR(restore_snapshot(snapshot, state));
+  for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
+  RETURN_IF_ERROR(remove_all_clients(state));
+  const uint32_t previous_number = state.settings.restore().number();
+  if (restore.number() == 0) restore.set_number(previous_number + 1);
+  if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "restore number {} is outside the range {} to {} of this backup",
+                      restore.number(), previous_number + 1, kMaxRestoreNumber);
+  }
+  *state.settings.mutable_restore() = restore;
+  const uint32_t gap_count = restore.number() - previous_number;
+  state.next_id += gap_count * kRestoreIdGap;
+  for (stored::Server& server : state.servers) {
+    server.set_boot_id(0);
+    server.set_incarnation(state.next_id++);
+  }
+  for (auto& [file_id, file] : state.files) {
+    file.placement.epoch += gap_count * kRestoreEpochGap;
+    file.is_restored = true;
+    // An abort record would take a version that one mirror may have given to a later commit.
+    file.aborted_layout_ids.clear();
+  }
+  state.settings.set_time_ceiling(state.settings.time_ceiling() +
+                                  gap_count * kRestoreTimeGap.count());
+  return serialize_snapshot(state);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,87 @@
+// Applies the mutations of one record. Internal to the state machine: use apply_record().
+#pragma once
+
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+
+class RecordApplier {
+ public:
+  RecordApplier(State& state, const stored::Record& record) : state_(state), record_(record) {}
+
+  Result<Effects> apply_mutations() &&;
+
+ private:
+  template <typename Map>
+  static Result<typename Map::mapped_type*> get_object(Map& map, uint64_t id,
+                                                       std::string_view kind) {
+    if (auto* object = find_value(map, id)) return object;
+    return make_error(ErrorCode::kCorrupt, "the record names the unknown {} {}", kind, id);
+  }
+  // Change attributes only through these three, which record the inode in the effects.
+  Result<Inode*> get_inode(FileId id) {
+    effects_.changed_inode_ids.push_back(id);
+    return get_object(state_.inodes, id, "inode");
+  }
+  Result<File*> get_file(FileId id) {
+    effects_.changed_inode_ids.push_back(id);
+    return get_object(state_.files, id, "file");
+  }
+  File& get_layout_file(const Layout& layout) { return *get_file(layout.file_id).value(); }
+  Result<Inode*> get_directory(const stored::Entry& entry) {
+    return get_object(state_.inodes, entry.directory_id(), "inode");
+  }
+  Result<Layout*> get_layout(LayoutId id) { return get_object(state_.layouts, id, "layout"); }
+  Result<Client*> get_client(ClientId id) { return get_object(state_.clients, id, "client"); }
+
+  // state.cpp: servers, clients and locks.
+  Status apply_mutation(const stored::Mutation& mutation);
+  Status put_server(const stored::Server& server);
+  Status add_client(const stored::Client& identity);
+  Status end_lease(const stored::EndLease& change);
+  Status remove_client(ClientId client_id);
+  Status add_outcome(const stored::Outcome& outcome);
+  Status set_lock(const stored::SetLock& change);
+  void update_lock_count(ClientId client_id, FileId file_id, size_t count);
+
+  // state_namespace.cpp: inodes and directory entries.
+  Status create_inode(const stored::CreateInode& change);
+  Status set_attributes(const stored::Attributes& attributes);
+  Status add_entry(const stored::Entry& entry);
+  Status remove_entry(const stored::Entry& entry);
+  Status set_extended_attribute(const stored::ExtendedAttribute& change);
+  void update_change_time(Inode& inode) const;
+  void update_modify_time(Inode& inode) const;
+  Status delete_inode_if_unused(FileId file_id);
+
+  // state_layouts.cpp: layouts and fences.
+  Status add_layout(const stored::Layout& message);
+  Status grant_segment(const stored::SegmentChange& change);
+  Status return_segment(const stored::SegmentChange& change);
+  Status remove_layout(LayoutId layout_id, bool is_abort, bool have_tickets_expired);
+  void release_segments(File& file, const Layout& layout, ByteRange range) const;
+  // Replaces the segments of `layout`, and updates the indexes of its `file`.
+  void set_segments(File& file, Layout& layout, SegmentSet segments);
+  Status add_fence(const stored::Fence& fence);
+  void remove_fences(uint64_t last_fence_id);
+
+  // state_files.cpp: sizes, stripe records and placements.
+  Status create_file(FileId file_id, const stored::File& message);
+  Result<Placement> decode_checked_placement(const pb::Placement& message) const;
+  Status commit_transaction(const stored::Commit& commit);
+  void abort_transaction(File& file, LayoutId layout_id);
+  Status flush_aborts(FileId file_id);
+  Status set_size(const stored::SetSize& change);
+  Status advance_epoch(FileId file_id);
+  Status set_placement(const stored::SetPlacement& change);
+  Status set_replica_state(const stored::SetReplicaState& change);
+  Status trim_records(const stored::TrimRecords& change);
+
+  State& state_;
+  const stored::Record& record_;
+  Effects effects_;
+  // Inodes that lost a link or a layout. Deletion comes last, so that a rename can relink one.
+  std::vector<FileId> deletion_candidates_;
+};
+
+}  // namespace leasefs::metadata

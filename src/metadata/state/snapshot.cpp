@@ -1,0 +1,181 @@
+#include "metadata/state/snapshot.h"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+namespace {
+
+namespace io = google::protobuf::io;
+
+constexpr int kMutationsPerRecord = 1024;
+constexpr size_t kLengthSize = sizeof(uint32_t);
+
+// Collects mutations into records of bounded size, each after its length. One message for the whole
+// state would be limited to 2 GiB.
+class SnapshotWriter {
+ public:
+  explicit SnapshotWriter(uint64_t next_id) {
+    record_.set_format_version(kFormatVersion);
+    record_.set_next_id(next_id);
+  }
+
+  stored::Mutation& add_mutation() {
+    if (record_.mutations_size() == kMutationsPerRecord) flush_record();
+    return *record_.add_mutations();
+  }
+
+  std::string finish_snapshot() {
+    flush_record();
+    return std::move(bytes_);
+  }
+
+ private:
+  void flush_record() {
+    uint8_t length[kLengthSize];
+    io::CodedOutputStream::WriteLittleEndian32ToArray(record_.ByteSizeLong(), length);
+    bytes_.append(std::begin(length), std::end(length));
+    LEASEFS_CHECK(record_.AppendToString(&bytes_));
+    record_.clear_mutations();
+  }
+
+  std::string bytes_;
+  stored::Record record_;
+};
+
+void encode_released_ranges(const ReleasedRanges& ranges, stored::ReleasedRanges& message) {
+  if (!ranges.writable.is_empty()) *message.mutable_writable() = encode_range(ranges.writable);
+  if (!ranges.exclusive.is_empty()) *message.mutable_exclusive() = encode_range(ranges.exclusive);
+}
+
+void encode_file(const File& file, stored::File& message) {
+  *message.mutable_placement() = encode_placement(file.placement);
+  message.set_mirror_count(file.mirror_count);
+  *message.mutable_view() = encode_view(file);
+  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
+    const Stripe& stripe = file.stripes[index];
+    if (stripe.records.empty()) continue;
+    stored::PendingRecords& pending = *message.add_pending_records();
+    pending.set_stripe(index);
+    pending.mutable_records()->set_first_version(stripe.get_trimmed_version() + 1);
+    append_stripe_records(stripe.records, *pending.mutable_records());
+  }
+  message.set_lost_transaction_count(file.lost_transaction_count);
+  encode_released_ranges(file.released, *message.mutable_released());
+  message.set_released_expiry(file.released_expiry);
+  encode_released_ranges(file.fenced, *message.mutable_fenced());
+  message.set_fence_id(file.fence_id);
+  message.set_is_restored(file.is_restored);
+  for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);
+}
+
+void write_inodes(const State& state, SnapshotWriter& writer) {
+  for (const auto& [file_id, inode] : state.inodes) {
+    if (file_id == kRootId) {
+      *writer.add_mutation().mutable_set_attributes() = inode.attributes;
+    } else {
+      stored::CreateInode& creation = *writer.add_mutation().mutable_create_inode();
+      *creation.mutable_attributes() = inode.attributes;
+      if (inode.is_regular()) encode_file(state.files.at(file_id), *creation.mutable_file());
+    }
+    for (const auto& [name, value] : inode.extended_attributes) {
+      stored::ExtendedAttribute& message = *writer.add_mutation().mutable_set_extended_attribute();
+      message.set_file_id(file_id);
+      message.set_name(name);
+      message.set_value(value);
+    }
+  }
+}
+
+void write_entries(const State& state, SnapshotWriter& writer) {
+  for (const auto& [directory_id, directory] : state.inodes) {
+    for (const auto& [name, file_id] : directory.entries) {
+      stored::Entry& entry = *writer.add_mutation().mutable_add_entry();
+      entry.set_directory_id(directory_id);
+      entry.set_name(name);
+      entry.set_file_id(file_id);
+    }
+  }
+}
+
+void encode_layout(const State& state, const Layout& layout, stored::Layout& message) {
+  message.set_layout_id(layout.id);
+  message.set_file_id(layout.file_id);
+  message.set_client_id(layout.client_id);
+  message.set_may_read(layout.may_read);
+  message.set_may_write(layout.may_write);
+  message.set_is_privileged(layout.is_privileged);
+  layout.segments.encode_segments(*message.mutable_segments());
+  message.set_is_only_writer(state.files.at(layout.file_id).only_writer_id == layout.id);
+  message.set_has_been_writable(layout.has_been_writable);
+  message.set_last_transaction(layout.last_transaction);
+}
+
+void write_clients(const State& state, SnapshotWriter& writer) {
+  for (ClientId client_id : state.get_sorted_client_ids()) {
+    const Client& client = state.clients.at(client_id);
+    *writer.add_mutation().mutable_add_client() = client.identity;
+    for (const auto& [request_id, ids] : client.outcomes) {
+      stored::Outcome& outcome = *writer.add_mutation().mutable_add_outcome();
+      outcome.set_client_id(client_id);
+      outcome.set_request_id(request_id);
+      outcome.set_completed_below(client.completed_below);
+      outcome.set_subject_id(ids.subject_id);
+      outcome.set_file_id(ids.file_id);
+    }
+    for (const Layout* layout : state.prefetch_layouts(client.layout_ids)) {
+      encode_layout(state, *layout, *writer.add_mutation().mutable_add_layout());
+    }
+  }
+}
+
+void write_locks(const State& state, SnapshotWriter& writer) {
+  for (const auto& [file_id, table] : state.locks) {
+    for (const Lock& lock : table.get_locks()) {
+      stored::SetLock& message = *writer.add_mutation().mutable_set_lock();
+      message.set_file_id(file_id);
+      message.set_client_id(lock.client_id);
+      *message.mutable_lock() = encode_lock(lock);
+    }
+  }
+}
+
+}  // namespace
+
+std::string serialize_snapshot(const State& state) {
+  SnapshotWriter writer(state.next_id);
+  *writer.add_mutation().mutable_set_settings() = state.settings;
+  for (const stored::Server& server : state.servers) {
+    *writer.add_mutation().mutable_put_server() = server;
+  }
+  // Before the files, because adding a fence changes its file.
+  for (const stored::Fence& fence : state.fences) {
+    *writer.add_mutation().mutable_add_fence() = fence;
+  }
+  write_inodes(state, writer);
+  write_entries(state, writer);
+  write_clients(state, writer);
+  write_locks(state, writer);
+  return writer.finish_snapshot();
+}
+
+Status restore_snapshot(std::string_view bytes, State& state) {
+  state = State();
+  while (!bytes.empty()) {
+    uint32_t length = 0;
+    if (bytes.size() >= kLengthSize) {
+      io::CodedInputStream::ReadLittleEndian32FromArray(
+          reinterpret_cast<const uint8_t*>(bytes.data()), &length);
+    }
+    if (kLengthSize + length > bytes.size()) {
+      return make_error(ErrorCode::kCorrupt, "the snapshot ends within a record of {} bytes",
+                        length);
+    }
+    RETURN_IF_ERROR(apply_serialized_record(state, bytes.substr(kLengthSize, length)));
+    bytes.remove_prefix(kLengthSize + length);
+  }
+  return {};
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,238 @@
+#include "metadata/state/state.h"
+
+#include <algorithm>
+
+#include "metadata/state/record_applier.h"
+
+namespace leasefs::metadata {
+
+State::State() {
+  Inode& root = inodes[kRootId];
+  root.attributes.set_file_id(kRootId);
+  root.attributes.set_mode(S_IFDIR | 01777);
+  root.link_count = 2;
+  root.parent_id = kRootId;
+}
+
+// A layout is three dependent cache misses away: its slot, its node and its segments. One pass per
+// step lets the misses of different layouts overlap.
+std::vector<const Layout*> State::prefetch_layouts(
+    const absl::btree_set<LayoutId>& layout_ids) const {
+  for (LayoutId layout_id : layout_ids) layouts.prefetch(layout_id);
+  std::vector<const Layout*> result;
+  result.reserve(layout_ids.size());
+  for (LayoutId layout_id : layout_ids) result.push_back(&layouts.at(layout_id));
+  for (const Layout* layout : result) __builtin_prefetch(layout->segments.get_segments().data());
+  return result;
+}
+
+std::vector<ClientId> State::get_sorted_client_ids() const {
+  std::vector<ClientId> client_ids;
+  client_ids.reserve(clients.size());
+  for (const auto& [client_id, client] : clients) client_ids.push_back(client_id);
+  std::ranges::sort(client_ids);
+  return client_ids;
+}
+
+Result<Effects> apply_record(State& state, const stored::Record& record) {
+  if (record.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "the record has format version {}; expected {}",
+                      record.format_version(), kFormatVersion);
+  }
+  return RecordApplier(state, record).apply_mutations();
+}
+
+Status apply_serialized_record(State& state, std::string_view bytes) {
+  stored::Record record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorrupt, "malformed record of {} bytes", bytes.size());
+  }
+  RETURN_IF_ERROR(apply_record(state, record));
+  return {};
+}
+
+pb::FileView encode_view(const File& file) {
+  pb::FileView view;
+  view.set_change_count(file.change_count);
+  view.set_size(file.size);
+  auto& versions = *view.mutable_stripe_versions();
+  versions.Reserve(static_cast<int>(file.stripes.size()));
+  for (const Stripe& stripe : file.stripes) versions.AddAlreadyReserved(stripe.version);
+  return view;
+}
+
+pb::Attributes encode_attributes(const State& state, const Inode& inode) {
+  const stored::Attributes& source = inode.attributes;
+  pb::Attributes attributes;
+  attributes.set_file_id(source.file_id());
+  attributes.set_mode(source.mode());
+  attributes.set_user_id(source.user_id());
+  attributes.set_group_id(source.group_id());
+  attributes.set_link_count(inode.link_count);
+  attributes.set_access_time_ns(source.access_time_ns());
+  attributes.set_modify_time_ns(source.modify_time_ns());
+  attributes.set_change_time_ns(source.change_time_ns());
+  attributes.set_device(source.device());
+  if (inode.is_symlink()) {
+    attributes.set_symlink_target(source.symlink_target());
+    attributes.set_size(source.symlink_target().size());
+  } else if (const File* file = state.find_file(source.file_id())) {
+    attributes.set_size(file->size);
+    attributes.set_change_count(file->change_count);
+    attributes.set_open_transaction_count(file->open_transaction_count);
+    attributes.set_lost_transaction_count(file->lost_transaction_count);
+  }
+  return attributes;
+}
+
+uint32_t clear_set_id_bits(uint32_t mode) {
+  // Without S_IXGRP, S_ISGID grants no privilege.
+  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+}
+
+Result<Effects> RecordApplier::apply_mutations() && {
+  state_.next_id = std::max(state_.next_id, record_.next_id());
+  for (const stored::Mutation& mutation : record_.mutations()) {
+    RETURN_IF_ERROR(apply_mutation(mutation));
+  }
+  for (FileId file_id : deletion_candidates_) RETURN_IF_ERROR(delete_inode_if_unused(file_id));
+  return std::move(effects_);
+}
+
+Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
+  using Kind = stored::Mutation;
+  switch (mutation.kind_case()) {
+    case Kind::kSetSettings:
+      state_.settings = mutation.set_settings();
+      return {};
+    case Kind::kPutServer:
+      return put_server(mutation.put_server());
+    case Kind::kCreateInode:
+      return create_inode(mutation.create_inode());
+    case Kind::kSetAttributes:
+      return set_attributes(mutation.set_attributes());
+    case Kind::kAddEntry:
+      return add_entry(mutation.add_entry());
+    case Kind::kRemoveEntry:
+      return remove_entry(mutation.remove_entry());
+    case Kind::kSetExtendedAttribute:
+      return set_extended_attribute(mutation.set_extended_attribute());
+    case Kind::kAddClient:
+      return add_client(mutation.add_client());
+    case Kind::kEndLease:
+      return end_lease(mutation.end_lease());
+    case Kind::kRemoveClient:
+      return remove_client(mutation.remove_client());
+    case Kind::kAddOutcome:
+      return add_outcome(mutation.add_outcome());
+    case Kind::kAddLayout:
+      return add_layout(mutation.add_layout());
+    case Kind::kGrantSegment:
+      return grant_segment(mutation.grant_segment());
+    case Kind::kReturnSegment:
+      return return_segment(mutation.return_segment());
+    case Kind::kRemoveLayout: {
+      const stored::RemoveLayout& change = mutation.remove_layout();
+      return remove_layout(change.layout_id(), change.is_abort(), change.have_tickets_expired());
+    }
+    case Kind::kCommit:
+      return commit_transaction(mutation.commit());
+    case Kind::kFlushAborts:
+      return flush_aborts(mutation.flush_aborts());
+    case Kind::kSetSize:
+      return set_size(mutation.set_size());
+    case Kind::kAdvanceEpoch:
+      return advance_epoch(mutation.advance_epoch());
+    case Kind::kSetPlacement:
+      return set_placement(mutation.set_placement());
+    case Kind::kSetReplicaState:
+      return set_replica_state(mutation.set_replica_state());
+    case Kind::kTrimRecords:
+      return trim_records(mutation.trim_records());
+    case Kind::kAddFence:
+      return add_fence(mutation.add_fence());
+    case Kind::kRemoveFences:
+      remove_fences(mutation.remove_fences());
+      return {};
+    case Kind::kSetLock:
+      return set_lock(mutation.set_lock());
+    case Kind::KIND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kCorrupt, "the record has a mutation of an unknown kind");
+}
+
+Status RecordApplier::put_server(const stored::Server& server) {
+  if (server.server_id() == state_.servers.size() + 1) state_.servers.emplace_back();
+  if (!state_.has_server(server.server_id())) {
+    return make_error(ErrorCode::kCorrupt, "server id {} is not consecutive", server.server_id());
+  }
+  state_.servers[server.server_id() - 1] = server;
+  return {};
+}
+
+Status RecordApplier::add_client(const stored::Client& identity) {
+  if (!state_.clients.try_emplace(identity.client_id(), Client{.identity = identity}).second) {
+    return make_error(ErrorCode::kCorrupt, "client {} exists", identity.client_id());
+  }
+  state_.clients_by_verifier[identity.verifier()] = identity.client_id();
+  return {};
+}
+
+Status RecordApplier::end_lease(const stored::EndLease& change) {
+  ASSIGN_OR_RETURN(Client * client, get_client(change.client_id()));
+  client->identity.set_is_expired(true);
+  while (!client->layout_ids.empty()) {
+    RETURN_IF_ERROR(remove_layout(*client->layout_ids.begin(), /*is_abort=*/true,
+                                  change.have_tickets_expired()));
+  }
+  while (!client->lock_counts.empty()) {
+    const FileId file_id = client->lock_counts.begin()->first;
+    state_.locks[file_id].remove_client_locks(change.client_id());
+    update_lock_count(change.client_id(), file_id, 0);
+    if (state_.locks[file_id].get_locks().empty()) state_.locks.erase(file_id);
+    effects_.released_locks.push_back({file_id, kWholeFile});
+  }
+  return {};
+}
+
+Status RecordApplier::remove_client(ClientId client_id) {
+  ASSIGN_OR_RETURN(const Client* client, get_client(client_id));
+  if (!client->layout_ids.empty() || !client->lock_counts.empty()) {
+    return make_error(ErrorCode::kCorrupt, "removed client {} has layouts or locks", client_id);
+  }
+  state_.clients_by_verifier.erase(client->identity.verifier());
+  state_.clients.erase(client_id);
+  return {};
+}
+
+Status RecordApplier::add_outcome(const stored::Outcome& outcome) {
+  ASSIGN_OR_RETURN(Client * client, get_client(outcome.client_id()));
+  client->completed_below = std::max(client->completed_below, outcome.completed_below());
+  auto& outcomes = client->outcomes;
+  outcomes.erase(outcomes.begin(), outcomes.lower_bound(client->completed_below));
+  outcomes[outcome.request_id()] = {outcome.subject_id(), outcome.file_id()};
+  return {};
+}
+
+Status RecordApplier::set_lock(const stored::SetLock& change) {
+  RETURN_IF_ERROR(get_client(change.client_id()));
+  RETURN_IF_ERROR(get_file(change.file_id()));
+  const Lock lock = decode_lock(change.client_id(), change.lock());
+  LockTable& table = state_.locks[change.file_id()];
+  table.set_lock(lock);
+  update_lock_count(lock.client_id, change.file_id(), table.count_client_locks(lock.client_id));
+  if (table.get_locks().empty()) state_.locks.erase(change.file_id());
+  if (lock.type != pb::LOCK_TYPE_EXCLUSIVE) {
+    effects_.released_locks.push_back({change.file_id(), lock.range});
+  }
+  return {};
+}
+
+void RecordApplier::update_lock_count(ClientId client_id, FileId file_id, size_t count) {
+  Client& client = state_.clients.at(client_id);
+  client.lock_count += count - std::exchange(client.lock_counts[file_id], count);
+  if (count == 0) client.lock_counts.erase(file_id);
+}
+
+}  // namespace leasefs::metadata

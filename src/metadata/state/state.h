@@ -1,0 +1,209 @@
+// The replicated state of the metadata server. Only apply_record() changes it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+#include <sys/stat.h>
+
+#include <deque>
+#include <map>
+
+#include "common/cluster_clock.h"
+#include "metadata/layout/lock_table.h"
+#include "metadata/state/state.pb.h"
+#include "protocol/placement.h"
+#include "protocol/segments.h"
+#include "protocol/stripe_record.h"
+
+namespace leasefs::metadata {
+
+inline constexpr uint32_t kFormatVersion = 1;
+// The epoch that data servers are told for a deleted file.
+inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
+
+// Returns a pointer to the value of `key` in `map`, or null.
+template <typename Map, typename Key>
+auto* find_value(Map& map, const Key& key) {
+  auto position = map.find(key);
+  return position == map.end() ? nullptr : &position->second;
+}
+
+struct Inode {
+  stored::Attributes attributes;
+  uint32_t link_count = 0;
+  FileId parent_id = 0;  // Of a directory; 0 once it is removed.
+  absl::btree_map<std::string, FileId> entries;
+  absl::btree_map<std::string, std::string> extended_attributes;
+
+  [[nodiscard]] FileId get_id() const { return attributes.file_id(); }
+  [[nodiscard]] bool is_directory() const { return S_ISDIR(attributes.mode()); }
+  [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode()); }
+  [[nodiscard]] bool is_symlink() const { return S_ISLNK(attributes.mode()); }
+};
+
+struct Stripe {
+  uint64_t version = 0;
+  // The latest records, which some writable replica has not reported durable.
+  std::vector<StripeRecord> records;
+
+  [[nodiscard]] uint64_t get_trimmed_version() const { return version - records.size(); }
+};
+
+// The hulls of segments that no layout holds any more, but that old tickets still name.
+struct ReleasedRanges {
+  ByteRange writable;
+  ByteRange exclusive;
+
+  void add_ranges(const ReleasedRanges& other) {
+    writable = writable.get_hull(other.writable);
+    exclusive = exclusive.get_hull(other.exclusive);
+  }
+  // Returns the range in which a grant of `iomode` conflicts with the old tickets.
+  [[nodiscard]] ByteRange get_conflict(pb::Iomode iomode) const {
+    if (iomode < pb::IOMODE_WRITE) return {};
+    return iomode == pb::IOMODE_EXCLUSIVE ? writable : exclusive;
+  }
+};
+
+// The exclusive segments of a file are disjoint, so their ends order them.
+struct ExclusiveSegment {
+  uint64_t end = 0;
+  uint64_t offset = 0;
+  LayoutId layout_id = 0;
+
+  auto operator<=>(const ExclusiveSegment&) const = default;
+};
+
+// The data and layout state of a regular file.
+struct File {
+  FileId id = 0;
+  uint64_t size = 0;
+  uint64_t change_count = 0;
+  uint32_t mirror_count = 0;
+  Placement placement;
+  std::vector<Stripe> stripes;
+
+  absl::btree_set<LayoutId> layout_ids;
+  absl::btree_set<LayoutId> writer_ids;         // Layouts with a writable segment.
+  absl::btree_set<LayoutId> shared_writer_ids;  // Layouts with an IOMODE_WRITE segment.
+  absl::btree_set<ExclusiveSegment> exclusive_segments;
+  absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
+  LayoutId only_writer_id = 0;
+  uint32_t open_transaction_count = 0;
+  uint32_t lost_transaction_count = 0;
+  // From a backup, and without a stripe record since: data servers may hold a later state of it.
+  bool is_restored = false;
+
+  ReleasedRanges released;  // Since the last fence.
+  ClusterTime released_expiry = 0;
+  ReleasedRanges fenced;  // Free for conflicting grants once `fence_id` is complete.
+  uint64_t fence_id = 0;
+};
+
+struct Layout {
+  LayoutId id = 0;
+  FileId file_id = 0;
+  ClientId client_id = 0;
+  SegmentSet segments;
+  uint64_t last_transaction = 0;
+  bool may_read = false;
+  bool may_write = false;
+  bool is_privileged = false;  // Its commits keep the set-user-ID and set-group-ID bits.
+  bool has_been_writable = false;
+
+  [[nodiscard]] bool is_writer() const { return segments.overlaps(kWholeFile, pb::IOMODE_WRITE); }
+};
+
+// As stored::Outcome.
+struct RequestOutcome {
+  uint64_t subject_id = 0;
+  FileId file_id = 0;
+};
+
+struct Client {
+  stored::Client identity;
+  absl::btree_set<LayoutId> layout_ids;
+  absl::btree_map<FileId, size_t> lock_counts;
+  size_t lock_count = 0;
+  uint64_t completed_below = 0;
+  absl::btree_map<uint64_t, RequestOutcome> outcomes;  // By request id.
+};
+
+struct State {
+  // Creates the initial state: an empty root directory with mode 01777.
+  State();
+
+  [[nodiscard]] const Inode* find_inode(FileId id) const { return find_value(inodes, id); }
+  [[nodiscard]] const File* find_file(FileId id) const { return find_value(files, id); }
+  [[nodiscard]] const Layout* find_layout(LayoutId id) const { return find_value(layouts, id); }
+  [[nodiscard]] const Client* find_client(ClientId id) const { return find_value(clients, id); }
+  [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
+  [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
+  [[nodiscard]] std::vector<ClientId> get_sorted_client_ids() const;
+  // Returns the layouts with these ids, faster than separate lookups.
+  [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
+      const absl::btree_set<LayoutId>& layout_ids) const;
+
+  stored::Settings settings;
+  // The source of file, client, layout and fence ids, and of incarnations.
+  uint64_t next_id = kRootId + 1;
+  std::vector<stored::Server> servers;
+  std::map<FileId, Inode> inodes;
+  std::map<FileId, File> files;
+  absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
+  absl::node_hash_map<LayoutId, Layout> layouts;
+  absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
+  absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;
+  std::map<FileId, LockTable> locks;
+  std::deque<stored::Fence> fences;  // In ascending order of fence_id.
+};
+
+// What a record changed, for the parts of the active server that keep derived state.
+struct Effects {
+  struct RemovedLayout {
+    LayoutId layout_id;
+    FileId file_id;
+    ClientId client_id;
+    bool was_writer;
+  };
+  struct ChangedStripe {
+    FileId file_id;
+    uint32_t stripe;
+    StripePlacement previous;
+  };
+  struct NewEpoch {
+    FileId file_id;
+    bool affects_readers;  // The placement or the size has changed too.
+  };
+  struct ReleasedLock {
+    FileId file_id;
+    ByteRange range;
+  };
+
+  // Includes every inode for which encode_attributes() has changed, except for directories that
+  // only gained or lost entries. May contain duplicates.
+  absl::InlinedVector<FileId, 4> changed_inode_ids;
+  std::vector<LayoutId> changed_layout_ids;
+  std::vector<RemovedLayout> removed_layouts;
+  std::vector<FileId> files_with_new_records;
+  std::vector<FileId> files_with_new_aborts;
+  std::vector<ChangedStripe> changed_stripes;
+  std::vector<NewEpoch> new_epochs;
+  std::vector<File> deleted_files;
+  std::vector<ReleasedLock> released_locks;
+  bool has_new_fence = false;
+};
+
+// Fails with kCorrupt if `record` does not fit the state, which is then partly changed.
+Result<Effects> apply_record(State& state, const stored::Record& record);
+Status apply_serialized_record(State& state, std::string_view bytes);
+
+pb::FileView encode_view(const File& file);
+pb::Attributes encode_attributes(const State& state, const Inode& inode);
+// Returns the mode of a file after a change of its owner, or of its data by an ordinary user.
+uint32_t clear_set_id_bits(uint32_t mode);
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,107 @@
+// The mutations of inodes and directory entries.
+#include "metadata/state/record_applier.h"
+
+namespace leasefs::metadata {
+
+Status RecordApplier::create_inode(const stored::CreateInode& change) {
+  const FileId file_id = change.attributes().file_id();
+  if (state_.inodes.contains(file_id)) {
+    return make_error(ErrorCode::kCorrupt, "inode {} exists", file_id);
+  }
+  Inode inode{.attributes = change.attributes()};
+  if (inode.is_directory()) inode.link_count = 1;  // The entry ".".
+  if (inode.is_regular()) RETURN_IF_ERROR(create_file(file_id, change.file()));
+  state_.inodes.emplace(file_id, std::move(inode));
+  return {};
+}
+
+Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(attributes.file_id()));
+  if ((attributes.mode() & S_IFMT) != (inode->attributes.mode() & S_IFMT)) {
+    return make_error(ErrorCode::kCorrupt, "the type of inode {} changes", attributes.file_id());
+  }
+  inode->attributes = attributes;
+  update_change_time(*inode);
+  return {};
+}
+
+Status RecordApplier::add_entry(const stored::Entry& entry) {
+  ASSIGN_OR_RETURN(Inode * directory, get_directory(entry));
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(entry.file_id()));
+  if (!directory->is_directory() || inode->parent_id != 0 ||
+      !directory->entries.try_emplace(entry.name(), entry.file_id()).second) {
+    return make_error(ErrorCode::kCorrupt, "inode {} cannot be linked into inode {}",
+                      entry.file_id(), entry.directory_id());
+  }
+  ++inode->link_count;
+  if (inode->is_directory()) {
+    inode->parent_id = entry.directory_id();
+    ++directory->link_count;
+  }
+  update_change_time(*inode);
+  update_modify_time(*directory);
+  return {};
+}
+
+Status RecordApplier::remove_entry(const stored::Entry& entry) {
+  ASSIGN_OR_RETURN(Inode * directory, get_directory(entry));
+  auto removed = directory->entries.extract(entry.name());
+  if (!removed) {
+    return make_error(ErrorCode::kCorrupt, "directory {} lacks the removed entry",
+                      entry.directory_id());
+  }
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
+  --inode->link_count;
+  if (inode->is_directory()) {
+    inode->parent_id = 0;
+    --directory->link_count;
+  }
+  update_change_time(*inode);
+  update_modify_time(*directory);
+  deletion_candidates_.push_back(inode->get_id());
+  return {};
+}
+
+Status RecordApplier::set_extended_attribute(const stored::ExtendedAttribute& change) {
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(change.file_id()));
+  if (change.has_value()) {
+    inode->extended_attributes[change.name()] = change.value();
+  } else {
+    inode->extended_attributes.erase(change.name());
+  }
+  update_change_time(*inode);
+  return {};
+}
+
+void RecordApplier::update_change_time(Inode& inode) const {
+  if (record_.wall_time_ns() != 0) inode.attributes.set_change_time_ns(record_.wall_time_ns());
+}
+
+void RecordApplier::update_modify_time(Inode& inode) const {
+  if (record_.wall_time_ns() != 0) inode.attributes.set_modify_time_ns(record_.wall_time_ns());
+  update_change_time(inode);
+}
+
+Status RecordApplier::delete_inode_if_unused(FileId file_id) {
+  const Inode* inode = state_.find_inode(file_id);
+  if (inode == nullptr) return {};
+  if (inode->is_directory() ? inode->parent_id != 0 : inode->link_count != 0) return {};
+  if (!inode->entries.empty()) {
+    return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
+  }
+  if (File* file = find_value(state_.files, file_id)) {
+    if (!file->layout_ids.empty()) return {};
+    effects_.deleted_files.push_back(std::move(*file));
+    state_.files.erase(file_id);
+  }
+  if (auto table = state_.locks.extract(file_id)) {
+    for (const Lock& lock : table.mapped().get_locks()) {
+      update_lock_count(lock.client_id, file_id, 0);
+    }
+    effects_.released_locks.push_back({file_id, kWholeFile});
+  }
+  state_.inodes.erase(file_id);
+  return {};
+}
+
+}  // namespace leasefs::metadata

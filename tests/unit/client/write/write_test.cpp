@@ -1,0 +1,247 @@
+// Batching, memory bounds, flow control and ordering of writes, without faults.
+#include "unit/client/client_fixture.h"
+
+namespace leasefs::client {
+namespace {
+
+using WriteTest = ClientTest;
+
+TEST_F(WriteTest, RandomOverlappingWritesMatchAByteArray) {
+  for (const bool is_only_writer : {false, true}) {
+    metadata.grants_only_writer = is_only_writer;
+    std::string expected = load_contents();
+    const Handle handle = open_file(connect_session({.write_buffer_bytes = kMiB}), true);
+    uint64_t offset = 0;
+    for (int call = 0; call < 400; ++call) {
+      std::deque<std::string> buffers;
+      std::vector<WritePiece> pieces;
+      for (uint64_t count = 1 + metadata.node.generate_random() % 4; count > 0; --count) {
+        if (metadata.node.generate_random() % 3 == 0)
+          offset = metadata.node.generate_random() % kMiB;
+        const size_t max_length = size_t{1} << metadata.node.generate_random() % 18;
+        buffers.push_back(generate_bytes(1 + metadata.node.generate_random() % max_length));
+        pieces.push_back({offset, buffers.back()});
+        expected.resize(std::max(expected.size(), offset + buffers.back().size()));
+        expected.replace(offset, buffers.back().size(), buffers.back());
+        offset += buffers.back().size();
+      }
+      ASSERT_THAT(run_task(handle->write(pieces)), is_ok());
+      if (call % 97 == 0) ASSERT_THAT(run_task(handle->sync()), is_ok());
+    }
+    EXPECT_EQ(handle->get_attributes().size(), expected.size());
+    ASSERT_THAT(run_task(handle->close()), is_ok());
+    EXPECT_TRUE(load_contents() == expected);
+  }
+}
+
+TEST_F(WriteTest, CloseCommitsInOneRequest) {
+  store_bytes(10, "data");
+  const auto commits = metadata.get_requests<pb::LayoutCommit>();
+  ASSERT_EQ(commits.size(), 1);
+  EXPECT_TRUE(commits[0].close());
+  EXPECT_EQ(commits[0].end_offset(), 14);
+  EXPECT_THAT(commits[0].stripes(), testing::ElementsAre(0));
+  EXPECT_EQ(count_data_requests<pb::Confirm>(), 0);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutGet>(), 0);
+}
+
+TEST_F(WriteTest, CloseSendsTheBatchesOfOtherHandlesWithoutCommittingThem) {
+  Session& session = connect_session();
+  const Handle first = open_file(session, true);
+  const Handle second = open_file(session, true);
+  ASSERT_THAT(run_task(write_bytes(first, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(write_bytes(second, 5, "second")), is_ok());
+  ASSERT_THAT(run_task(first->close()), is_ok());
+  EXPECT_EQ(get_server(1).batches.size(), 2);
+  EXPECT_EQ(load_contents(), "first");
+}
+
+TEST_F(WriteTest, SmallWritesShareABatchThatIsSentWithoutACommit) {
+  metadata.grants_only_writer = true;
+  const Handle handle = open_file(connect_session(), true);
+  for (uint64_t offset = 0; offset < 1000; offset += 10) {
+    auto write = start_task(write_bytes(handle, offset, "0123456789"));
+    EXPECT_TRUE(write.is_ready()) << "the only writer's small write suspended";
+  }
+  simulator.run_for(1s);
+  ASSERT_EQ(get_server(1).batches.size(), 1);
+  EXPECT_EQ(get_server(1).batches.begin()->second.extents.size(), 1);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 0);
+}
+
+TEST_F(WriteTest, TinyPartialBatchesUseLessThanABlockOfTheWriteBuffer) {
+  constexpr uint64_t kBufferBytes = 64 * kKiB;
+  Session& session = connect_session({.write_buffer_bytes = kBufferBytes});
+  for (uint64_t index = 0; index < kBufferBytes / kBlockSize / kStripeCount; ++index) {
+    const Handle handle = open_file(session, true);
+    for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) {
+      ASSERT_THAT(run_task(write_bytes(handle, stripe * kStripeUnit + index, "x")), is_ok());
+    }
+  }
+  simulator.run_for(10ms);
+  EXPECT_EQ(count_data_requests<pb::Write>(), 0);
+}
+
+TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
+  const Handle handle = open_file(connect_session({.write_buffer_bytes = kMiB}), true);
+  // The reply to this write lets the client send to the paused server without a reservation.
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  for (const ServerId id : {1, 2}) get_server(id).batches.clear();
+  size_t sent_bytes = 0;
+  network.add_send_observer([&](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node)
+      sent_bytes += get_total_size(event.frame.payload);
+  });
+  get_server(1).node.set_paused(true);
+  const std::string bytes = generate_bytes(8 * kMiB);
+  auto write = start_task(write_bytes(handle, 0, bytes));
+  simulator.run_for(500ms);
+  auto sync = start_task(handle->sync());
+  simulator.run_for(500ms);
+  EXPECT_FALSE(write.is_ready());
+  EXPECT_GT(sent_bytes, 0);
+  EXPECT_LE(sent_bytes, kMiB + kStripeUnit);
+
+  get_server(1).node.set_paused(false);
+  ASSERT_THAT(run_task(std::move(write)), is_ok());
+  ASSERT_THAT(run_task(std::move(sync)), is_ok());
+  std::set<ClusterTime> stamps;
+  for (const auto& [key, batch] : get_server(1).batches) {
+    for (const Extent& extent : batch.extents) stamps.insert(extent.stamp);
+  }
+  EXPECT_EQ(stamps.size(), 1);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutCommit>(), 2);
+  EXPECT_TRUE(load_contents() == bytes);
+}
+
+TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
+  get_server(1).credit_bytes = kMiB;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  size_t sent_count = 0;
+  network.add_send_observer([&](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) ++sent_count;
+  });
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
+  simulator.run_for(500ms);
+  EXPECT_EQ(sent_count, 1);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
+}
+
+TEST_F(WriteTest, ReservationsAtASlowServerAreLimitedByItsCreditAndDelayNoOther) {
+  get_server(1).credit_bytes = kMiB;
+  get_server(1).requires_reservations = true;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  // The observer outlives this function, and the handle's destructor sends frames.
+  const auto sent_methods = std::make_shared<std::multiset<int>>();
+  network.add_send_observer([this, sent_methods](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node) sent_methods->insert(event.frame.method);
+  });
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
+  simulator.run_for(500ms);
+  EXPECT_EQ(sent_methods->count(pb::Reserve::ID), 1);
+  EXPECT_EQ(sent_methods->count(pb::Write::ID), 0);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
+}
+
+TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
+  const Handle handle = open_file(connect_session(), true);
+  get_server(1).node.set_paused(true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(kMiB))), is_ok());
+  auto synced = start_task(handle->sync());
+  simulator.run_for(100ms);
+  replace_server(1, /*notify=*/true);
+  ASSERT_THAT(run_task(std::move(synced)), is_ok());
+  get_server(1).node.set_paused(false);
+  simulator.run_for(100ms);
+  EXPECT_EQ(get_server(1).count_requests<pb::Write>(), 0);
+  std::map<uint64_t, std::vector<bool>> is_release_by_id;
+  for (const auto& request : get_server(1).get_requests<pb::Reserve>()) {
+    is_release_by_id[request.reservation_id()].push_back(request.byte_count() == 0);
+  }
+  ASSERT_FALSE(is_release_by_id.empty());
+  for (const auto& [id, is_release] : is_release_by_id) {
+    EXPECT_EQ(is_release, (std::vector{false, true}));
+  }
+}
+
+TEST_F(WriteTest, WriteReturnsOnlyAfterClusterTimeHasPassedItsStamp) {
+  network.set_options({.delay = {2ms, 3ms}});
+  const std::array handles = {open_file(connect_session(), true),
+                              open_file(connect_session(), true)};
+  std::vector<ClusterTime> start_times;
+  for (int index = 0; index < 20; ++index) {
+    start_times.push_back(metadata.get_cluster_time());
+    ASSERT_THAT(run_task(write_bytes(handles[index % 2], index, std::string(2, 'a' + index))),
+                is_ok());
+  }
+  start_times.push_back(metadata.get_cluster_time());
+  for (const Handle& handle : handles) ASSERT_THAT(run_task(handle->close()), is_ok());
+  for (const auto& [key, batch] : get_server(1).batches) {
+    for (const Extent& extent : batch.extents) {
+      EXPECT_GE(extent.stamp, start_times.at(extent.offset));
+      EXPECT_LT(extent.stamp, start_times.at(extent.offset + 1));
+    }
+  }
+  EXPECT_EQ(load_contents(), "abcdefghijklmnopqrstt");
+}
+
+TEST_F(WriteTest, BusyWriterKeepsItsClockTightWithFewProbes) {
+  network.set_options({.delay = {5ms, 5ms}});
+  const Handle handle = open_file(connect_session(), true);
+  network.set_options({.delay = {25us, 25us}});
+  uint64_t write_count = 0;
+  for (const auto end = simulator.get_time() + 4s; simulator.get_time() < end; ++write_count) {
+    ASSERT_THAT(run_task(write_bytes(handle, write_count, "x")), is_ok());
+  }
+  EXPECT_GT(write_count, 4s / 80us);
+  EXPECT_LE(metadata.count_requests<pb::Probe>(), 30);
+}
+
+TEST_F(WriteTest, RelaxedWriteReturnsAtOnceAndItsCommitWaitsForTheStamp) {
+  network.set_options({.delay = {50ms, 50ms}});
+  const Handle handle = open_file(connect_session(), true, {.relaxed_ordering = true});
+  // Later probes are lost, so the clock interval stays wide while everything else is fast.
+  network.set_options({});
+  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
+  EXPECT_TRUE(start_task(write_bytes(handle, 0, "data")).is_ready());
+  ASSERT_THAT(run_task(handle->flush()), is_ok());
+  EXPECT_GT(metadata.get_cluster_time(), get_server(1).batches.begin()->second.extents[0].stamp);
+}
+
+TEST_F(WriteTest, ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout) {
+  const Handle handle = open_file(connect_session(), true);
+  store_bytes(0, "head");
+  auto first = start_task(handle->append("one"));
+  auto second = start_task(handle->append("two"));
+  EXPECT_EQ(run_task(std::move(first)).value(), 4);
+  EXPECT_EQ(run_task(std::move(second)).value(), 7);
+  ASSERT_THAT(run_task(handle->close()), is_ok());
+  ASSERT_EQ(metadata.count_requests<pb::LayoutGet>(), 1);
+  EXPECT_EQ(metadata.get_requests<pb::LayoutGet>()[0].iomode(), pb::IOMODE_EXCLUSIVE);
+  EXPECT_EQ(load_contents(), "headonetwo");
+}
+
+TEST_F(WriteTest, InvalidCallsFailAndLeaveTheHandleUsable) {
+  Session& session = connect_session();
+  const Handle handle = open_file(session, true);
+  EXPECT_THAT(run_task(write_bytes(open_file(session, false), 0, "x")),
+              has_error_code(ErrorCode::kBadHandle));
+  EXPECT_THAT(run_task(write_bytes(handle, kMaxFileSize, "x")),
+              has_error_code(ErrorCode::kFileTooLarge));
+  EXPECT_THAT(run_task(write_bytes(handle, UINT64_MAX, "xx")),
+              has_error_code(ErrorCode::kFileTooLarge));
+  EXPECT_THAT(run_task(write_bytes(handle, 100, "")), is_ok());
+  EXPECT_THAT(run_task(handle->close()), is_ok());
+  EXPECT_EQ(file.view.size(), 0);
+  EXPECT_THAT(run_task(write_bytes(handle, 0, "x")), has_error_code(ErrorCode::kBadHandle));
+}
+
+}  // namespace
+}  // namespace leasefs::client

@@ -1,0 +1,64 @@
+// The budget of READs whose replies stay unsent.
+#include "data/service/read_budget.h"
+
+#include "unit/data/server_fixture.h"
+
+namespace leasefs::data {
+namespace {
+
+class ReadBudgetTest : public ServerFixture {
+ protected:
+  rpc::ChannelPointer open_channel() {
+    return rpc::Channel::create(hosts_[0].node, hosts_[0].network.connect(get_name(1)), nullptr);
+  }
+  void start_read(const rpc::ChannelPointer& channel) {
+    scope_.spawn(serve_read(channel));
+    simulator_.run_for(10ms);
+  }
+  Task<> serve_read(rpc::ChannelPointer channel) {
+    auto permit = co_await budget_.acquire_permit(channel, ReadBudget::kChannelBytes);
+    if (!permit) co_return;
+    unsent_replies_.push_back({Buffer::copy_from("reply")});
+    budget_.attach_permit(std::move(*permit), unsent_replies_.back());
+  }
+
+  ReadBudget budget_{hosts_[0].node};
+  std::vector<BufferList> unsent_replies_;
+  TaskScope scope_;
+};
+
+TEST_F(ReadBudgetTest, UnsentReplyDelaysOnlyItsChannel) {
+  const auto channel = open_channel();
+  start_read(channel);
+  start_read(channel);
+  simulator_.run_for(2 * ReadBudget::kSendTimeout);
+  EXPECT_TRUE(channel->is_open());
+  ASSERT_EQ(unsent_replies_.size(), 1);
+  EXPECT_EQ(unsent_replies_[0][0].get_view(), "reply");
+  start_read(open_channel());
+  EXPECT_EQ(unsent_replies_.size(), 2);
+  unsent_replies_.clear();
+  simulator_.run_for(1s);
+  EXPECT_EQ(unsent_replies_.size(), 1);
+}
+
+TEST_F(ReadBudgetTest, StalledChannelsAreClosedWhenTheyExhaustTheTotal) {
+  std::vector<rpc::ChannelPointer> channels(ReadBudget::kTotalBytes / ReadBudget::kChannelBytes);
+  for (auto& channel : channels) {
+    channel = open_channel();
+    start_read(channel);
+    start_read(channel);
+  }
+  start_read(open_channel());
+  simulator_.run_for(ReadBudget::kSendTimeout / 2);
+  EXPECT_TRUE(std::ranges::all_of(channels, &rpc::Channel::is_open));
+  simulator_.run_for(ReadBudget::kSendTimeout);
+  EXPECT_TRUE(std::ranges::none_of(channels, &rpc::Channel::is_open));
+  EXPECT_EQ(unsent_replies_.size(), channels.size());
+  unsent_replies_.clear();
+  simulator_.run_for(1s);
+  EXPECT_EQ(unsent_replies_.size(), 1);
+}
+
+}  // namespace
+}  // namespace leasefs::data

@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "etcd/store/transaction.h"
+#include "unit/etcd/etcd_fixture.h"
+
+namespace leasefs::etcd {
+namespace {
+
+using journal::Snapshot;
+using testing::ElementsAre;
+
+std::string generate_bytes(size_t size, uint64_t seed) {
+  std::mt19937 random(seed);
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, random);
+  return bytes;
+}
+
+class StoreTest : public EtcdFixture {
+ protected:
+  Status save_snapshot(const Snapshot& snapshot) {
+    return run_until_answered([&] { return store->save_snapshot(snapshot); });
+  }
+  Result<Snapshot> load_snapshot() {
+    return run_until_answered([&] { return store->load_snapshot(); });
+  }
+  TransactionOutcome run_operation(const api::Operation& operation) {
+    return *run_until_answered(
+        [&] { return run_transaction(*client, {.on_success = {operation}}); });
+  }
+  std::vector<api::KeyValue> list_chunks() {
+    return run_operation(make_get("leasefs/chunk/", "leasefs/chunk0")).pairs[0];
+  }
+};
+
+TEST_F(StoreTest, AppendIsConditionalAndIdempotent) {
+  EXPECT_FALSE(append_entry(2, "gap"));
+  EXPECT_TRUE(append_entry(1, "a"));
+  EXPECT_TRUE(append_entry(2, "b"));
+  EXPECT_TRUE(append_entry(1, "a"));
+  EXPECT_FALSE(append_entry(1, "other"));
+  EXPECT_FALSE(append_entry(4, ""));
+  EXPECT_THAT(*read_entries(1), ElementsAre("a", "b"));
+  EXPECT_THAT(*read_entries(3), ElementsAre());
+}
+
+TEST_F(StoreTest, ReadsSmallAndMaximalEntriesInPages) {
+  std::vector<std::string> entries;
+  for (uint64_t index = 1; index <= 120; ++index) {
+    entries.push_back(generate_bytes(index > 110 ? Store::kMaxEntrySize : index, index));
+    ASSERT_TRUE(append_entry(index, entries.back()));
+  }
+  EXPECT_TRUE(read_entries(1).value() == entries);
+}
+
+TEST_F(StoreTest, WaitingReadReturnsALaterAppend) {
+  std::optional<Future<Result<std::vector<std::string>>>> read;
+  runtime.run_locked([&] { read = store->read_entries(1, 60s); });
+  ASSERT_TRUE(append_entry(1, "a"));
+  EXPECT_THAT(run_once([&] { return std::move(*read); }).value(), ElementsAre("a"));
+}
+
+TEST_F(StoreTest, SnapshotTrimsWhatThePreviousOneIncluded) {
+  EXPECT_EQ(load_snapshot()->index, 0);
+  for (uint64_t index = 1; index <= 5; ++index) ASSERT_TRUE(append_entry(index, "entry"));
+  ASSERT_TRUE(save_snapshot({2, generate_bytes(3 * kMiB, 1)}));
+  EXPECT_EQ(read_entries(1)->size(), 5);
+
+  Snapshot latest{4, generate_bytes(9 * kMiB + 1, 2)};
+  ASSERT_TRUE(save_snapshot(latest));
+  ASSERT_TRUE(save_snapshot({3, "outdated"}));
+  EXPECT_TRUE(load_snapshot()->bytes == latest.bytes);
+  EXPECT_EQ(run_until_answered([&] { return store->describe_snapshot(); })->size,
+            latest.bytes.size());
+  EXPECT_EQ(list_chunks().size(), 19);
+  EXPECT_TRUE(has_error(read_entries(2), ErrorCode::kTrimmed));
+  EXPECT_EQ(read_entries(3)->size(), 3);
+  EXPECT_FALSE(append_entry(2, "entry"));
+}
+
+TEST_F(StoreTest, InterruptedSaveIsInvisibleAndItsChunksAreDeleted) {
+  ASSERT_TRUE(save_snapshot({1, "first"}));
+  {
+    Store crashing_store(*client);
+    runtime.run_locked(
+        [&] { std::ignore = crashing_store.save_snapshot({9, std::string(256 * kMiB, 'x')}); });
+    while (list_chunks().size() < 3) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(load_snapshot()->bytes, "first");
+  ASSERT_TRUE(save_snapshot({2, "second"}));
+  EXPECT_EQ(list_chunks().size(), 1);
+}
+
+TEST_F(StoreTest, DamagedOrMissingChunkIsDetected) {
+  ASSERT_TRUE(save_snapshot({1, generate_bytes(2 * kMiB, 1)}));
+  api::KeyValue chunk = list_chunks()[1];
+  chunk.mutable_value()->front() ^= 1;
+  run_operation(make_put(chunk.key(), chunk.value()));
+  EXPECT_TRUE(has_error(load_snapshot(), ErrorCode::kCorrupt));
+  run_operation(make_erase(chunk.key()));
+  EXPECT_TRUE(has_error(load_snapshot(), ErrorCode::kCorrupt));
+}
+
+TEST_F(StoreTest, DatabaseSizeStaysFlat) {
+  for (uint64_t index = 1; index <= 60; ++index) {
+    ASSERT_TRUE(append_entry(index, generate_bytes(kMiB, index)));
+    ASSERT_TRUE(save_snapshot({index, generate_bytes(kMiB, index)}));
+  }
+  EXPECT_LT(wait_until_voting(0).database_size(), 60 * kMiB);  // Half of what was written.
+}
+
+TEST_F(StoreTest, AppendsContinueWhileAnyOneMemberIsPausedOrDead) {
+  uint64_t index = 0;
+  for (auto& member : members) {
+    member->send_signal(SIGSTOP);
+    EXPECT_TRUE(append_entry(++index, "paused"));
+    member->send_signal(SIGCONT);
+  }
+  members[0].reset();
+  EXPECT_TRUE(append_entry(++index, "dead"));
+  EXPECT_EQ(read_entries(1)->size(), index);
+}
+
+// A pause of all members makes the client send duplicates of the request that is running.
+TEST_F(StoreTest, EraseToleratesDuplicateRequests) {
+  for (const Duration pause_delay : {0us, 300us, 1000us, 3000us}) {
+    ASSERT_TRUE(append_entry(1, "old"));
+    ASSERT_TRUE(save_snapshot({1, "old"}));
+    const std::jthread pause_thread([&] {
+      std::this_thread::sleep_for(pause_delay);
+      for (auto& member : members) member->send_signal(SIGSTOP);
+      std::this_thread::sleep_for(700ms);
+      for (auto& member : members) member->send_signal(SIGCONT);
+    });
+    Status status;
+    do {
+      status = run_once([&] { return store->erase_all(); });
+    } while (has_error(status, ErrorCode::kTimeout) || has_error(status, ErrorCode::kDisconnected));
+    ASSERT_TRUE(status) << status.error().message;
+    EXPECT_THAT(*read_entries(1), ElementsAre());
+    EXPECT_EQ(load_snapshot()->index, 0);
+    EXPECT_THAT(list_chunks(), ElementsAre());
+  }
+}
+
+TEST_F(StoreTest, CertificateFromAnotherKeyIsRefused) {
+  Credentials foreign = *issue_credentials(rpc::generate_server_key());
+  foreign.authority_certificate = credentials.authority_certificate;
+  for (const Credentials& presented : {foreign, Credentials{credentials.authority_certificate}}) {
+    Client outsider(runtime, addresses, presented);
+    EXPECT_FALSE(run_once([&] { return outsider.call<api::GetStatus>({}); }));
+  }
+  rpc::Key operator_key = rpc::derive_key(rpc::generate_server_key(), rpc::Role::kOperator);
+  EXPECT_TRUE(has_error(issue_credentials(operator_key), ErrorCode::kAccessDenied));
+}
+
+}  // namespace
+}  // namespace leasefs::etcd

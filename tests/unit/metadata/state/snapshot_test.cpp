@@ -1,0 +1,177 @@
+#include "metadata/state/snapshot.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include "metadata/state/backup.h"
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Leaves a value in every part of the state.
+constexpr char kRecordText[] = R"pb(
+  format_version: 1
+  wall_time_ns: 77
+  ticket_horizon: 900
+  next_id: 20
+  mutations { set_settings { cluster_id: 5 time_ceiling: 1000 } }
+  mutations { put_server { server_id: 1 name: "ds0" boot_id: 3 incarnation: 2 } }
+  mutations { add_client { client_id: 3 verifier: 9 name: "client" } }
+  mutations { create_inode { attributes { file_id: 4 mode: 0x41ed } } }
+  mutations { add_entry { directory_id: 1 name: "directory" file_id: 4 } }
+  mutations {
+    create_inode {
+      attributes { file_id: 5 mode: 0x81a4 }
+      file {
+        mirror_count: 1
+        placement {
+          epoch: 1
+          stripe_unit: 64
+          replica_counts: 1
+          server_ids: 1
+          states: REPLICA_IN_SYNC
+          changed_epochs: 1
+        }
+      }
+    }
+  }
+  mutations { add_entry { directory_id: 4 name: "file" file_id: 5 } }
+  mutations { add_entry { directory_id: 1 name: "link" file_id: 5 } }
+  mutations { set_extended_attribute { file_id: 5 name: "user.a" value: "" } }
+  mutations {
+    add_layout {
+      layout_id: 6
+      file_id: 5
+      client_id: 3
+      may_write: true
+      is_only_writer: true
+      segments {
+        range { end: 100 }
+        iomode: IOMODE_EXCLUSIVE
+      }
+    }
+  }
+  mutations { commit { layout_id: 6 transaction: 1 end_offset: 50 stripes: 0 batch_counts: 2 } }
+  mutations {
+    return_segment {
+      layout_id: 6
+      segment { range { end: 10 } }
+    }
+  }
+  mutations { add_fence { fence_id: 7 file_id: 5 epoch: 2 expiry: 900 } }
+  mutations {
+    return_segment {
+      layout_id: 6
+      segment { range { offset: 90 end: 100 } }
+    }
+  }
+  mutations {
+    add_outcome { client_id: 3 request_id: 8 completed_below: 8 subject_id: 6 file_id: 5 }
+  }
+  mutations {
+    set_lock {
+      file_id: 5
+      client_id: 3
+      lock {
+        type: LOCK_TYPE_SHARED
+        range { end: 4 }
+      }
+    }
+  }
+)pb";
+
+std::string serialize_record(const std::string& text) {
+  stored::Record record;
+  LEASEFS_CHECK(google::protobuf::TextFormat::ParseFromString(text, &record));
+  return record.SerializeAsString();
+}
+
+TEST(SnapshotTest, RestoresEveryPartOfState) {
+  State original;
+  ASSERT_TRUE(apply_serialized_record(original, serialize_record(kRecordText)));
+  State state;
+  ASSERT_TRUE(restore_snapshot(serialize_snapshot(original), state));
+  EXPECT_EQ(serialize_snapshot(state), serialize_snapshot(original));
+
+  EXPECT_EQ(state.next_id, 20);
+  EXPECT_EQ(state.inodes.at(kRootId).link_count, 3);
+  EXPECT_EQ(state.inodes.at(4).parent_id, kRootId);
+  EXPECT_EQ(state.inodes.at(5).link_count, 2);
+  EXPECT_EQ(state.inodes.at(5).attributes.modify_time_ns(), 77);
+  EXPECT_TRUE(state.inodes.at(5).extended_attributes.contains("user.a"));
+  const File& file = state.files.at(5);
+  EXPECT_EQ(file.size, 50);
+  EXPECT_THAT(file.stripes[0].records,
+              testing::ElementsAre(StripeRecord{pb::RECORD_COMMIT, 2, 6, 1}));
+  EXPECT_EQ(file.only_writer_id, 6);
+  EXPECT_THAT(file.exclusive_segments,
+              testing::ElementsAre(testing::Field(&ExclusiveSegment::layout_id, 6)));
+  EXPECT_EQ(file.fenced.exclusive, (ByteRange{0, 10}));
+  EXPECT_EQ(file.fence_id, 7);
+  EXPECT_EQ(file.released.exclusive, (ByteRange{90, 100}));
+  EXPECT_EQ(file.released_expiry, 900);
+  EXPECT_EQ(state.layouts.at(6).last_transaction, 1);
+  EXPECT_EQ(state.clients.at(3).outcomes.at(8).subject_id, 6);
+  EXPECT_EQ(state.clients.at(3).outcomes.at(8).file_id, 5);
+  EXPECT_EQ(state.clients.at(3).lock_count, 1);
+  EXPECT_EQ(state.fences.size(), 1);
+}
+
+TEST(SnapshotTest, RefusesOtherVersionsAndRecordsThatDoNotFit) {
+  for (const char* text :
+       {"format_version: 2", "format_version: 1 mutations {}",
+        "format_version: 1 mutations { commit { layout_id: 99 } }",
+        "format_version: 1 mutations { commit { layout_id: 6 stripes: 1 batch_counts: 1 } }",
+        "format_version: 1 mutations { remove_client: 3 }",
+        R"(format_version: 1 mutations { remove_entry { directory_id: 1 name: "directory" } })"}) {
+    State state;
+    ASSERT_TRUE(apply_serialized_record(state, serialize_record(kRecordText)));
+    EXPECT_TRUE(
+        has_error(apply_serialized_record(state, serialize_record(text)), ErrorCode::kCorrupt))
+        << text;
+  }
+  State state;
+  const std::string snapshot = serialize_snapshot(state);
+  for (size_t length = 1; length < snapshot.size(); ++length) {
+    EXPECT_TRUE(
+        has_error(restore_snapshot(snapshot.substr(0, length), state), ErrorCode::kCorrupt));
+  }
+}
+
+TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
+  const std::string records[] = {serialize_record(kRecordText)};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  EXPECT_TRUE(state.clients.empty() && state.layouts.empty() && state.locks.empty());
+  EXPECT_EQ(state.settings.cluster_id(), 5);
+  EXPECT_EQ(state.files.at(5).size, 50);
+  EXPECT_EQ(state.files.at(5).lost_transaction_count, 1);
+  constexpr uint64_t kBillion = 1'000'000'000;
+  EXPECT_GT(state.get_server(1).incarnation(), kBillion);
+  EXPECT_GT(state.next_id, state.get_server(1).incarnation());
+  EXPECT_GT(state.files.at(5).placement.epoch, kBillion);
+  EXPECT_GT(Duration(state.settings.time_ceiling()), 24h * 365);
+}
+
+TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
+  const std::string records[] = {serialize_record(kRecordText)};
+  std::array<State, 2> states;
+  pb::RestoreIdentity restore;
+  for (State& state : states) {
+    restore.set_number(restore.number() + 1);
+    ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, restore).value(), state));
+    EXPECT_TRUE(state.files.at(5).is_restored);
+  }
+  EXPECT_EQ(states[1].next_id - states[0].next_id, uint64_t{1} << 40);
+  EXPECT_EQ(states[1].files.at(5).placement.epoch - states[0].files.at(5).placement.epoch,
+            uint64_t{1} << 32);
+  EXPECT_GT(Duration(states[1].settings.time_ceiling() - states[0].settings.time_ceiling()),
+            24h * 365);
+  EXPECT_TRUE(has_error(prepare_restored_state(serialize_snapshot(states[1]), {}, restore),
+                        ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace leasefs::metadata
