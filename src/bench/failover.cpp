@@ -34,12 +34,12 @@ class FailoverProgram {
   [[nodiscard]] std::string get_path(uint64_t file_index) const {
     return admin::join_path(directory_, fmt::format("shared.{}", file_index));
   }
-  [[nodiscard]] WriteLoad create_load(Rank& rank, uint64_t region_index) const {
+  [[nodiscard]] BackgroundWriters create_load(Rank& rank, uint64_t region_index) const {
     return {rank, options_.load, {region_index * kRegionSize, (region_index + 1) * kRegionSize}};
   }
 
   Status run_writer(Rank& rank) const {
-    WriteLoad load = create_load(rank, rank.get_index());
+    BackgroundWriters load = create_load(rank, rank.get_index());
     rank.begin_phase(kOpenPhase);
     for (uint64_t index = 0; index < get_file_count(rank.get_index()); ++index) {
       RETURN_IF_ERROR(load.open_file(get_path(index)));
@@ -57,7 +57,7 @@ class FailoverProgram {
     for (uint64_t index = 0; index < get_file_count(0); ++index) {
       RETURN_IF_ERROR(create_sparse_file(rank.get_client(), get_path(index), 0));
     }
-    WriteLoad probe = create_load(rank, client_count_);
+    BackgroundWriters probe = create_load(rank, client_count_);
     RETURN_IF_ERROR(probe.open_file(get_path(0)));
     ASSIGN_OR_RETURN(const auto initial, rank.get_target().get_admin_client().get_status());
     for (const char* phase : {kOpenPhase, kUntimedPhase, kFailoverPhase}) rank.begin_phase(phase);
@@ -103,7 +103,7 @@ class FailoverProgram {
     }
   }
 
-  static Status close_and_verify(Rank& rank, WriteLoad& load) {
+  static Status close_and_verify(Rank& rank, BackgroundWriters& load) {
     RETURN_IF_ERROR(load.close_files());
     rank.begin_phase(kUntimedPhase);
     RETURN_IF_ERROR(load.verify_records());

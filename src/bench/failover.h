@@ -1,8 +1,8 @@
 // Stops the active metadata server under write load, and measures the takeover.
 #pragma once
 
+#include "bench/background_writers.h"
 #include "bench/job.h"
-#include "bench/write_load.h"
 
 namespace leasefs::bench {
 

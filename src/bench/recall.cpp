@@ -51,7 +51,7 @@ class RecallProgram {
 
   Status run_writer(Rank& rank) {
     const uint64_t offset = rank.get_index() * region_size_;
-    WriteLoad load(rank, options_.load, {offset, offset + region_size_});
+    BackgroundWriters load(rank, options_.load, {offset, offset + region_size_});
     rank.begin_phase(kUntimedPhase);
     std::call_once(replayer_flag_, [&] {
       replayer_ = TicketReplayer::create(rank.get_target().get_admin_client(), path_);

@@ -1,8 +1,8 @@
 // Recalls the layouts of one file from many writing clients, and checks the fence.
 #pragma once
 
+#include "bench/background_writers.h"
 #include "bench/job.h"
-#include "bench/write_load.h"
 
 namespace leasefs::bench {
 

@@ -1,12 +1,12 @@
 #include "cli/metadata_settings.h"
 
+#include "metadata/placement/placement_selection.h"
 #include "rpc/address.h"
 
 namespace leasefs::cli {
 namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 8;
-constexpr uint64_t kMaxMirrorCount = 3;
 constexpr uint64_t kMaxSnapshotEntryCount = 1'000'000;
 
 }  // namespace
@@ -30,7 +30,7 @@ void MetadataSettings::add_to(Settings& settings) {
 
 Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const {
   RETURN_IF_ERROR(rpc::check_addresses("etcd_endpoints", etcd_endpoints));
-  RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, kMaxMirrorCount));
+  RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, metadata::kMaxMirrorCount));
   RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,
                               kMaxSnapshotEntryCount));

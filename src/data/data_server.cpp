@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/service/client_service.h"
-#include "data/service/control_loop.h"
 #include "data/copy/copy_source.h"
 #include "data/disk/directory.h"
 #include "data/replica/maintenance.h"
+#include "data/service/client_service.h"
+#include "data/service/control_loop.h"
 #include "rpc/server.h"
 
 namespace leasefs::data {

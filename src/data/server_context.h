@@ -1,10 +1,10 @@
 // The state that the services and background tasks of one data server share.
 #pragma once
 
-#include "data/service/admission.h"
 #include "data/data_server.h"
 #include "data/metrics.h"
 #include "data/replica/replica_table.h"
+#include "data/service/admission.h"
 #include "data/service/write_load.h"
 
 namespace leasefs::data {

@@ -229,7 +229,7 @@ Status Delegations::recall(const Filter& filter) {
 }
 
 std::optional<uint64_t> Delegations::get_uncommitted_end() {
-  if (get_writer_generation() == 0) return std::nullopt;
+  if (advance_writer_generation() == 0) return std::nullopt;
   uint64_t end = 0;
   for (const auto& reply :
        run_command(select(select_writable), DelegationAction::kGetUncommittedEnd)) {
@@ -238,7 +238,7 @@ std::optional<uint64_t> Delegations::get_uncommitted_end() {
   return end;
 }
 
-uint64_t Delegations::get_writer_generation() {
+uint64_t Delegations::advance_writer_generation() {
   const std::scoped_lock lock(mutex_);
   if (std::ranges::any_of(delegations_, select_writable)) ++generation_;
   return generation_;

@@ -55,7 +55,7 @@ class Delegations {
   std::optional<uint64_t> get_uncommitted_end();
 
   // Starts at 0. Two calls return the same value only if no delegation could write in between.
-  uint64_t get_writer_generation();
+  uint64_t advance_writer_generation();
 
  private:
   std::vector<Delegation> select(const Filter& filter);

@@ -29,7 +29,7 @@ Status refresh_stale_view(const Request& request, Handle& handle) {
   if (handle.is_writable) return {};
   Delegations& delegations = handle.inode->delegations;
   const uint64_t change_count = handle.inode->reported_change_count;
-  const uint64_t generation = delegations.get_writer_generation();
+  const uint64_t generation = delegations.advance_writer_generation();
   if (change_count <= handle.change_count && generation == handle.delegation_generation) return {};
   std::ignore = delegations.sync(select_writable);
   RETURN_IF_ERROR(request.run_task(handle.file->sync()));
@@ -188,7 +188,7 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   Handle& handle = get_handle(info);
   if (mode == FALLOC_FL_KEEP_SIZE) {
     // A delegation announces its writes this way. See delegation_protocol.h.
-    if (handle.inode->delegations.get_writer_generation() > 0) {
+    if (handle.inode->delegations.advance_writer_generation() > 0) {
       // Makes the kernel discard the attributes in flight, whose size may predate the write.
       fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, -1,
                                        0);

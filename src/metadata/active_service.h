@@ -2,15 +2,15 @@
 #pragma once
 
 #include "metadata/layout/abort_flusher.h"
-#include "metadata/namespace/attribute_service.h"
 #include "metadata/layout/commit_service.h"
-#include "metadata/servers/control_service.h"
 #include "metadata/layout/layout_service.h"
 #include "metadata/layout/lock_service.h"
+#include "metadata/layout/sync_read_service.h"
+#include "metadata/namespace/attribute_service.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
+#include "metadata/servers/control_service.h"
 #include "metadata/status_service.h"
-#include "metadata/layout/sync_read_service.h"
 
 namespace leasefs::metadata {
 
@@ -56,25 +56,26 @@ class ActiveService {
   Grace grace_{term_};
   Fences fences_{term_, servers_};
   Recalls recalls_{term_, sessions_};
-  Arbiter arbiter_{term_, recalls_, fences_};
+  ConflictQueue conflict_queue_{term_, recalls_, fences_};
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_};
   ReplicaTracker tracker_{term_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};
-  Census census_{term_, servers_};
-  Repair repair_{term_, servers_, tracker_, census_};
-  Rebalancer rebalancer_{term_, servers_, census_, repair_};
+  PlacementScan placement_scan_{term_, servers_};
+  Repair repair_{term_, servers_, tracker_, placement_scan_};
+  Rebalancer rebalancer_{term_, servers_, placement_scan_, repair_};
 
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_};
-  AttributeService attributes_{term_, sessions_, arbiter_};
+  AttributeService attributes_{term_, sessions_, conflict_queue_};
   LockService locks_{term_, sessions_};
-  LayoutService layouts_{term_, sessions_, servers_, grace_, arbiter_, encoder_, repair_};
+  LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
-  StatusService status_{term_, sessions_, servers_, grace_, leases_, census_, repair_, rebalancer_};
-  OperatorService operations_{term_, servers_, fences_, arbiter_, leases_, repair_};
+  StatusService status_{term_,   sessions_,       servers_, grace_,
+                        leases_, placement_scan_, repair_,  rebalancer_};
+  OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_};
   TaskScope scope_;
 };
 

@@ -17,7 +17,8 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
   pb::Recall::Reply reply;
   std::vector<Task<Status>> recalls;
   for (FileId file_id : file_ids) {
-    recalls.push_back(recall_file(Demand::for_recall(file_id, range, request.client_id()), reply));
+    recalls.push_back(
+        recall_file(AccessRequest::for_recall(file_id, range, request.client_id()), reply));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_all(term_.runtime, std::move(recalls)));
   // An eviction removes the client's layouts before their tickets are fenced.
@@ -45,16 +46,16 @@ Result<absl::btree_set<FileId>> OperatorService::find_recalled_files(
   return file_ids;
 }
 
-Task<Status> OperatorService::recall_file(Demand demand, pb::Recall::Reply& reply) {
+Task<Status> OperatorService::recall_file(AccessRequest access, pb::Recall::Reply& reply) {
   uint64_t fence_id = 0;
   {
-    Arbiter::Claim claim(arbiter_);
-    while (term_.state.files.contains(demand.file_id)) {
-      if (co_await claim.try_acquire(demand)) break;
+    ConflictQueue::Claim claim(conflict_queue_);
+    while (term_.state.files.contains(access.file_id)) {
+      if (co_await claim.try_acquire(access)) break;
     }
     reply.set_recalled_count(reply.recalled_count() + claim.get_recalled_count());
     reply.set_revoked_count(reply.revoked_count() + claim.get_revoked_count());
-    fence_id = fences_.fence_file(demand.file_id);
+    fence_id = fences_.fence_file(access.file_id);
   }
   co_await fences_.wait_until_complete(fence_id);
   co_return {};

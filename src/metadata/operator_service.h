@@ -10,12 +10,12 @@ namespace leasefs::metadata {
 
 class OperatorService {
  public:
-  OperatorService(Term& term, const DataServers& servers, Fences& fences, Arbiter& arbiter,
-                  LeaseService& leases, Repair& repair)
+  OperatorService(Term& term, const DataServers& servers, Fences& fences,
+                  ConflictQueue& conflict_queue, LeaseService& leases, Repair& repair)
       : term_(term),
         servers_(servers),
         fences_(fences),
-        arbiter_(arbiter),
+        conflict_queue_(conflict_queue),
         leases_(leases),
         repair_(repair) {}
 
@@ -35,12 +35,12 @@ class OperatorService {
   [[nodiscard]] Result<absl::btree_set<FileId>> find_recalled_files(
       const pb::Recall::Request& request) const;
   // Adds its counts to `reply`.
-  Task<Status> recall_file(Demand demand, pb::Recall::Reply& reply);
+  Task<Status> recall_file(AccessRequest access, pb::Recall::Reply& reply);
 
   Term& term_;
   const DataServers& servers_;
   Fences& fences_;
-  Arbiter& arbiter_;
+  ConflictQueue& conflict_queue_;
   LeaseService& leases_;
   Repair& repair_;
 };

@@ -26,14 +26,14 @@ Status Sessions::start_request(Caller& caller, const pb::RequestContext& context
   caller.client_id = caller.channel->get_owner_id();
   caller.request_id = context.request_id();
   RETURN_IF_ERROR(check_channel(caller));
-  Session& session = sessions_.at(caller.client_id);
+  ClientSession& session = sessions_.at(caller.client_id);
   const Client& client = term_.state.clients.at(caller.client_id);
   session.completed_below =
       std::max({session.completed_below, context.completed_below(), client.completed_below});
   session.attempts.erase(session.attempts.begin(),
                          session.attempts.lower_bound(session.completed_below));
   if (const RequestOutcome* outcome = find_value(client.outcomes, caller.request_id)) {
-    caller.outcome = outcome->subject_id;
+    caller.outcome = outcome->result_id;
     caller.outcome_file_id = outcome->file_id;
     return {};
   }
@@ -41,7 +41,7 @@ Status Sessions::start_request(Caller& caller, const pb::RequestContext& context
   return caller.request_id == 0 ? Status() : start_attempt(caller, session);
 }
 
-Status Sessions::start_attempt(Caller& caller, Session& session) {
+Status Sessions::start_attempt(Caller& caller, ClientSession& session) {
   if (const std::optional<Error>* attempt = find_value(session.attempts, caller.request_id)) {
     if (*attempt) return tl::unexpected(**attempt);
     return make_error(ErrorCode::kRetryLater, "request {} is still running", caller.request_id);
@@ -60,7 +60,7 @@ Status Sessions::start_attempt(Caller& caller, Session& session) {
 
 void Sessions::finish_request(const Caller& caller, const Error* error) {
   if (caller.request_id == 0 || caller.outcome || !check_channel(caller)) return;
-  Session& session = sessions_.at(caller.client_id);
+  ClientSession& session = sessions_.at(caller.client_id);
   // A delayed duplicate must not succeed after the client has seen the request fail.
   if (error != nullptr && error->code != ErrorCode::kRetryLater) {
     session.attempts[caller.request_id] = *error;
@@ -73,7 +73,7 @@ Status Sessions::check_channel(const Caller& caller) const {
   if (caller.client_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the request needs a preceding CONNECT");
   }
-  const Session* session = find_value(sessions_, caller.client_id);
+  const ClientSession* session = find_value(sessions_, caller.client_id);
   if (session == nullptr) return make_expired_error(caller.client_id);
   if (session->channel != caller.channel || !caller.channel->is_open()) {
     return make_error(ErrorCode::kDisconnected, "client {} has left the channel of the request",
@@ -95,14 +95,14 @@ Status Sessions::check_caller(const Caller& caller) const {
   return {};
 }
 
-void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id,
+void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t result_id,
                              FileId file_id) {
   if (caller.request_id != 0) {
     stored::Outcome& outcome = *record.add_mutations()->mutable_add_outcome();
     outcome.set_client_id(caller.client_id);
     outcome.set_request_id(caller.request_id);
     outcome.set_completed_below(sessions_.at(caller.client_id).completed_below);
-    outcome.set_subject_id(subject_id);
+    outcome.set_result_id(result_id);
     outcome.set_file_id(file_id);
   }
   if (!record.mutations().empty()) term_.write_record(std::move(record));
@@ -117,7 +117,7 @@ Result<const Layout*> Sessions::get_own_layout(const Caller& caller, LayoutId la
 }
 
 rpc::ChannelPointer Sessions::find_channel(ClientId client_id) const {
-  const Session* session = find_value(sessions_, client_id);
+  const ClientSession* session = find_value(sessions_, client_id);
   const bool is_open = session != nullptr && session->channel && session->channel->is_open();
   return is_open ? session->channel : nullptr;
 }

@@ -12,7 +12,7 @@ struct Caller {
   pb::Credentials credentials;
   ClientId client_id = 0;   // 0 for a method that needs no CONNECT.
   uint64_t request_id = 0;  // 0 for a request that may be executed more than once.
-  // Set if an earlier attempt succeeded. The handler then only builds the reply from this subject.
+  // Set if an earlier attempt succeeded. The handler then only builds the reply from this id.
   std::optional<uint64_t> outcome;
   FileId outcome_file_id = 0;
 };
@@ -20,7 +20,7 @@ struct Caller {
 // Fails with kNotPermitted if the peer's key may not act as the user in `context`.
 Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestContext& context);
 
-struct Session {
+struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
   ClusterTime ticket_expiry = 0;
@@ -46,7 +46,7 @@ class Sessions {
   // Checks that the request may still take effect. Required after every suspension.
   [[nodiscard]] Status check_caller(const Caller& caller) const;
   // Writes `record` together with the request's outcome.
-  void write_outcome(const Caller& caller, stored::Record record, uint64_t subject_id = 0,
+  void write_outcome(const Caller& caller, stored::Record record, uint64_t result_id = 0,
                      FileId file_id = 0);
   // Returns the layout if it belongs to the caller; else fails with kBadStateid.
   [[nodiscard]] Result<const Layout*> get_own_layout(const Caller& caller,
@@ -55,15 +55,15 @@ class Sessions {
   // Returns null if the client has no open channel.
   [[nodiscard]] rpc::ChannelPointer find_channel(ClientId client_id) const;
   // One entry for each client of the state.
-  absl::node_hash_map<ClientId, Session>& get_sessions() { return sessions_; }
-  [[nodiscard]] const Session& get_session(ClientId id) const { return sessions_.at(id); }
+  absl::node_hash_map<ClientId, ClientSession>& get_sessions() { return sessions_; }
+  [[nodiscard]] const ClientSession& get_session(ClientId id) const { return sessions_.at(id); }
 
  private:
   [[nodiscard]] Status check_channel(const Caller& caller) const;
-  Status start_attempt(Caller& caller, Session& session);
+  Status start_attempt(Caller& caller, ClientSession& session);
 
   Term& term_;
-  absl::node_hash_map<ClientId, Session> sessions_;
+  absl::node_hash_map<ClientId, ClientSession> sessions_;
 };
 
 }  // namespace leasefs::metadata

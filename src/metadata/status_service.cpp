@@ -13,8 +13,8 @@ Result<pb::GetServers::Reply> StatusService::get_servers(
 
 Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
     const Caller& /*caller*/, const pb::GetStatus::Request& request) {
-  co_await census_.refresh_result();
-  const CensusResult& census = census_.get_last_result();
+  co_await placement_scan_.refresh_result();
+  const PlacementSummary& placement_scan = placement_scan_.get_last_result();
   pb::GetStatus::Reply reply;
   reply.set_active_metadata_server(term_.options.name);
   reply.set_term(term_.number);
@@ -25,12 +25,12 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_client_count(leases_.count_clients());
   reply.set_layout_count(term_.state.layouts.size());
   reply.set_inode_count(term_.state.inodes.size());
-  reply.set_degraded_stripe_count(census.degraded_stripe_count);
-  reply.set_syncing_replica_count(census.syncing_replica_count);
+  reply.set_degraded_stripe_count(placement_scan.degraded_stripe_count);
+  reply.set_syncing_replica_count(placement_scan.syncing_replica_count);
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
-  for (const DataServer& server : servers_.get_servers()) {
-    *reply.add_data_servers() = describe_server(server, census.get_load(server.id));
+  for (const RegisteredServer& server : servers_.get_servers()) {
+    *reply.add_data_servers() = describe_server(server, placement_scan.get_load(server.id));
   }
   // Shorter names first, so that "ds2" precedes "ds10".
   auto& statuses = *reply.mutable_data_servers();
@@ -43,8 +43,8 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   co_return reply;
 }
 
-pb::DataServerStatus StatusService::describe_server(const DataServer& server,
-                                                    CensusResult::ServerLoad load) const {
+pb::DataServerStatus StatusService::describe_server(const RegisteredServer& server,
+                                                    PlacementSummary::ServerLoad load) const {
   const stored::Server& stored = term_.state.get_server(server.id);
   const pb::Heartbeat::Request& report = server.report;
   pb::DataServerStatus status;
@@ -73,7 +73,8 @@ pb::DataServerStatus StatusService::describe_server(const DataServer& server,
   return status;
 }
 
-std::string StatusService::describe_problem(const DataServer& server, bool is_draining) const {
+std::string StatusService::describe_problem(const RegisteredServer& server,
+                                            bool is_draining) const {
   if (is_draining && repair_.is_stuck(server.id)) {
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
@@ -133,8 +134,8 @@ void StatusService::update_gauges() {
   set_gauge(metrics.inodes, term_.state.inodes.size());
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
   set_gauge(metrics.data_servers_down, servers_.count_servers(Health::kDown));
-  set_gauge(metrics.degraded_stripes, census_.get_last_result().degraded_stripe_count);
-  set_gauge(metrics.syncing_replicas, census_.get_last_result().syncing_replica_count);
+  set_gauge(metrics.degraded_stripes, placement_scan_.get_last_result().degraded_stripe_count);
+  set_gauge(metrics.syncing_replicas, placement_scan_.get_last_result().syncing_replica_count);
 }
 
 }  // namespace leasefs::metadata

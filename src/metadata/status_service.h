@@ -10,14 +10,14 @@ namespace leasefs::metadata {
 class StatusService {
  public:
   StatusService(Term& term, const Sessions& sessions, const DataServers& servers,
-                const Grace& grace, const LeaseService& leases, Census& census,
+                const Grace& grace, const LeaseService& leases, PlacementScan& placement_scan,
                 const Repair& repair, const Rebalancer& rebalancer)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         grace_(grace),
         leases_(leases),
-        census_(census),
+        placement_scan_(placement_scan),
         repair_(repair),
         rebalancer_(rebalancer) {}
 
@@ -30,9 +30,10 @@ class StatusService {
   void update_gauges();
 
  private:
-  [[nodiscard]] pb::DataServerStatus describe_server(const DataServer& server,
-                                                     CensusResult::ServerLoad load) const;
-  [[nodiscard]] std::string describe_problem(const DataServer& server, bool is_draining) const;
+  [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server,
+                                                     PlacementSummary::ServerLoad load) const;
+  [[nodiscard]] std::string describe_problem(const RegisteredServer& server,
+                                             bool is_draining) const;
   void list_clients(pb::GetStatus::Reply& reply) const;
 
   Term& term_;
@@ -40,7 +41,7 @@ class StatusService {
   const DataServers& servers_;
   const Grace& grace_;
   const LeaseService& leases_;
-  Census& census_;
+  PlacementScan& placement_scan_;
   const Repair& repair_;
   const Rebalancer& rebalancer_;
 };

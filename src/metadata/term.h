@@ -5,8 +5,8 @@
 
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
-#include "metadata/state/pending_changes.h"
 #include "metadata/placement/server_ring.h"
+#include "metadata/state/pending_changes.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {

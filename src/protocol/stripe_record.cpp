@@ -16,14 +16,15 @@ void append_stripe_records(std::span<const StripeRecord> records, pb::StripeReco
     std::ranges::transform(records, values.AddNAlreadyReserved(count), member);
   };
   append_field(*message.mutable_kinds(), &StripeRecord::kind);
-  append_field(*message.mutable_subjects(), &StripeRecord::subject);
-  append_field(*message.mutable_arguments(), &StripeRecord::argument);
+  append_field(*message.mutable_first_operands(), &StripeRecord::first_operand);
+  append_field(*message.mutable_second_operands(), &StripeRecord::second_operand);
   append_field(*message.mutable_batch_counts(), &StripeRecord::batch_count);
 }
 
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {
   const int record_count = message.kinds_size();
-  if (message.subjects_size() != record_count || message.arguments_size() != record_count ||
+  if (message.first_operands_size() != record_count ||
+      message.second_operands_size() != record_count ||
       message.batch_counts_size() != record_count ||
       !std::ranges::all_of(message.kinds(), pb::RecordKind_IsValid)) {
     return make_error(ErrorCode::kInvalidArgument, "malformed stripe records: record_count={}",
@@ -32,8 +33,8 @@ Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords&
   std::vector<StripeRecord> records;
   records.reserve(record_count);
   for (int index = 0; index < record_count; ++index) {
-    records.push_back({message.kinds(index), message.batch_counts(index), message.subjects(index),
-                       message.arguments(index)});
+    records.push_back({message.kinds(index), message.batch_counts(index),
+                       message.first_operands(index), message.second_operands(index)});
   }
   return records;
 }

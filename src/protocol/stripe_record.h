@@ -9,17 +9,17 @@
 
 namespace leasefs {
 
-// RECORD_COMMIT:   batches 0 to batch_count - 1 of transaction `argument` of layout `subject`
-//                  become visible.
-// RECORD_ABORT:    the uncommitted batches, present and future, of the layouts with ids from
-//                  `subject` to max(subject, argument) inclusive are discarded.
-// RECORD_TRUNCATE: visible bytes at or beyond offset `subject` are discarded, and tickets below
-//                  epoch `argument` are refused from then on.
+// | kind     | first_operand   | second_operand | Effect                                          |
+// | COMMIT   | layout id       | transaction    | Batches 0 to batch_count - 1 become visible.    |
+// | ABORT    | first layout id | last layout id | Present and future uncommitted batches of these |
+// |          |                 | (or 0 for one) | layouts are discarded.                          |
+// | TRUNCATE | new size        | epoch          | Visible bytes from the size on are discarded,   |
+// |          |                 |                | and tickets below the epoch are refused.        |
 struct StripeRecord {
   pb::RecordKind kind = pb::RECORD_COMMIT;
   uint32_t batch_count = 0;
-  uint64_t subject = 0;
-  uint64_t argument = 0;
+  uint64_t first_operand = 0;
+  uint64_t second_operand = 0;
 
   bool operator==(const StripeRecord&) const = default;
 };

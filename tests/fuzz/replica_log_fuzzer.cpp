@@ -78,7 +78,7 @@ Task<Result<std::pair<uint64_t, uint32_t>>> recover_and_read(Storage& storage) {
   CO_ASSIGN_OR_RETURN(RecoveredReplica recovered, co_await recover_replica(storage, kIdentity.key));
   ReplicaStore store(storage, std::move(recovered));
   const ReplicaStore::View view = co_await store.get_view();
-  ReadPlan plan;
+  DiskReadPlan plan;
   plan.add_range(*view.index, {0, kBlockSize});
   const auto data = co_await store.read(std::move(plan));
   LEASEFS_CHECK(data ? get_total_size(data->buffers) == kBlockSize

@@ -36,11 +36,11 @@ bool is_transport_error(const Error& error) {
 }
 
 DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                               Suspicions& suspicions)
+                               SuspectedServers& suspected_servers)
     : runtime_(runtime),
       network_(network),
       server_id_(server_id),
-      suspicions_(suspicions),
+      suspected_servers_(suspected_servers),
       name_(fmt::format("#{}", server_id)),
       server_credit_(kInitialCredit),
       credit_(runtime, kInitialCredit) {}
@@ -198,10 +198,10 @@ Task<> DataServerLink::monitor_write_channel() {
 }
 
 Task<> DataServerLink::investigate_silence(LocalTime silent_since) {
-  const bool is_outlier = ++suspicions_.silent_link_count <= kMaxOutlierCount;
+  const bool is_outlier = ++suspected_servers_.silent_link_count <= kMaxOutlierCount;
   const absl::Cleanup on_exit = [this] {
-    --suspicions_.silent_link_count;
-    suspicions_.server_ids.erase(server_id_);
+    --suspected_servers_.silent_link_count;
+    suspected_servers_.server_ids.erase(server_id_);
   };
   const auto is_silent = [&] {
     return has_pending_writes() && get_silence_start() == silent_since;
@@ -224,18 +224,18 @@ Task<> DataServerLink::investigate_silence(LocalTime silent_since) {
     if (is_alive) {
       alive_time = now;
       ping_time = now + kSilenceBeforePing;
-      suspicions_.server_ids.erase(server_id_);
+      suspected_servers_.server_ids.erase(server_id_);
     } else if (now - alive_time >= kSilenceBeforeFailure &&
-               suspicions_.server_ids.contains(server_id_)) {
+               suspected_servers_.server_ids.contains(server_id_)) {
       spdlog::warn("data server {} at {} answers neither WRITE nor PING", name_, address_);
       first_failure_time_ = silent_since;
       last_failure_time_ = now;
       co_return close_channels();
     } else if (now < ping_time + kMaxTimerLateness) {
-      suspicions_.server_ids.insert(server_id_);
-      if (suspicions_.silent_link_count > kMaxOutlierCount) continue;
-      suspicions_.reported_file_ids.clear();
-      suspicions_.raised.notify_all();
+      suspected_servers_.server_ids.insert(server_id_);
+      if (suspected_servers_.silent_link_count > kMaxOutlierCount) continue;
+      suspected_servers_.reported_file_ids.clear();
+      suspected_servers_.raised.notify_all();
     }
   }
 }

@@ -11,7 +11,7 @@
 namespace leasefs::client {
 
 // The state of failure detection that the links of one pool share.
-struct Suspicions {
+struct SuspectedServers {
   Condition raised;               // Notified after a missed PING, unless many links are silent.
   std::set<ServerId> server_ids;  // Silent servers that have missed their last PING.
   std::set<FileId> reported_file_ids;  // Since then. One report per file and pool is enough.
@@ -23,7 +23,7 @@ struct Suspicions {
 class DataServerLink {
  public:
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                 Suspicions& suspicions);
+                 SuspectedServers& suspected_servers);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -77,7 +77,7 @@ class DataServerLink {
   Runtime& runtime_;
   rpc::Network& network_;
   ServerId server_id_;
-  Suspicions& suspicions_;
+  SuspectedServers& suspected_servers_;
   std::string name_;
   std::string address_;
   bool is_up_ = false;

@@ -22,7 +22,8 @@ std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::N
 }
 
 DataServerLink& DataServerPool::get_link(ServerId server_id) {
-  return links_.try_emplace(server_id, runtime_, network_, server_id, suspicions_).first->second;
+  return links_.try_emplace(server_id, runtime_, network_, server_id, suspected_servers_)
+      .first->second;
 }
 
 Task<> DataServerPool::connect_to_servers() {

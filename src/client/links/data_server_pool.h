@@ -19,16 +19,16 @@ class DataServerPool {
         network_(network),
         send_window_(runtime),
         read_permits_(runtime, kMaxRunningTransferCount),
-        shipment_permits_(runtime, kMaxRunningTransferCount),
-        suspicions_{Condition(runtime)} {}
+        replication_permits_(runtime, kMaxRunningTransferCount),
+        suspected_servers_{Condition(runtime)} {}
 
   // The reference stays valid as long as the pool.
   DataServerLink& get_link(ServerId server_id);
   Task<> connect_to_servers();
   SendWindow& get_send_window() { return send_window_; }
   Semaphore& get_read_permits() { return read_permits_; }
-  Semaphore& get_shipment_permits() { return shipment_permits_; }
-  Suspicions& get_suspicions() { return suspicions_; }
+  Semaphore& get_replication_permits() { return replication_permits_; }
+  SuspectedServers& get_suspected_servers() { return suspected_servers_; }
   IsolationProbe& get_isolation_probe() { return isolation_probe_; }
 
   [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
@@ -52,8 +52,8 @@ class DataServerPool {
   rpc::Network& network_;
   SendWindow send_window_;
   Semaphore read_permits_;
-  Semaphore shipment_permits_;
-  Suspicions suspicions_;
+  Semaphore replication_permits_;
+  SuspectedServers suspected_servers_;
   std::map<ServerId, DataServerLink> links_;
   IsolationProbe isolation_probe_{runtime_, links_};
   uint64_t server_map_version_ = 0;

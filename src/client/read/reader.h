@@ -1,8 +1,8 @@
 // Reads committed bytes from the data servers, in parallel over stripes.
 #pragma once
 
-#include "client/session/layout.h"
 #include "client/read/read_plan.h"
+#include "client/session/layout.h"
 
 namespace leasefs::client {
 

@@ -30,7 +30,7 @@ struct Candidate {
 using Candidates = absl::InlinedVector<Candidate, 4>;
 
 // The concurrent attempts of one READ under one placement.
-struct Race {
+struct HedgedRead {
   Layout& layout;
   StripeRead& read;
   std::set<ServerId>& corrupt_servers;
@@ -41,25 +41,25 @@ struct Race {
 };
 
 // A rank may start all its READs before the first reply, so large ones are presumed scattered.
-bool is_presumed_scattered(const Race& race) {
-  return race.layout.get_view().is_scattered().value_or(race.read.byte_count >=
-                                                        kMinScatteredReadSize);
+bool is_presumed_scattered(const HedgedRead& hedged_read) {
+  return hedged_read.layout.get_view().is_scattered().value_or(hedged_read.read.byte_count >=
+                                                               kMinScatteredReadSize);
 }
 
-Candidates rank_replicas(const Race& race) {
-  const auto placement = race.layout.get_placement();
-  const auto& replicas = placement->stripes[race.read.request.stripe()].replicas;
+Candidates rank_replicas(const HedgedRead& hedged_read) {
+  const auto placement = hedged_read.layout.get_placement();
+  const auto& replicas = placement->stripes[hedged_read.read.request.stripe()].replicas;
   // Among equals, all clients prefer the same replica for a stripe unit, which caches it once.
   // Scattered units share disk blocks, so then they prefer the same replica for the whole stripe.
-  const bool is_scattered = is_presumed_scattered(race);
-  const uint64_t row =
-      is_scattered ? 0
-                   : race.read.range.offset / placement->stripe_unit / placement->stripes.size();
+  const bool is_scattered = is_presumed_scattered(hedged_read);
+  const uint64_t row = is_scattered ? 0
+                                    : hedged_read.read.range.offset / placement->stripe_unit /
+                                          placement->stripes.size();
   Candidates candidates;
   for (size_t index = 0; index < replicas.size(); ++index) {
     const ReplicaPlacement& replica = replicas[(row + index) % replicas.size()];
-    if (race.corrupt_servers.contains(replica.server_id)) continue;
-    const DataServerLink& link = race.layout.get_pool().get_link(replica.server_id);
+    if (hedged_read.corrupt_servers.contains(replica.server_id)) continue;
+    const DataServerLink& link = hedged_read.layout.get_pool().get_link(replica.server_id);
     const size_t load_step = is_scattered && index == 0 ? kScatteredLoadStep : kLoadStep;
     candidates.push_back({replica.state,
                           link.is_failing() || !link.is_up() || link.has_missed_probe(),
@@ -75,14 +75,14 @@ bool is_first_replica(const Layout& layout, uint32_t stripe, ServerId server_id)
 }
 
 // Repeats the READ on one replica until it succeeds or cannot succeed.
-Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
-  Layout& layout = race.layout;
-  pb::Read::Request& request = race.read.request;
+Task<Result<ReplicaReply>> ask_replica(HedgedRead& hedged_read, ServerId server_id) {
+  Layout& layout = hedged_read.layout;
+  pb::Read::Request& request = hedged_read.read.request;
   Backoff backoff = layout.create_backoff();
   while (true) {
-    if (!layout.permits(race.read.range, pb::IOMODE_READ)) {
+    if (!layout.permits(hedged_read.read.range, pb::IOMODE_READ)) {
       CO_RETURN_IF_ERROR(
-          co_await layout.acquire_segment(race.read.range, kWholeFile, pb::IOMODE_READ));
+          co_await layout.acquire_segment(hedged_read.read.range, kWholeFile, pb::IOMODE_READ));
     }
     std::string ticket = layout.get_ticket();
     request.set_ticket(ticket);
@@ -90,53 +90,53 @@ Task<Result<ReplicaReply>> ask_replica(Race& race, ServerId server_id) {
     const LocalTime start_time = layout.get_runtime().get_time();
     auto response = co_await layout.get_pool().get_link(server_id).read(request);
     if (response) {
-      if (response->reply.is_scattered() || race.read.byte_count >= kMinScatteredReadSize) {
+      if (response->reply.is_scattered() || hedged_read.read.byte_count >= kMinScatteredReadSize) {
         layout.get_view().record_large_read(response->reply.is_scattered());
       }
-      layout.get_pool().record_read_latency(race.read.byte_count,
+      layout.get_pool().record_read_latency(hedged_read.read.byte_count,
                                             layout.get_runtime().get_time() - start_time);
       co_return ReplicaReply{server_id, std::move(*response)};
     }
-    ++race.failure_count;
-    race.changed.notify_all();
+    ++hedged_read.failure_count;
+    hedged_read.changed.notify_all();
     if (response.error().code == ErrorCode::kCorrupt) co_return tl::unexpected(response.error());
     // The replicas may have moved, and this client may have missed the callback.
-    if (race.failure_count % 8 == 0) layout.request_refresh();
+    if (hedged_read.failure_count % 8 == 0) layout.request_refresh();
     CO_RETURN_IF_ERROR(co_await layout.prepare_retry(server_id, std::move(response.error()),
                                                      std::move(ticket), backoff));
   }
 }
 
-Task<> run_attempt(Race& race, ServerId server_id) {
-  auto reply = co_await ask_replica(race, server_id);
+Task<> run_attempt(HedgedRead& hedged_read, ServerId server_id) {
+  auto reply = co_await ask_replica(hedged_read, server_id);
   while (has_error(reply, ErrorCode::kCorrupt)) {
-    race.corrupt_servers.insert(server_id);
-    co_await sleep_for(race.layout.get_runtime(), kRepairDelay);
-    reply = co_await ask_replica(race, server_id);
+    hedged_read.corrupt_servers.insert(server_id);
+    co_await sleep_for(hedged_read.layout.get_runtime(), kRepairDelay);
+    reply = co_await ask_replica(hedged_read, server_id);
   }
-  if (!race.outcome) race.outcome = std::move(reply);
-  race.changed.notify_all();
+  if (!hedged_read.outcome) hedged_read.outcome = std::move(reply);
+  hedged_read.changed.notify_all();
 }
 
-bool are_all_corrupt(const Race& race, const Candidates& candidates) {
+bool are_all_corrupt(const HedgedRead& hedged_read, const Candidates& candidates) {
   return std::ranges::all_of(candidates, [&](const Candidate& candidate) {
-    return race.corrupt_servers.contains(candidate.server_id);
+    return hedged_read.corrupt_servers.contains(candidate.server_id);
   });
 }
 
 // Returns at once when an attempt succeeds or fails.
-Task<> wait_before_hedge(Race& race, ServerId server_id) {
-  DataServerPool& pool = race.layout.get_pool();
+Task<> wait_before_hedge(HedgedRead& hedged_read, ServerId server_id) {
+  DataServerPool& pool = hedged_read.layout.get_pool();
   Duration waited{};
   while (true) {
-    const bool is_scattered = is_presumed_scattered(race);
+    const bool is_scattered = is_presumed_scattered(hedged_read);
     const Duration interval =
         is_scattered ? kProbeInterval
-                     : std::min(pool.get_hedge_delay(race.read.byte_count), kLateHedgeDelay);
-    if (co_await race.changed.wait(interval) || race.outcome) break;
+                     : std::min(pool.get_hedge_delay(hedged_read.read.byte_count), kLateHedgeDelay);
+    if (co_await hedged_read.changed.wait(interval) || hedged_read.outcome) break;
     waited += interval;
     // Under overload the delay grows meanwhile, and hedging every READ would double the load.
-    if (waited < pool.get_hedge_delay(race.read.byte_count)) continue;
+    if (waited < pool.get_hedge_delay(hedged_read.read.byte_count)) continue;
     if (waited >= kLateHedgeDelay) break;
     if (is_scattered) {
       // A READ that waits for a prefetch takes far longer than the mean of cached ones.
@@ -154,8 +154,8 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
                                               CorruptionHistory& corruption) {
   while (layout.get_status()) {
     const uint64_t epoch = layout.get_epoch();
-    Race race{layout, read, corruption.server_ids, Condition(layout.get_runtime())};
-    const Candidates candidates = rank_replicas(race);
+    HedgedRead hedged_read{layout, read, corruption.server_ids, Condition(layout.get_runtime())};
+    const Candidates candidates = rank_replicas(hedged_read);
     if (candidates.empty()) {
       if (++corruption.pass_count == kMaxCorruptPassCount) {
         co_return make_error(ErrorCode::kCorrupt,
@@ -166,19 +166,19 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
       continue;
     }
     for (const Candidate& candidate : candidates) {
-      const size_t failure_count = race.failure_count;
-      race.attempts.spawn(run_attempt(race, candidate.server_id));
-      if (!race.outcome && race.failure_count == failure_count &&
+      const size_t failure_count = hedged_read.failure_count;
+      hedged_read.attempts.spawn(run_attempt(hedged_read, candidate.server_id));
+      if (!hedged_read.outcome && hedged_read.failure_count == failure_count &&
           &candidate != &candidates.back()) {
-        co_await wait_before_hedge(race, candidate.server_id);
+        co_await wait_before_hedge(hedged_read, candidate.server_id);
       }
-      if (race.outcome) break;
+      if (hedged_read.outcome) break;
     }
-    while (!race.outcome && !are_all_corrupt(race, candidates) && layout.get_status() &&
-           layout.get_epoch() == epoch) {
-      co_await race.changed.wait(kPlacementPollInterval);
+    while (!hedged_read.outcome && !are_all_corrupt(hedged_read, candidates) &&
+           layout.get_status() && layout.get_epoch() == epoch) {
+      co_await hedged_read.changed.wait(kPlacementPollInterval);
     }
-    if (race.outcome) co_return std::move(*race.outcome);
+    if (hedged_read.outcome) co_return std::move(*hedged_read.outcome);
   }
   co_return tl::unexpected(layout.get_status().error());
 }

@@ -1,8 +1,8 @@
 // Obtains the reply to one READ from whichever replica gives it first.
 #pragma once
 
-#include "client/session/layout.h"
 #include "client/read/read_plan.h"
+#include "client/session/layout.h"
 
 namespace leasefs::client {
 

@@ -2,7 +2,7 @@
 
 namespace leasefs::client {
 
-void LockTable::apply_lock(FileId file_id, const pb::FileLock& lock) {
+void HeldLocks::apply_lock(FileId file_id, const pb::FileLock& lock) {
   if (lock.is_closing()) return;
   const Key key{file_id, lock.owner(), lock.is_flock()};
   const ByteRange range = lock.is_flock() ? kWholeFile : decode_range(lock.range());
@@ -15,11 +15,11 @@ void LockTable::apply_lock(FileId file_id, const pb::FileLock& lock) {
   if (ranges.get_segments().empty()) locked_ranges_.erase(key);
 }
 
-bool LockTable::has_locks(FileId file_id, const pb::FileLock& lock) const {
+bool HeldLocks::has_locks(FileId file_id, const pb::FileLock& lock) const {
   return locked_ranges_.contains({file_id, lock.owner(), lock.is_flock()});
 }
 
-std::set<FileId> LockTable::clear_locks() {
+std::set<FileId> HeldLocks::clear_locks() {
   std::set<FileId> file_ids;
   for (const auto& [key, ranges] : locked_ranges_) file_ids.insert(std::get<0>(key));
   locked_ranges_.clear();

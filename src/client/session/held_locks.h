@@ -10,7 +10,7 @@
 
 namespace leasefs::client {
 
-class LockTable {
+class HeldLocks {
  public:
   // Records that `lock` was set or released.
   void apply_lock(FileId file_id, const pb::FileLock& lock);

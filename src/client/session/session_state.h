@@ -19,7 +19,7 @@ class SessionState {
 
   Runtime& get_runtime() { return runtime_; }
   DataServerPool& get_pool() { return *pool_; }
-  LockTable& get_locks() { return locks_; }
+  HeldLocks& get_locks() { return locks_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
   [[nodiscard]] Duration get_lease_duration() const { return lease_duration_; }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
@@ -63,7 +63,7 @@ class SessionState {
   std::shared_ptr<DataServerPool> pool_;
   SessionOptions options_;
   MemoryBudgets budgets_;
-  LockTable locks_;
+  HeldLocks locks_;
   uint64_t close_count_ = 0;  // See FileView.
   std::map<FileId, std::weak_ptr<SharedFile>> files_;
   std::map<LayoutId, Handle*> handles_;  // Those that are not retired.

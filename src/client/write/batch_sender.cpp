@@ -11,7 +11,7 @@ struct BatchSender::Delivery {
   TaskScope scope;
 };
 
-struct BatchSender::Shipment {
+struct BatchSender::BatchReplication {
   PendingBatch& batch;
   uint64_t group = 0;
   pb::Write::Request request;
@@ -20,12 +20,12 @@ struct BatchSender::Shipment {
 
 namespace {
 
-void add_acknowledgement(Receipt& receipt, uint64_t incarnation, uint64_t epoch) {
-  if (receipt.batch_count == 0 || receipt.incarnation != incarnation) {
-    receipt = {incarnation, epoch, 0};
+void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, uint64_t epoch) {
+  if (acknowledged.batch_count == 0 || acknowledged.incarnation != incarnation) {
+    acknowledged = {incarnation, epoch, 0};
   }
-  receipt.epoch = std::min(receipt.epoch, epoch);
-  ++receipt.batch_count;
+  acknowledged.epoch = std::min(acknowledged.epoch, epoch);
+  ++acknowledged.batch_count;
 }
 
 // The small batches of one stripe leave together, whichever handles they belong to, so that they
@@ -57,7 +57,7 @@ void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transac
   ++transaction->unacknowledged_count;
   if (!std::exchange(is_reporting_, true)) scope_.spawn(report_suspected_servers());
   scope_.spawn(
-      ship_batch(transaction, stripe, writes.sealed_count++, std::move(writes.partial_batch)));
+      replicate_batch(transaction, stripe, writes.sealed_count++, std::move(writes.partial_batch)));
 }
 
 Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
@@ -71,48 +71,50 @@ void BatchSender::handle_layout_change() {
 }
 
 Task<> BatchSender::report_suspected_servers() {
-  Suspicions& suspicions = layout_.get_pool().get_suspicions();
+  SuspectedServers& suspected_servers = layout_.get_pool().get_suspected_servers();
   while (layout_.get_status()) {
-    co_await suspicions.raised.wait();
-    if (batches_.empty() || !suspicions.reported_file_ids.insert(layout_.get_file_id()).second) {
+    co_await suspected_servers.raised.wait();
+    if (batches_.empty() ||
+        !suspected_servers.reported_file_ids.insert(layout_.get_file_id()).second) {
       continue;
     }
-    for (const ServerId server_id : suspicions.server_ids) {
+    for (const ServerId server_id : suspected_servers.server_ids) {
       layout_.report_failed_server(server_id, ServerFault::kSuspected);
     }
   }
 }
 
-Task<> BatchSender::ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
-                               uint32_t sequence, std::shared_ptr<PendingBatch> batch) {
+Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
+                                    uint32_t sequence, std::shared_ptr<PendingBatch> batch) {
   const auto position = batches_.insert(batches_.end(), batch.get());
   const absl::Cleanup on_exit = [&] { batches_.erase(position); };
   while (batch->running_copy_count > 0) co_await batch->changed.wait();
   const uint64_t group = select_send_group(layout_.get_file_id(), stripe, *batch);
-  const auto permit = co_await layout_.get_pool().get_shipment_permits().acquire(1, group);
+  const auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
-  Shipment shipment{.batch = *batch, .group = group};
-  shipment.request.set_stripe(stripe);
-  *shipment.request.mutable_batch() = co_await batch->builder.encode_descriptor(
+  BatchReplication replication{.batch = *batch, .group = group};
+  replication.request.set_stripe(stripe);
+  *replication.request.mutable_batch() = co_await batch->builder.encode_descriptor(
       layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
-  while (layout_.get_status() && !update_deliveries(shipment) && layout_.get_status()) {
+  while (layout_.get_status() && !update_deliveries(replication) && layout_.get_status()) {
     co_await batch->changed.wait();
   }
   if (!layout_.get_status()) co_return;
 
   StripeWrites& writes = transaction->stripes.at(stripe);
-  for (const Delivery& delivery : shipment.deliveries) {
-    add_acknowledgement(writes.receipts[delivery.server_id], *delivery.incarnation, delivery.epoch);
+  for (const Delivery& delivery : replication.deliveries) {
+    add_acknowledgement(writes.acknowledgements[delivery.server_id], *delivery.incarnation,
+                        delivery.epoch);
   }
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
 }
 
 // Makes the deliveries match the current placement. Returns true if all are acknowledged.
-bool BatchSender::update_deliveries(Shipment& shipment) {
+bool BatchSender::update_deliveries(BatchReplication& replication) {
   const std::shared_ptr<const Placement> placement = layout_.get_placement();
-  const StripePlacement& stripe = placement->stripes[shipment.request.stripe()];
-  shipment.deliveries.remove_if([&](const Delivery& delivery) {
+  const StripePlacement& stripe = placement->stripes[replication.request.stripe()];
+  replication.deliveries.remove_if([&](const Delivery& delivery) {
     const auto replica =
         std::ranges::find(stripe.replicas, delivery.server_id, &ReplicaPlacement::server_id);
     return replica == stripe.replicas.end() || !replica->is_writable() ||
@@ -120,29 +122,29 @@ bool BatchSender::update_deliveries(Shipment& shipment) {
   });
   for (const ReplicaPlacement& replica : stripe.replicas) {
     if (!replica.is_writable() ||
-        std::ranges::count(shipment.deliveries, replica.server_id, &Delivery::server_id) > 0) {
+        std::ranges::count(replication.deliveries, replica.server_id, &Delivery::server_id) > 0) {
       continue;
     }
-    Delivery& delivery = shipment.deliveries.emplace_back();
+    Delivery& delivery = replication.deliveries.emplace_back();
     delivery.server_id = replica.server_id;
-    delivery.scope.spawn(deliver_batch(shipment, delivery));
+    delivery.scope.spawn(deliver_batch(replication, delivery));
   }
-  if (shipment.deliveries.empty()) {
+  if (replication.deliveries.empty()) {
     layout_.end({ErrorCode::kIo,
-                 fmt::format("stripe {} has no writable replica", shipment.request.stripe())});
+                 fmt::format("stripe {} has no writable replica", replication.request.stripe())});
   }
-  return std::ranges::all_of(shipment.deliveries, [](const Delivery& delivery) {
+  return std::ranges::all_of(replication.deliveries, [](const Delivery& delivery) {
     return delivery.incarnation.has_value();
   });
 }
 
-Task<> BatchSender::deliver_batch(Shipment& shipment, Delivery& delivery) {
+Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& delivery) {
   Backoff backoff = layout_.create_backoff();
   while (true) {
-    auto reply = co_await transmit_batch(shipment, delivery);
+    auto reply = co_await transmit_batch(replication, delivery);
     if (reply) {
       delivery.incarnation = reply->incarnation();
-      shipment.batch.changed.notify_all();
+      replication.batch.changed.notify_all();
       co_return;
     }
     Status status = co_await prepare_write_retry(
@@ -151,13 +153,14 @@ Task<> BatchSender::deliver_batch(Shipment& shipment, Delivery& delivery) {
   }
 }
 
-Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, Delivery& delivery) {
+Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& replication,
+                                                           Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
   SendWindow& window = layout_.get_pool().get_send_window();
-  const uint64_t byte_count = std::max(shipment.batch.builder.get_size(), kMinBatchCost);
+  const uint64_t byte_count = std::max(replication.batch.builder.get_size(), kMinBatchCost);
   // A server that does not answer leaves half of the window to the others.
   const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
-  auto permit = co_await window.acquire_permit(byte_count, shipment.group);
+  auto permit = co_await window.acquire_permit(byte_count, replication.group);
   const Duration permit_timeout = window.get_permit_timeout();
   const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
     window.record_timeout(byte_count, permit_timeout);
@@ -165,11 +168,11 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(Shipment& shipment, D
   });
   const LocalTime start_time = layout_.get_runtime().get_time();
   CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
-  shipment.request.set_reservation_id(reservation_id);
+  replication.request.set_reservation_id(reservation_id);
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
-  shipment.request.set_ticket(delivery.ticket);
-  auto reply = co_await link.write(shipment.request, shipment.batch.builder.get_payload());
+  replication.request.set_ticket(delivery.ticket);
+  auto reply = co_await link.write(replication.request, replication.batch.builder.get_payload());
   if (reply) {
     window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time,
                                   reply->storage_time_us() * 1us);

@@ -21,15 +21,15 @@ class BatchSender {
   void handle_layout_change();
 
  private:
-  struct Shipment;
+  struct BatchReplication;
   struct Delivery;
 
   Task<> report_suspected_servers();
-  Task<> ship_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe, uint32_t sequence,
-                    std::shared_ptr<PendingBatch> batch);
-  bool update_deliveries(Shipment& shipment);
-  Task<> deliver_batch(Shipment& shipment, Delivery& delivery);
-  Task<Result<pb::Write::Reply>> transmit_batch(Shipment& shipment, Delivery& delivery);
+  Task<> replicate_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
+                         uint32_t sequence, std::shared_ptr<PendingBatch> batch);
+  bool update_deliveries(BatchReplication& replication);
+  Task<> deliver_batch(BatchReplication& replication, Delivery& delivery);
+  Task<Result<pb::Write::Reply>> transmit_batch(BatchReplication& replication, Delivery& delivery);
 
   Layout& layout_;
   std::list<PendingBatch*> batches_;

@@ -12,35 +12,36 @@ struct ReplicaKey {
   ServerId server_id;
 };
 
-void discard_receipts(Transaction& transaction, ServerId server_id) {
-  for (auto& [stripe, writes] : transaction.stripes) writes.receipts.erase(server_id);
+void discard_acknowledgements(Transaction& transaction, ServerId server_id) {
+  for (auto& [stripe, writes] : transaction.stripes) writes.acknowledgements.erase(server_id);
 }
 
-// The evidence that a LAYOUTCOMMIT lists, and the replicas for which it is missing.
-struct Evidence {
+// The proof that a LAYOUTCOMMIT lists, and the replicas for which it is missing.
+struct DurabilityProof {
   absl::btree_map<ServerId, uint64_t> incarnations;
   std::vector<ReplicaKey> unconfirmed;
 };
 
-Evidence collect_evidence(const Placement& placement, Transaction& transaction) {
-  Evidence evidence;
+DurabilityProof collect_proof(const Placement& placement, Transaction& transaction) {
+  DurabilityProof proof;
   for (auto& [stripe, writes] : transaction.stripes) {
     for (const ReplicaPlacement& replica : placement.stripes[stripe].replicas) {
       if (!replica.is_writable()) continue;
-      const Receipt receipt = writes.receipts[replica.server_id];
-      if (receipt.batch_count != writes.sealed_count ||
-          receipt.epoch < placement.stripes[stripe].changed_epoch) {
-        evidence.unconfirmed.push_back({stripe, replica.server_id});
+      const Acknowledgements acknowledged = writes.acknowledgements[replica.server_id];
+      if (acknowledged.batch_count != writes.sealed_count ||
+          acknowledged.epoch < placement.stripes[stripe].changed_epoch) {
+        proof.unconfirmed.push_back({stripe, replica.server_id});
         continue;
       }
-      const auto entry = evidence.incarnations.try_emplace(replica.server_id, receipt.incarnation);
-      if (entry.first->second != receipt.incarnation) {
-        discard_receipts(transaction, replica.server_id);
-        return collect_evidence(placement, transaction);
+      const auto entry =
+          proof.incarnations.try_emplace(replica.server_id, acknowledged.incarnation);
+      if (entry.first->second != acknowledged.incarnation) {
+        discard_acknowledgements(transaction, replica.server_id);
+        return collect_proof(placement, transaction);
       }
     }
   }
-  return evidence;
+  return proof;
 }
 
 // One set of concurrent CONFIRM calls.
@@ -62,7 +63,8 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKe
     const uint64_t epoch = layout.get_epoch();
     auto reply = co_await layout.get_pool().get_link(replica.server_id).confirm(request);
     if (reply) {
-      writes.receipts[replica.server_id] = {reply->incarnation(), epoch, writes.sealed_count};
+      writes.acknowledgements[replica.server_id] = {reply->incarnation(), epoch,
+                                                    writes.sealed_count};
       co_return Status();
     }
     if (reply.error().code == ErrorCode::kDataLost) co_return tl::unexpected(reply.error());
@@ -93,8 +95,8 @@ Task<Status> confirm_replicas(Layout& layout, Transaction& transaction,
   co_return layout.get_epoch() == epoch&& layout.get_status() ? round.status : layout.get_status();
 }
 
-pb::LayoutCommit::Request build_request(const Transaction& transaction, const Evidence& evidence,
-                                        uint64_t epoch, bool close) {
+pb::LayoutCommit::Request build_request(const Transaction& transaction,
+                                        const DurabilityProof& proof, uint64_t epoch, bool close) {
   pb::LayoutCommit::Request request;
   request.set_transaction(transaction.number);
   request.set_end_offset(transaction.written_range.end);
@@ -104,7 +106,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction, const Ev
     request.add_stripes(stripe);
     request.add_batch_counts(writes.sealed_count);
   }
-  for (const auto& [server_id, incarnation] : evidence.incarnations) {
+  for (const auto& [server_id, incarnation] : proof.incarnations) {
     request.add_server_ids(server_id);
     request.add_incarnations(incarnation);
   }
@@ -116,21 +118,21 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction, const Ev
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close) {
   Backoff backoff = layout.create_backoff();
   while (!backoff.has_timed_out()) {
-    Evidence evidence = collect_evidence(*layout.get_placement(), transaction);
-    if (!evidence.unconfirmed.empty()) {
+    DurabilityProof proof = collect_proof(*layout.get_placement(), transaction);
+    if (!proof.unconfirmed.empty()) {
       CO_RETURN_IF_ERROR(
-          co_await confirm_replicas(layout, transaction, std::move(evidence.unconfirmed)));
+          co_await confirm_replicas(layout, transaction, std::move(proof.unconfirmed)));
       continue;
     }
     const uint64_t epoch = layout.get_epoch();
     CO_ASSIGN_OR_RETURN(const auto reply, co_await layout.call<pb::LayoutCommit>(
-                                              build_request(transaction, evidence, epoch, close)));
+                                              build_request(transaction, proof, epoch, close)));
     if (reply.is_applied()) {
       if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
       co_return Status();
     }
     for (const ServerId server_id : reply.stale_server_ids()) {
-      discard_receipts(transaction, server_id);
+      discard_acknowledgements(transaction, server_id);
     }
     const Duration delay = backoff.get_next_delay();
     if (layout.get_epoch() == epoch) co_await sleep_for(layout.get_runtime(), delay);

@@ -7,8 +7,8 @@
 namespace leasefs::client {
 
 // Commits `transaction`, whose batches have all been acknowledged, and with `close` also closes the
-// layout. Has each replica confirm the batches where its receipt is not valid for the current
-// placement. After an error other than a revocation, the outcome may be unknown.
+// layout. Has each replica confirm the batches where its acknowledgements are not valid for the
+// current placement. After an error other than a revocation, the outcome may be unknown.
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close);
 
 }  // namespace leasefs::client

@@ -1,4 +1,4 @@
-// The writes of one layout between two commits, and the evidence that they are durable.
+// The writes of one layout between two commits, and the proof that they are durable.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -22,7 +22,7 @@ struct PendingBatch {
 
 // `batch_count` batches of a stripe are durable on one server, all acknowledged under one
 // incarnation and with tickets of at least `epoch`.
-struct Receipt {
+struct Acknowledgements {
   uint64_t incarnation = 0;
   uint64_t epoch = 0;
   uint32_t batch_count = 0;
@@ -31,7 +31,7 @@ struct Receipt {
 struct StripeWrites {
   std::shared_ptr<PendingBatch> partial_batch;
   uint32_t sealed_count = 0;
-  absl::btree_map<ServerId, Receipt> receipts;
+  absl::btree_map<ServerId, Acknowledgements> acknowledgements;
 };
 
 struct Transaction {

@@ -1,7 +1,7 @@
 #include "data/copy/copy_session.h"
 
-#include "data/log/snapshot.h"
 #include "data/copy/transfers.h"
+#include "data/log/snapshot.h"
 
 namespace leasefs::data {
 namespace {

@@ -108,13 +108,13 @@ Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {
   return &found->second;
 }
 
-Status CopySource::admit_transfer(const ReadPlan& plan, bool is_background) {
+Status CopySource::admit_transfer(const DiskReadPlan& plan, bool is_background) {
   if (!is_background || server_.write_load.try_admit_copy_read(plan.get_size())) return {};
   return make_error(ErrorCode::kRetryLater, "{} is at its limit for background copies",
                     server_.options.name);
 }
 
-Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, ReadPlan plan) {
+Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, DiskReadPlan plan) {
   if (plan.get_size() > kMaxTransferSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "transfer of {} bytes exceeds the limit of {}", plan.get_size(),
@@ -144,7 +144,7 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     rpc::Call<pb::FetchBatches> call) {
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
   pb::FetchBatches::Reply reply;
-  ReadPlan plan;
+  DiskReadPlan plan;
   for (const uint64_t index : call.request.indexes()) {
     if (index >= session->batches.size() || plan.get_size() > kMaxTransferSize) {
       co_return make_error(ErrorCode::kInvalidArgument,
@@ -181,7 +181,7 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   pb::FetchExtents::Reply reply;
   if (missing.empty()) {
     const StorePointer store = session->store;
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_extents(present);
     CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
     Result<ChecksummedData> data = co_await read_transfer(store, std::move(plan));

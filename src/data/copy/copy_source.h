@@ -33,8 +33,8 @@ class CopySource {
   // Postpones the session's expiry. The pointer is valid until the next suspension.
   Result<Session*> use_session(uint64_t session_id);
   // Each target limits its own rate, but a draining server is the source for many of them.
-  Status admit_transfer(const ReadPlan& plan, bool is_background);
-  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, ReadPlan plan);
+  Status admit_transfer(const DiskReadPlan& plan, bool is_background);
+  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, DiskReadPlan plan);
 
   ServerContext& server_;
   std::map<uint64_t, Session> sessions_;

@@ -4,8 +4,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/disk.h"
-#include "data/log/log_recycler.h"
 #include "data/disk/write_throttle.h"
+#include "data/log/log_recycler.h"
 
 namespace leasefs::data {
 

@@ -6,8 +6,8 @@
 #include <span>
 
 #include "common/buffer.h"
-#include "data/replica/replica_key.h"
 #include "data/log/storage.pb.h"
+#include "data/replica/replica_key.h"
 
 namespace leasefs::data {
 

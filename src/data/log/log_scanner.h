@@ -1,8 +1,8 @@
 // Finds the intact groups of a log and tells a torn tail from corruption.
 #pragma once
 
-#include "data/log/log_format.h"
 #include "data/disk/storage.h"
+#include "data/log/log_format.h"
 
 namespace leasefs::data {
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <functional>
 
-#include "data/log/log_format.h"
 #include "data/disk/storage.h"
+#include "data/log/log_format.h"
 
 namespace leasefs::data {
 

@@ -9,7 +9,7 @@
 namespace leasefs::data {
 namespace {
 
-using Part = ReadPlan::Part;
+using Part = DiskReadPlan::Part;
 
 // Reading across a gap of this size costs less than another disk operation.
 constexpr uint64_t kMaxCoalescedGap = 8 * kKiB;
@@ -43,7 +43,7 @@ struct DiskRead {
 // The state of one plan. Parallel work shares its ownership.
 class PlanExecution {
  public:
-  explicit PlanExecution(ReadPlan plan) : size_(plan.get_size()), parts_(plan.take_parts()) {
+  explicit PlanExecution(DiskReadPlan plan) : size_(plan.get_size()), parts_(plan.take_parts()) {
     std::ranges::sort(parts_, {}, [](const Part& part) { return part.get_position(); });
     uint64_t stored_size = 0;
     for (const Part& part : parts_) stored_size += part.length;
@@ -202,18 +202,19 @@ Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>
 
 }  // namespace
 
-void ReadPlan::add_part(const PayloadPointer& payload, uint32_t payload_offset, uint32_t length) {
+void DiskReadPlan::add_part(const PayloadPointer& payload, uint32_t payload_offset,
+                            uint32_t length) {
   parts_.push_back({payload, payload_offset, length, size_});
   size_ += length;
 }
 
-void ReadPlan::add_extents(const StoredExtents& extents) {
+void DiskReadPlan::add_extents(const StoredExtents& extents) {
   for (const StoredExtent& extent : extents) {
     add_part(extent.payload, extent.payload_offset, extent.length);
   }
 }
 
-void ReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
+void DiskReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
   for (StoredExtent& extent : index.find_extents(range)) {
     parts_.push_back({std::move(extent.payload), extent.payload_offset, extent.length,
                       size_ + (extent.offset - range.offset)});
@@ -222,7 +223,7 @@ void ReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
 }
 
 Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    ReadPlan plan) {
+                                    DiskReadPlan plan) {
   const auto execution = std::make_shared<PlanExecution>(std::move(plan));
   do {
     std::vector<DiskRead>& reads = execution->plan_reads();

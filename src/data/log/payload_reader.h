@@ -3,13 +3,13 @@
 
 #include <absl/types/span.h>
 
-#include "data/index/extent_index.h"
 #include "data/disk/storage.h"
+#include "data/index/extent_index.h"
 
 namespace leasefs::data {
 
 // Describes a byte sequence as parts of stored payloads and holes.
-class ReadPlan {
+class DiskReadPlan {
  public:
   struct Part {
     PayloadPointer payload;
@@ -49,7 +49,7 @@ struct ReadOutcome {
 
 // `file` may be null if `plan` has only holes.
 Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    ReadPlan plan);
+                                    DiskReadPlan plan);
 
 // Fails with kCorrupt unless `checksums` are the chunk checksums of `payload`.
 Task<Status> verify_payload(Storage& storage, Buffer payload, absl::Span<const uint32_t> checksums);

@@ -19,10 +19,10 @@ constexpr Duration kResetDelay = 5s;
 
 }  // namespace
 
-LogRegions find_scattered_regions(const ReadPlan& plan) {
+LogRegions find_scattered_regions(const DiskReadPlan& plan) {
   if (plan.get_size() < kMinScatteredReadSize) return {};
   LogRegions regions;
-  for (const ReadPlan::Part& part : plan.get_parts()) {
+  for (const DiskReadPlan::Part& part : plan.get_parts()) {
     regions.insert(part.get_position() / kRegionSize);
     regions.insert((part.get_position() + part.length - 1) / kRegionSize);
   }

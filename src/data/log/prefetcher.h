@@ -15,7 +15,7 @@ namespace leasefs::data {
 using LogRegions = absl::btree_set<uint64_t>;
 
 // Returns the regions that `plan` reads, if it is large and uses little of each; otherwise none.
-LogRegions find_scattered_regions(const ReadPlan& plan);
+LogRegions find_scattered_regions(const DiskReadPlan& plan);
 
 class Prefetcher {
  public:

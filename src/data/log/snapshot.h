@@ -3,8 +3,8 @@
 #pragma once
 
 #include "common/buffer.h"
-#include "data/replica/replica_state.h"
 #include "data/log/storage.pb.h"
+#include "data/replica/replica_state.h"
 
 namespace leasefs::data {
 

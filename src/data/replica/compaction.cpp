@@ -53,14 +53,14 @@ class Compaction {
   }
 
  private:
-  Task<Result<ChecksummedData>> read_source(ReadPlan plan) {
+  Task<Result<ChecksummedData>> read_source(DiskReadPlan plan) {
     co_await server_.write_load.pace_maintenance(plan.get_size());
     CO_RETURN_IF_ERROR(source_.check_unchanged(change_count_));
     co_return co_await source_.read(std::move(plan));
   }
 
   Task<Status> copy_extents(StoredExtents extents) {
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_extents(extents);
     CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await read_source(std::move(plan)));
     CO_ASSIGN_OR_RETURN(extents,
@@ -70,7 +70,7 @@ class Compaction {
   }
 
   Task<Status> copy_batch(BatchPointer batch) {
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_payload(batch->payload);
     CO_ASSIGN_OR_RETURN(const ChecksummedData data, co_await read_source(std::move(plan)));
     co_return co_await target_.append_batch(batch->encode(), batch->extents, data.buffers.front());

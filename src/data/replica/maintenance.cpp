@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/replica/compaction.h"
 #include "data/copy/transfers.h"
+#include "data/replica/compaction.h"
 
 namespace leasefs::data {
 namespace {
@@ -65,7 +65,7 @@ Task<Status> Maintenance::maintain_replica(ReplicaPointer replica) {
   running_.erase(key);
   if (!status) {
     spdlog::debug("maintenance of {} is postponed: {}", key.get_log_name(), status.error().message);
-    replica->postpone_maintenance();
+    replica->schedule_maintenance();
   }
   co_return Status();
 }

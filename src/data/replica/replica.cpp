@@ -52,7 +52,7 @@ Task<Status> Replica::open_store() {
     recovered->log = LogFile::make_empty(storage.get_runtime(), key_);
   }
   has_load_failed_ = !recovered;
-  postpone_maintenance();
+  schedule_maintenance();
   if (!recovered) {
     const auto error = make_error(ErrorCode::kIo, "cannot load log {}: {}", key_.get_log_name(),
                                   recovered.error().message);
@@ -103,7 +103,7 @@ Task<Status> Replica::replace_log(ReplicaStore& store, uint64_t change_count, st
   co_return status ? open_status : status;
 }
 
-void Replica::postpone_maintenance() {
+void Replica::schedule_maintenance() {
   last_change_time_ = get_time();
   context_.unmaintained.insert(key_);
 }
@@ -187,7 +187,7 @@ void Replica::refresh() {
     apply_queued_records();
     LogWriter& log = store_->get_log();
     if (version_ != store_->get_version() || stored_bytes_ != log.get_size()) {
-      postpone_maintenance();
+      schedule_maintenance();
       last_use_time_ = last_change_time_;
     }
     if (version_ != store_->get_version()) version_changed_.notify_all();

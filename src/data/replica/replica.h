@@ -56,7 +56,7 @@ class Replica {
   // Renames `name` over the log, provided that `store` is open and unchanged at `change_count`.
   Task<Status> replace_log(ReplicaStore& store, uint64_t change_count, std::string name);
   // Asks for maintenance as if the replica had just changed.
-  void postpone_maintenance();
+  void schedule_maintenance();
   // Deletes the log and forgets the assignment. The replica is then as if it were new.
   Task<> remove();
 

@@ -97,10 +97,10 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
   if (record.kind == pb::RECORD_COMMIT) {
     if (!commit_batches(record, changes)) return false;
   } else if (record.kind == pb::RECORD_ABORT) {
-    abort_layouts(record.subject, std::max(record.subject, record.argument));
+    abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
   } else {
-    changes.emplace_back(Truncation{record.subject});
-    summary_.min_epoch = std::max(summary_.min_epoch, record.argument);
+    changes.emplace_back(Truncation{record.first_operand});
+    summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
   }
   ++summary_.version;
   return true;
@@ -108,7 +108,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
 
 bool ReplicaState::commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes) {
   const size_t initial_count = changes.size();
-  BatchId id{.layout_id = record.subject, .transaction = record.argument};
+  BatchId id{.layout_id = record.first_operand, .transaction = record.second_operand};
   for (auto next = batches_.lower_bound(id); id.sequence < record.batch_count;
        ++next, ++id.sequence) {
     if (next == batches_.end() || next->first != id) {

@@ -208,7 +208,7 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
   co_return image;
 }
 
-Task<Result<ChecksummedData>> ReplicaStore::read(ReadPlan plan) {
+Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan) {
   ReadOutcome outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(plan));
   if (outcome.corrupt_chunks.empty()) co_return std::move(outcome.data);
   const std::string message =
@@ -316,7 +316,7 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
   }
   // One byte of each part is enough to have its chunk verified.
   for (StoredExtent& part : needed) part.length = 1;
-  ReadPlan plan;
+  DiskReadPlan plan;
   plan.add_extents(needed);
   const auto outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(plan));
   for (const uint64_t chunk : suspects) corrupt_chunks_.erase(chunk);

@@ -39,7 +39,7 @@ class ReplicaStore {
   Task<View> get_view();
   Task<ReplicaImage> capture_image();
   // Fails with kCorrupt, and remembers the chunks for repair, if the stored bytes are damaged.
-  Task<Result<ChecksummedData>> read(ReadPlan plan);
+  Task<Result<ChecksummedData>> read(DiskReadPlan plan);
 
   // Durably jumps to `summary` and `index`, unless the store is already at a later version.
   Task<Status> install_image(RecordSummary summary, std::shared_ptr<const ExtentIndex> index);

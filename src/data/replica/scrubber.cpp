@@ -11,7 +11,7 @@ constexpr Duration kRepairTimeout = 10s;
 constexpr Duration kRepairPollInterval = 20ms;
 
 // Always succeeds: the store remembers corrupt chunks.
-Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, ReadPlan plan,
+Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, DiskReadPlan plan,
                          pb::ScrubProgress& progress, uint64_t& corrupt_count) {
   const uint64_t byte_count = plan.get_size();
   co_await server.write_load.pace_scrub(byte_count);
@@ -27,13 +27,13 @@ Task<uint64_t> verify_payloads(ServerContext& server, ReplicaStore& store,
   uint64_t corrupt_count = 0;
   Pipeline pipeline(server.runtime, kPipelineDepth);
   for (ExtentCursor cursor(*image.index); cursor.has_extents();) {
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_extents(cursor.take_extents(kTransferSize));
     co_await pipeline.start_task(
         verify_plan(server, store, std::move(plan), progress, corrupt_count));
   }
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_payload(batch->payload);
     co_await pipeline.start_task(
         verify_plan(server, store, std::move(plan), progress, corrupt_count));

@@ -100,8 +100,8 @@ Status check_record_fences(const pb::Ticket& ticket, const ReplicaStore& store) 
   return {};
 }
 
-ReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& request) {
-  ReadPlan plan;
+DiskReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& request) {
+  DiskReadPlan plan;
   for (int i = 0; i < request.offsets_size(); ++i) {
     plan.add_range(index, {request.offsets(i), request.offsets(i) + request.lengths(i)});
   }
@@ -244,7 +244,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                       co_await read_budget_.acquire_permit(call.channel, byte_count));
   ReplicaStore::View view = co_await store->get_view();
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
-  ReadPlan plan = plan_read(*view.index, request);
+  DiskReadPlan plan = plan_read(*view.index, request);
   view.index = nullptr;
   LogRegions regions = find_scattered_regions(plan);
   const bool is_scattered = !regions.empty();

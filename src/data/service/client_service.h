@@ -1,8 +1,8 @@
 // The methods of data.proto, and the operator methods that inspect stored replicas.
 #pragma once
 
-#include "data/service/read_budget.h"
 #include "data/server_context.h"
+#include "data/service/read_budget.h"
 #include "data/service/write_reservations.h"
 #include "protocol/admin.pb.h"
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "data/copy/copier.h"
-#include "data/server_context.h"
 #include "data/log/storage.pb.h"
+#include "data/server_context.h"
 
 namespace leasefs::data {
 

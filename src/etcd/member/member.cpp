@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "etcd/member/start_order.h"
-#include "etcd/store/transaction.h"
 #include "etcd/member/wal.h"
+#include "etcd/store/transaction.h"
 #include "system/files.h"
 #include "system/process.h"
 

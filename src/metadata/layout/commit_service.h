@@ -1,8 +1,8 @@
 // LAYOUTCOMMIT: the commit point of every write.
 #pragma once
 
-#include "metadata/servers/data_servers.h"
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/servers/data_servers.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {

@@ -25,19 +25,19 @@ auto find_exclusive_segment(const File& file, uint64_t offset) {
   return file.exclusive_segments.lower_bound({.end = offset + 1});
 }
 
-// Returns the layouts that might hold more in the demand's range than it tolerates, in ascending
+// Returns the layouts that might hold more in the requested range than it tolerates, in ascending
 // order.
-std::vector<LayoutId> find_rival_ids(const File& file, const Demand& demand) {
-  if (demand.tolerated_iomode == pb::IOMODE_EXCLUSIVE) return {};
-  if (demand.tolerated_iomode == pb::IOMODE_NONE) {
+std::vector<LayoutId> find_rival_ids(const File& file, const AccessRequest& access) {
+  if (access.tolerated_iomode == pb::IOMODE_EXCLUSIVE) return {};
+  if (access.tolerated_iomode == pb::IOMODE_NONE) {
     return {file.layout_ids.begin(), file.layout_ids.end()};
   }
   std::vector<LayoutId> layout_ids;
-  if (demand.tolerated_iomode == pb::IOMODE_READ) {
+  if (access.tolerated_iomode == pb::IOMODE_READ) {
     layout_ids.assign(file.shared_writer_ids.begin(), file.shared_writer_ids.end());
   }
-  for (auto segment = find_exclusive_segment(file, demand.range.offset);
-       segment != file.exclusive_segments.end() && segment->offset < demand.range.end; ++segment) {
+  for (auto segment = find_exclusive_segment(file, access.range.offset);
+       segment != file.exclusive_segments.end() && segment->offset < access.range.end; ++segment) {
     layout_ids.push_back(segment->layout_id);
   }
   std::ranges::sort(layout_ids);
@@ -47,21 +47,21 @@ std::vector<LayoutId> find_rival_ids(const File& file, const Demand& demand) {
 
 // Calls `visit(range)` for the segments of other layouts that limit the widening of a grant: every
 // shared one that conflicts, and the nearest exclusive one on each side.
-void visit_obstacles(const State& state, const File& file, const Demand& demand,
+void visit_obstacles(const State& state, const File& file, const AccessRequest& access,
                      absl::FunctionRef<void(ByteRange)> visit) {
-  if (demand.tolerated_iomode == pb::IOMODE_EXCLUSIVE) return;
+  if (access.tolerated_iomode == pb::IOMODE_EXCLUSIVE) return;
   const auto visit_nearest = [&](auto first, auto last) {
     const auto segment = std::find_if(first, last, [&](const ExclusiveSegment& candidate) {
-      return candidate.layout_id != demand.exempt_layout_id;
+      return candidate.layout_id != access.exempt_layout_id;
     });
     if (segment != last) visit({segment->offset, segment->end});
   };
-  const auto position = find_exclusive_segment(file, demand.range.offset);
+  const auto position = find_exclusive_segment(file, access.range.offset);
   visit_nearest(position, file.exclusive_segments.end());
   visit_nearest(std::reverse_iterator(position), file.exclusive_segments.rend());
-  if (demand.tolerated_iomode == pb::IOMODE_WRITE) return;
+  if (access.tolerated_iomode == pb::IOMODE_WRITE) return;
   for (LayoutId layout_id : file.shared_writer_ids) {
-    if (layout_id == demand.exempt_layout_id) continue;
+    if (layout_id == access.exempt_layout_id) continue;
     for (const auto& [range, iomode] : state.layouts.at(layout_id).segments.get_segments()) {
       if (iomode == pb::IOMODE_WRITE) visit(range);
     }
@@ -70,7 +70,8 @@ void visit_obstacles(const State& state, const File& file, const Demand& demand,
 
 }  // namespace
 
-Demand Demand::for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, LayoutId layout_id) {
+AccessRequest AccessRequest::for_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
+                                       LayoutId layout_id) {
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
   if (iomode == pb::IOMODE_WRITE) tolerated_iomode = pb::IOMODE_WRITE;
   if (iomode == pb::IOMODE_EXCLUSIVE) tolerated_iomode = pb::IOMODE_READ;
@@ -83,12 +84,12 @@ Demand Demand::for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, Lay
           .exempt_layout_id = layout_id};
 }
 
-Demand Demand::for_resize(const File& file, uint64_t size, LayoutId layout_id) {
+AccessRequest AccessRequest::for_resize(const File& file, uint64_t size, LayoutId layout_id) {
   if (size > file.size) {
     // An appender and an only writer rely on the size that came with their grant.
-    Demand demand = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
-    demand.needs_fence = false;
-    return demand;
+    AccessRequest access = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
+    access.needs_fence = false;
+    return access;
   }
   return {.file_id = file.id,
           .range = {size, kMaxFileSize},
@@ -97,7 +98,7 @@ Demand Demand::for_resize(const File& file, uint64_t size, LayoutId layout_id) {
           .exempt_layout_id = layout_id};
 }
 
-Demand Demand::for_recall(FileId file_id, ByteRange range, ClientId client_id) {
+AccessRequest AccessRequest::for_recall(FileId file_id, ByteRange range, ClientId client_id) {
   return {.file_id = file_id,
           .range = range,
           .iomode = pb::IOMODE_EXCLUSIVE,
@@ -105,98 +106,100 @@ Demand Demand::for_recall(FileId file_id, ByteRange range, ClientId client_id) {
           .only_client_id = client_id};
 }
 
-Task<bool> Arbiter::Claim::try_acquire(Demand demand) {
-  enter_queue(demand);
+Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
+  enter_queue(access);
   if (const std::optional<uint64_t> predecessor = find_predecessor()) {
-    co_await arbiter_.claim_left_.wait(*predecessor);
+    co_await conflict_queue_.claim_left_.wait(*predecessor);
     co_return false;
   }
   is_past_predecessors_ = true;
-  const uint64_t mass_recall_sequence = arbiter_.queues_.at(demand.file_id).mass_recall_sequence;
-  if (demand.is_exclusive_grant() && mass_recall_sequence != 0 &&
+  const uint64_t mass_recall_sequence =
+      conflict_queue_.queues_.at(access.file_id).mass_recall_sequence;
+  if (access.is_exclusive_grant() && mass_recall_sequence != 0 &&
       mass_recall_sequence != sequence_) {
-    co_await arbiter_.claim_left_.wait(mass_recall_sequence);
+    co_await conflict_queue_.claim_left_.wait(mass_recall_sequence);
     co_return false;
   }
-  const File& file = arbiter_.term_.state.files.at(demand.file_id);
+  const File& file = conflict_queue_.term_.state.files.at(access.file_id);
   if (const auto recalls = start_recalls(file); !recalls.empty()) {
-    co_await arbiter_.recalls_.wait_until_finished(recalls);
+    co_await conflict_queue_.recalls_.wait_until_finished(recalls);
     recalled_count_ += recalls.size();
     for (const auto& recall : recalls) revoked_count_ += recall->has_revoked ? 1 : 0;
-    if (arbiter_.queues_.at(demand.file_id).all.size() > kResumptionGroupSize) {
+    if (conflict_queue_.queues_.at(access.file_id).all.size() > kResumptionGroupSize) {
       // In groups, so that the first grants are journaled and sent while the others are made.
-      const auto permit = co_await arbiter_.resumption_permits_.acquire();
-      co_await sleep_for(arbiter_.term_.runtime, 0s);
+      const auto permit = co_await conflict_queue_.resumption_permits_.acquire();
+      co_await sleep_for(conflict_queue_.term_.runtime, 0s);
     }
     co_return false;
   }
-  if (!demand.needs_fence) co_return true;
-  if (arbiter_.get_unfenced_range(file, demand.iomode).overlaps(demand.range)) {
-    arbiter_.fences_.fence_file(file.id);
+  if (!access.needs_fence) co_return true;
+  if (conflict_queue_.get_unfenced_range(file, access.iomode).overlaps(access.range)) {
+    conflict_queue_.fences_.fence_file(file.id);
   }
-  if (arbiter_.get_fencing_range(file, demand.iomode).overlaps(demand.range)) {
-    co_await arbiter_.fences_.wait_until_complete(file.fence_id);
+  if (conflict_queue_.get_fencing_range(file, access.iomode).overlaps(access.range)) {
+    co_await conflict_queue_.fences_.wait_until_complete(file.fence_id);
     co_return false;
   }
   co_return true;
 }
 
-void Arbiter::Claim::enter_queue(const Demand& demand) {
-  if (demand_ == demand) return;
+void ConflictQueue::Claim::enter_queue(const AccessRequest& access) {
+  if (access_ == access) return;
   leave_queue();
-  demand_ = demand;
+  access_ = access;
   is_past_predecessors_ = false;
-  Queue& queue = arbiter_.queues_[demand.file_id];
-  queue.all.emplace(sequence_, demand);
-  if (demand.is_restrictive()) queue.restrictive.emplace(sequence_, demand);
+  Queue& queue = conflict_queue_.queues_[access.file_id];
+  queue.all.emplace(sequence_, access);
+  if (access.is_restrictive()) queue.restrictive.emplace(sequence_, access);
 }
 
-void Arbiter::Claim::leave_queue() {
-  if (!demand_) return;
-  Queue& queue = arbiter_.queues_.at(demand_->file_id);
+void ConflictQueue::Claim::leave_queue() {
+  if (!access_) return;
+  Queue& queue = conflict_queue_.queues_.at(access_->file_id);
   queue.all.erase(sequence_);
   queue.restrictive.erase(sequence_);
   if (queue.mass_recall_sequence == sequence_) queue.mass_recall_sequence = 0;
-  if (queue.all.empty()) arbiter_.queues_.erase(demand_->file_id);
-  demand_.reset();
-  arbiter_.claim_left_.notify_key(sequence_);
+  if (queue.all.empty()) conflict_queue_.queues_.erase(access_->file_id);
+  access_.reset();
+  conflict_queue_.claim_left_.notify_key(sequence_);
 }
 
 // Waiting for the nearest conflicting claim wakes one waiter per hand-over rather than all.
-std::optional<uint64_t> Arbiter::Claim::find_predecessor() const {
+std::optional<uint64_t> ConflictQueue::Claim::find_predecessor() const {
   if (is_past_predecessors_) return std::nullopt;
-  const Demands& rivals = arbiter_.queues_.at(demand_->file_id).get_rivals(*demand_);
+  const AccessRequests& rivals =
+      conflict_queue_.queues_.at(access_->file_id).get_competing_requests(*access_);
   for (auto rival = std::reverse_iterator(rivals.lower_bound(sequence_)); rival != rivals.rend();
        ++rival) {
-    const Demand& other = rival->second;
-    if (other.range.overlaps(demand_->range) && other.is_incompatible_with(*demand_)) {
+    const AccessRequest& other = rival->second;
+    if (other.range.overlaps(access_->range) && other.is_incompatible_with(*access_)) {
       return rival->first;
     }
   }
   return std::nullopt;
 }
 
-std::vector<Recalls::RecallPointer> Arbiter::Claim::start_recalls(const File& file) {
-  const State& state = arbiter_.term_.state;
-  const Demand& demand = *demand_;
+std::vector<Recalls::RecallPointer> ConflictQueue::Claim::start_recalls(const File& file) {
+  const State& state = conflict_queue_.term_.state;
+  const AccessRequest& access = *access_;
   LayoutId only_writer_id = 0;
-  if (demand.recalls_only_writer && file.only_writer_id != demand.exempt_layout_id) {
+  if (access.recalls_only_writer && file.only_writer_id != access.exempt_layout_id) {
     only_writer_id = file.only_writer_id;
   }
-  const auto conflicting_iomode = static_cast<pb::Iomode>(demand.tolerated_iomode + 1);
+  const auto conflicting_iomode = static_cast<pb::Iomode>(access.tolerated_iomode + 1);
   std::vector<const Layout*> rivals;
-  for (LayoutId layout_id : find_rival_ids(file, demand)) {
+  for (LayoutId layout_id : find_rival_ids(file, access)) {
     const Layout& layout = state.layouts.at(layout_id);
-    if (layout_id == demand.exempt_layout_id) continue;
-    if (demand.only_client_id != 0 && demand.only_client_id != layout.client_id) continue;
-    if (layout.segments.overlaps(demand.range, conflicting_iomode)) rivals.push_back(&layout);
+    if (layout_id == access.exempt_layout_id) continue;
+    if (access.only_client_id != 0 && access.only_client_id != layout.client_id) continue;
+    if (layout.segments.overlaps(access.range, conflicting_iomode)) rivals.push_back(&layout);
   }
-  const bool is_mass_recall = demand.is_exclusive_grant() && rivals.size() > kMaxPartialRecallCount;
+  const bool is_mass_recall = access.is_exclusive_grant() && rivals.size() > kMaxPartialRecallCount;
   if (is_mass_recall) {
-    arbiter_.queues_.at(file.id).mass_recall_sequence = sequence_;
+    conflict_queue_.queues_.at(file.id).mass_recall_sequence = sequence_;
     // Otherwise each later claim would cut its range out of the requester's own segment.
-    const Layout* requester = state.find_layout(demand.exempt_layout_id);
-    if (requester != nullptr && requester->segments.overlaps(demand.range, conflicting_iomode)) {
+    const Layout* requester = state.find_layout(access.exempt_layout_id);
+    if (requester != nullptr && requester->segments.overlaps(access.range, conflicting_iomode)) {
       rivals.push_back(requester);
     }
   }
@@ -206,21 +209,21 @@ std::vector<Recalls::RecallPointer> Arbiter::Claim::start_recalls(const File& fi
     const bool is_only_writer = layout->id == only_writer_id;
     if (is_only_writer) only_writer_id = 0;
     const ByteRange range =
-        is_mass_recall ? extend_to_shared_segments(demand.range, *layout) : demand.range;
-    recalls.push_back(
-        arbiter_.recalls_.start_recall(*layout, {range, demand.tolerated_iomode, is_only_writer}));
+        is_mass_recall ? extend_to_shared_segments(access.range, *layout) : access.range;
+    recalls.push_back(conflict_queue_.recalls_.start_recall(
+        *layout, {range, access.tolerated_iomode, is_only_writer}));
   }
   if (only_writer_id != 0) {
-    recalls.push_back(arbiter_.recalls_.start_recall(
+    recalls.push_back(conflict_queue_.recalls_.start_recall(
         state.layouts.at(only_writer_id),
         {.retained_iomode = pb::IOMODE_WRITE, .includes_only_writer = true}));
   }
   return recalls;
 }
 
-ByteRange Arbiter::Claim::widen_range(ByteRange desired) const {
-  const Demand& demand = *demand_;
-  const ByteRange required = demand.range;
+ByteRange ConflictQueue::Claim::widen_range(ByteRange desired) const {
+  const AccessRequest& access = *access_;
+  const ByteRange required = access.range;
   if (!desired.overlaps(required)) return required;
   ByteRange result = desired.get_hull(required);
   const auto exclude_range = [&](ByteRange obstacle) {
@@ -232,35 +235,37 @@ ByteRange Arbiter::Claim::widen_range(ByteRange desired) const {
       result.end = std::min(result.end, std::max(obstacle.offset, required.end));
     }
   };
-  const File& file = arbiter_.term_.state.files.at(demand.file_id);
-  exclude_range(arbiter_.get_unfenced_range(file, demand.iomode));
-  exclude_range(arbiter_.get_fencing_range(file, demand.iomode));
-  for (const auto& [sequence, other] : arbiter_.queues_.at(file.id).get_rivals(demand)) {
+  const File& file = conflict_queue_.term_.state.files.at(access.file_id);
+  exclude_range(conflict_queue_.get_unfenced_range(file, access.iomode));
+  exclude_range(conflict_queue_.get_fencing_range(file, access.iomode));
+  for (const auto& [sequence, other] :
+       conflict_queue_.queues_.at(file.id).get_competing_requests(access)) {
     if (result == required) return result;
-    if (other.is_incompatible_with(demand)) exclude_range(other.range);
+    if (other.is_incompatible_with(access)) exclude_range(other.range);
   }
-  if (result != required) visit_obstacles(arbiter_.term_.state, file, demand, exclude_range);
+  if (result != required) visit_obstacles(conflict_queue_.term_.state, file, access, exclude_range);
   return result;
 }
 
-bool Arbiter::Claim::confers_only_writer() const {
-  const File& file = arbiter_.term_.state.files.at(demand_->file_id);
-  return demand_->iomode >= pb::IOMODE_WRITE && arbiter_.queues_.at(file.id).all.size() == 1 &&
-         file.writer_ids.size() == file.writer_ids.count(demand_->exempt_layout_id);
+bool ConflictQueue::Claim::confers_only_writer() const {
+  const File& file = conflict_queue_.term_.state.files.at(access_->file_id);
+  return access_->iomode >= pb::IOMODE_WRITE &&
+         conflict_queue_.queues_.at(file.id).all.size() == 1 &&
+         file.writer_ids.size() == file.writer_ids.count(access_->exempt_layout_id);
 }
 
-bool Arbiter::has_exclusive_user(const File& file) const {
+bool ConflictQueue::has_exclusive_user(const File& file) const {
   return !file.exclusive_segments.empty() ||
          !get_unfenced_range(file, pb::IOMODE_WRITE).is_empty() ||
          !get_fencing_range(file, pb::IOMODE_WRITE).is_empty();
 }
 
-ByteRange Arbiter::get_unfenced_range(const File& file, pb::Iomode iomode) const {
+ByteRange ConflictQueue::get_unfenced_range(const File& file, pb::Iomode iomode) const {
   const bool have_tickets_expired = term_.get_time_until(file.released_expiry) <= 0s;
   return have_tickets_expired ? ByteRange{} : file.released.get_conflict(iomode);
 }
 
-ByteRange Arbiter::get_fencing_range(const File& file, pb::Iomode iomode) const {
+ByteRange ConflictQueue::get_fencing_range(const File& file, pb::Iomode iomode) const {
   return fences_.is_complete(file.fence_id) ? ByteRange{} : file.fenced.get_conflict(iomode);
 }
 

@@ -1,4 +1,4 @@
-// Orders conflicting demands on a file, and clears their way with recalls and fences.
+// Queues conflicting requests on a file, and starts the recalls and fences that they need.
 #pragma once
 
 #include "metadata/layout/fences.h"
@@ -7,7 +7,7 @@
 namespace leasefs::metadata {
 
 // What an operation needs before it can take effect.
-struct Demand {
+struct AccessRequest {
   FileId file_id = 0;
   ByteRange range;
   pb::Iomode iomode = pb::IOMODE_NONE;
@@ -18,35 +18,37 @@ struct Demand {
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
 
-  static Demand for_grant(FileId file_id, ByteRange range, pb::Iomode iomode, LayoutId layout_id);
+  static AccessRequest for_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
+                                 LayoutId layout_id);
   // `size` must differ from the file's.
-  static Demand for_resize(const File& file, uint64_t size, LayoutId layout_id);
-  static Demand for_recall(FileId file_id, ByteRange range, ClientId client_id);
+  static AccessRequest for_resize(const File& file, uint64_t size, LayoutId layout_id);
+  static AccessRequest for_recall(FileId file_id, ByteRange range, ClientId client_id);
 
-  // Two demands conflict only if one of them is restrictive.
+  // Two access requests conflict only if one of them is restrictive.
   [[nodiscard]] bool is_restrictive() const { return tolerated_iomode < pb::IOMODE_WRITE; }
   [[nodiscard]] bool is_exclusive_grant() const {
     return iomode == pb::IOMODE_EXCLUSIVE && needs_fence;
   }
-  [[nodiscard]] bool is_incompatible_with(const Demand& other) const {
+  [[nodiscard]] bool is_incompatible_with(const AccessRequest& other) const {
     return iomode > other.tolerated_iomode || other.iomode > tolerated_iomode;
   }
-  bool operator==(const Demand&) const = default;
+  bool operator==(const AccessRequest&) const = default;
 };
 
-class Arbiter {
+class ConflictQueue {
  public:
-  // An operation's position in the FIFO order of a file. Later demands that conflict with it wait
-  // until it is destroyed.
+  // An operation's position in the FIFO order of a file. Later access requests that conflict with
+  // it wait until it is destroyed.
   class Claim {
    public:
-    explicit Claim(Arbiter& arbiter) : arbiter_(arbiter), sequence_(++arbiter.last_sequence_) {}
+    explicit Claim(ConflictQueue& conflict_queue)
+        : conflict_queue_(conflict_queue), sequence_(++conflict_queue.last_sequence_) {}
     Claim(const Claim&) = delete;
     ~Claim() { leave_queue(); }
 
-    // Returns true, without suspending, if `demand` is met now. Otherwise waits for one step of
+    // Returns true, without suspending, if `access` is met now. Otherwise waits for one step of
     // progress and returns false; the caller then validates its request again and repeats the call.
-    Task<bool> try_acquire(Demand demand);
+    Task<bool> try_acquire(AccessRequest access);
 
     // Returns the part of `desired` around the acquired range that conflicts with nothing.
     [[nodiscard]] ByteRange widen_range(ByteRange desired) const;
@@ -57,20 +59,20 @@ class Arbiter {
     [[nodiscard]] uint64_t get_revoked_count() const { return revoked_count_; }
 
    private:
-    void enter_queue(const Demand& demand);
+    void enter_queue(const AccessRequest& access);
     void leave_queue();
     [[nodiscard]] std::optional<uint64_t> find_predecessor() const;
     std::vector<Recalls::RecallPointer> start_recalls(const File& file);
 
-    Arbiter& arbiter_;
+    ConflictQueue& conflict_queue_;
     const uint64_t sequence_;
-    std::optional<Demand> demand_;
-    bool is_past_predecessors_ = false;  // For `demand_`.
+    std::optional<AccessRequest> access_;
+    bool is_past_predecessors_ = false;  // For `access_`.
     uint64_t recalled_count_ = 0;
     uint64_t revoked_count_ = 0;
   };
 
-  Arbiter(Term& term, Recalls& recalls, Fences& fences)
+  ConflictQueue(Term& term, Recalls& recalls, Fences& fences)
       : term_(term),
         recalls_(recalls),
         fences_(fences),
@@ -83,14 +85,14 @@ class Arbiter {
  private:
   static constexpr size_t kResumptionGroupSize = 256;
 
-  using Demands = absl::btree_map<uint64_t, Demand>;  // By sequence.
+  using AccessRequests = absl::btree_map<uint64_t, AccessRequest>;  // By sequence.
   struct Queue {
-    Demands all;
-    Demands restrictive;
+    AccessRequests all;
+    AccessRequests restrictive;
     uint64_t mass_recall_sequence = 0;  // Of the claim that recalls whole shared segments.
 
-    [[nodiscard]] const Demands& get_rivals(const Demand& demand) const {
-      return demand.is_restrictive() ? all : restrictive;
+    [[nodiscard]] const AccessRequests& get_competing_requests(const AccessRequest& access) const {
+      return access.is_restrictive() ? all : restrictive;
     }
   };
 

@@ -70,7 +70,7 @@ uint64_t Fences::get_last_id() const {
 }
 
 void Fences::start_delivery(ServerId server_id) {
-  const DataServer& server = servers_.get_server(server_id);
+  const RegisteredServer& server = servers_.get_server(server_id);
   Delivery& delivery = deliveries_[server_id - 1];
   if (!server.is_connected() || delivery.sending_channel == server.channel.get()) return;
   delivery.sending_channel = server.channel.get();

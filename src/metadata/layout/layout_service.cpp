@@ -84,7 +84,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   const bool follow_symlink = request.location().follow_symlink() && !request.must_create();
   const auto resolve =
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
-  Arbiter::Claim claim(arbiter_);
+  ConflictQueue::Claim claim(conflict_queue_);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
@@ -94,13 +94,14 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                         check_existing_file(term_.state, caller.credentials, request, path));
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
-    if (grant.iomode == pb::IOMODE_WRITE && arbiter_.has_exclusive_user(*file)) {
+    if (grant.iomode == pb::IOMODE_WRITE && conflict_queue_.has_exclusive_user(*file)) {
       grant.iomode = pb::IOMODE_READ;
     }
-    const Demand demand = request.truncate() && file->size > 0
-                              ? Demand::for_resize(*file, 0, 0)
-                              : Demand::for_grant(file->id, kWholeFile, grant.iomode, 0);
-    if (!co_await claim.try_acquire(demand)) continue;
+    const AccessRequest access =
+        request.truncate() && file->size > 0
+            ? AccessRequest::for_resize(*file, 0, 0)
+            : AccessRequest::for_grant(file->id, kWholeFile, grant.iomode, 0);
+    if (!co_await claim.try_acquire(access)) continue;
 
     if (grant.iomode == pb::IOMODE_WRITE) {
       repair_.prepare_for_writing(*file);
@@ -174,7 +175,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
                          required.offset, required.end);
   }
   const bool is_writable = iomode >= pb::IOMODE_WRITE;
-  Arbiter::Claim claim(arbiter_);
+  ConflictQueue::Claim claim(conflict_queue_);
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Layout* layout,
@@ -187,8 +188,8 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
       co_await grace_.wait_until_may_stamp(file_id);
       continue;
     }
-    const Demand demand = Demand::for_grant(file_id, required, iomode, layout->id);
-    if (!co_await claim.try_acquire(demand)) continue;
+    const AccessRequest access = AccessRequest::for_grant(file_id, required, iomode, layout->id);
+    if (!co_await claim.try_acquire(access)) continue;
 
     const ByteRange range = claim.widen_range(decode_range(request.desired()));
     SegmentSet segments = layout->segments;

@@ -15,12 +15,12 @@ class LayoutService {
   static constexpr size_t kMaxLayoutCount = 65'536;
 
   LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
-                Arbiter& arbiter, LayoutEncoder& encoder, Repair& repair)
+                ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         grace_(grace),
-        arbiter_(arbiter),
+        conflict_queue_(conflict_queue),
         encoder_(encoder),
         repair_(repair) {}
 
@@ -53,7 +53,7 @@ class LayoutService {
   Sessions& sessions_;
   const DataServers& servers_;
   Grace& grace_;
-  Arbiter& arbiter_;
+  ConflictQueue& conflict_queue_;
   LayoutEncoder& encoder_;
   Repair& repair_;
 };

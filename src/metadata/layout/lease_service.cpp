@@ -81,7 +81,7 @@ Result<ClientId> LeaseService::find_or_add_client(const pb::Connect::Request& re
 
 Status LeaseService::bind_channel(ClientId client_id, const rpc::ChannelPointer& channel,
                                   uint64_t connection_number) {
-  Session& session = sessions_.get_sessions().at(client_id);
+  ClientSession& session = sessions_.get_sessions().at(client_id);
   if (session.channel && session.channel != channel) {
     if (connection_number <= session.connection_number) {
       return make_error(ErrorCode::kDisconnected,
@@ -105,7 +105,7 @@ Result<pb::Renew::Reply> LeaseService::renew_lease(const Caller& caller,
 }
 
 void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
-  Session& session = sessions_.get_sessions().at(client.identity.client_id());
+  ClientSession& session = sessions_.get_sessions().at(client.identity.client_id());
   session.ticket_expiry = term_.issue_expiry();
   session.deadline = term_.get_ticket_horizon();
   lease.set_client_id(client.identity.client_id());

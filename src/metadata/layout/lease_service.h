@@ -3,8 +3,8 @@
 
 #include <span>
 
-#include "metadata/servers/data_servers.h"
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/servers/data_servers.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {

@@ -95,7 +95,7 @@ Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
 
 Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request) {
-  Arbiter::Claim claim(arbiter_);
+  ConflictQueue::Claim claim(conflict_queue_);
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Inode* inode,
@@ -107,8 +107,8 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
-      if (size != file->size &&
-          !co_await claim.try_acquire(Demand::for_resize(*file, size, request.layout_id()))) {
+      if (size != file->size && !co_await claim.try_acquire(
+                                    AccessRequest::for_resize(*file, size, request.layout_id()))) {
         continue;
       }
       add_size_change(record, term_, *file, size);

@@ -11,8 +11,8 @@ class AttributeService {
   // For all the names and values of one inode.
   static constexpr size_t kMaxExtendedTotalSize = 256 * kKiB;
 
-  AttributeService(Term& term, Sessions& sessions, Arbiter& arbiter)
-      : term_(term), sessions_(sessions), arbiter_(arbiter) {}
+  AttributeService(Term& term, Sessions& sessions, ConflictQueue& conflict_queue)
+      : term_(term), sessions_(sessions), conflict_queue_(conflict_queue) {}
 
   // Completes once the result may be revealed.
   Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
@@ -32,7 +32,7 @@ class AttributeService {
 
   Term& term_;
   Sessions& sessions_;
-  Arbiter& arbiter_;
+  ConflictQueue& conflict_queue_;
 };
 
 }  // namespace leasefs::metadata

@@ -1,8 +1,8 @@
 // Builds the mutations that several namespace and layout methods share.
 #pragma once
 
-#include "metadata/servers/data_servers.h"
 #include "metadata/namespace/path_resolution.h"
+#include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
 

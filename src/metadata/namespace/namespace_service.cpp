@@ -166,7 +166,7 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   }
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
-  for (const DataServer& server : servers_.get_servers()) {
+  for (const RegisteredServer& server : servers_.get_servers()) {
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
     capacity_bytes += server.report.capacity_bytes();
     if (!server.report.is_full()) free_bytes += server.report.free_bytes();

@@ -34,29 +34,30 @@ void FilePlanner::count_copies(CopyCounts& counts) const {
   }
 }
 
-Fitness FilePlanner::get_fitness(uint32_t stripe, ServerId server_id) const {
-  const DataServer& server = servers_.get_server(server_id);
+ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
+  const RegisteredServer& server = servers_.get_server(server_id);
   const bool is_draining = term_.state.get_server(server_id).is_draining();
-  if (server.health == Health::kConnecting) return Fitness::kAbsent;
+  if (server.health == Health::kConnecting) return ServerAvailability::kAbsent;
   if (server.health == Health::kDown) {
     const bool is_due = options_.is_written || is_draining ||
                         now_ - server.health_change_time >= term_.options.repair_delay;
-    return is_due ? Fitness::kDown : Fitness::kAbsent;
+    return is_due ? ServerAvailability::kDown : ServerAvailability::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
   const bool is_avoided =
       now_ < server.slow_until || (rejected_until != nullptr && now_ < *rejected_until);
   if ((options_.is_written && is_avoided) || tracker_.has_failed(file_.id, stripe, server_id)) {
-    return Fitness::kUnwritable;
+    return ServerAvailability::kUnwritable;
   }
   if (server.report.is_full()) {
     const ReplicaPlacement* replica = find_replica(file_.placement.stripes[stripe], server_id);
     const bool is_syncing = replica != nullptr && replica->state == pb::REPLICA_SYNCING;
-    if (options_.is_written || is_syncing) return Fitness::kUnwritable;
+    if (options_.is_written || is_syncing) return ServerAvailability::kUnwritable;
   }
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
-  if (is_draining || (move != nullptr && move->source_id == server_id)) return Fitness::kLeaving;
-  return Fitness::kHealthy;
+  if (is_draining || (move != nullptr && move->source_id == server_id))
+    return ServerAvailability::kLeaving;
+  return ServerAvailability::kHealthy;
 }
 
 bool FilePlanner::is_regular(uint32_t stripe) const {
@@ -64,12 +65,12 @@ bool FilePlanner::is_regular(uint32_t stripe) const {
   return replicas.size() == file_.mirror_count &&
          std::ranges::all_of(replicas, [&](const ReplicaPlacement& replica) {
            return replica.state == pb::REPLICA_IN_SYNC &&
-                  get_fitness(stripe, replica.server_id) == Fitness::kHealthy;
+                  get_availability(stripe, replica.server_id) == ServerAvailability::kHealthy;
          });
 }
 
 void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
-  const auto get_stripe_fitness = [&](ServerId id) { return get_fitness(stripe, id); };
+  const auto get_stripe_availability = [&](ServerId id) { return get_availability(stripe, id); };
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
   const auto find_stripe_target = [&](const StripePlacement& placement,
                                       std::span<const uint32_t> excluded_domains) {
@@ -80,7 +81,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
       plan_stripe({.mirror_count = file_.mirror_count,
                    .is_empty = file_.stripes[stripe].version == 0 && file_.writer_ids.empty(),
                    .may_start_move = options_.may_start_moves,
-                   .get_fitness = get_stripe_fitness,
+                   .get_availability = get_stripe_availability,
                    .get_domain = get_domain,
                    .find_target = find_stripe_target},
                   placement);
@@ -92,7 +93,8 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   }
   if (!result.lacks_target) return;
   for (const ReplicaPlacement& replica : placement.replicas) {
-    if (replica.is_writable() && get_fitness(stripe, replica.server_id) != Fitness::kHealthy) {
+    if (replica.is_writable() &&
+        get_availability(stripe, replica.server_id) != ServerAvailability::kHealthy) {
       plan.stuck_server_ids.insert(replica.server_id);
     }
   }
@@ -139,7 +141,7 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
           return (replica == nullptr ? candidate.free_bytes >= needed_bytes
                                      : !replica->is_writable()) &&
                  std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
-                 get_fitness(stripe, candidate.server_id) == Fitness::kHealthy;
+                 get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });
     if (target == nullptr) continue;
     if (!file_.writer_ids.empty()) {

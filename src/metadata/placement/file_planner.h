@@ -1,9 +1,9 @@
 // Applies the stripe planner to every stripe of a file, given the health of the servers.
 #pragma once
 
-#include "metadata/servers/data_servers.h"
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/placement/stripe_planner.h"
+#include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
 
@@ -52,7 +52,7 @@ class FilePlanner {
   void count_copies(CopyCounts& counts) const;
 
  private:
-  [[nodiscard]] Fitness get_fitness(uint32_t stripe, ServerId server_id) const;
+  [[nodiscard]] ServerAvailability get_availability(uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   std::vector<Candidate>& get_candidates();

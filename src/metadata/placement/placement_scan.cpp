@@ -18,7 +18,7 @@ uint64_t estimate_replica_bytes(const File& file, uint32_t stripe) {
   return std::max(4 * kKiB, file.size / round_size * unit + tail);
 }
 
-Task<> Census::refresh_result() {
+Task<> PlacementScan::refresh_result() {
   const auto permit = co_await scan_mutex_.acquire();
   if (term_.runtime.get_time() < next_scan_time_) co_return;
   uint64_t discard_count = 0;
@@ -28,7 +28,7 @@ Task<> Census::refresh_result() {
   } while (discard_count != discard_count_);
 }
 
-Task<> Census::wait_for_new_result() {
+Task<> PlacementScan::wait_for_new_result() {
   const uint64_t scan_count = started_scan_count_;
   while (true) {
     co_await refresh_result();
@@ -37,14 +37,14 @@ Task<> Census::wait_for_new_result() {
   }
 }
 
-void Census::discard_result() {
+void PlacementScan::discard_result() {
   next_scan_time_ = LocalTime::min();
   ++discard_count_;
 }
 
-Task<> Census::scan_placements() {
+Task<> PlacementScan::scan_placements() {
   ++started_scan_count_;
-  CensusResult result;
+  PlacementSummary result;
   std::vector<FileId> idle_file_ids;
   std::vector<FileId> written_file_ids;
   const size_t stripe_count = co_await scan_files(term_, [&](const File& file) {
@@ -64,14 +64,15 @@ Task<> Census::scan_placements() {
   next_scan_time_ = term_.runtime.get_time() + get_scan_interval(stripe_count);
 }
 
-Census::FileCondition Census::count_file(const File& file, CensusResult& result) const {
+PlacementScan::FileCondition PlacementScan::count_file(const File& file,
+                                                       PlacementSummary& result) const {
   result.loads.resize(term_.state.servers.size());
   FileCondition condition;
   for (uint32_t index = 0; index < file.stripes.size(); ++index) {
     const StripePlacement& stripe = file.placement.stripes[index];
     const uint64_t bytes = estimate_replica_bytes(file, index);
     for (const ReplicaPlacement& replica : stripe.replicas) {
-      CensusResult::ServerLoad& load = result.loads[replica.server_id - 1];
+      PlacementSummary::ServerLoad& load = result.loads[replica.server_id - 1];
       ++load.placed_count;
       if (bytes > 0) ++load.replica_count;
       load.estimated_bytes += static_cast<double>(bytes);

@@ -8,7 +8,7 @@ namespace leasefs::metadata {
 // Estimates the size of one replica from the size of its file; 0 for a stripe without data.
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
-struct CensusResult {
+struct PlacementSummary {
   struct ServerLoad {
     uint64_t placed_count = 0;
     uint64_t replica_count = 0;  // With data.
@@ -29,16 +29,16 @@ struct CensusResult {
   std::vector<FileId> irregular_file_ids;
 };
 
-class Census {
+class PlacementScan {
  public:
-  Census(const Term& term, const DataServers& servers)
+  PlacementScan(const Term& term, const DataServers& servers)
       : term_(term), servers_(servers), scan_mutex_(term.runtime, 1) {}
 
   // Scans, unless the last scan was too recent. Waits for a scan that is running.
   Task<> refresh_result();
   // Returns when the result is from a scan that started after the call, whoever started it.
   Task<> wait_for_new_result();
-  [[nodiscard]] const CensusResult& get_last_result() const { return result_; }
+  [[nodiscard]] const PlacementSummary& get_last_result() const { return result_; }
   // Lets the next refresh_result() scan in any case, and repeats a scan that is running.
   void discard_result();
 
@@ -49,11 +49,11 @@ class Census {
   };
 
   Task<> scan_placements();
-  FileCondition count_file(const File& file, CensusResult& result) const;
+  FileCondition count_file(const File& file, PlacementSummary& result) const;
 
   const Term& term_;
   const DataServers& servers_;
-  CensusResult result_;
+  PlacementSummary result_;
   LocalTime next_scan_time_ = LocalTime::min();
   uint64_t discard_count_ = 0;
   uint64_t started_scan_count_ = 0;

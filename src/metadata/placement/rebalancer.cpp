@@ -20,9 +20,9 @@ constexpr double kMinImprovement = 1.01;
 // which lags behind moves and includes preallocated space.
 class Rebalancer::Balance {
  public:
-  Balance(const DataServers& servers, const CensusResult& census) : servers_(servers) {
-    for (const DataServer& server : servers.get_servers()) {
-      loads_.push_back(census.get_load(server.id).estimated_bytes);
+  Balance(const DataServers& servers, const PlacementSummary& placement_scan) : servers_(servers) {
+    for (const RegisteredServer& server : servers.get_servers()) {
+      loads_.push_back(placement_scan.get_load(server.id).estimated_bytes);
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
     }
@@ -111,8 +111,9 @@ class Rebalancer::Balance {
   absl::btree_set<std::pair<double, ServerId>> targets_;  // By utilization.
 };
 
-Rebalancer::Rebalancer(Term& term, const DataServers& servers, Census& census, Repair& repair)
-    : term_(term), servers_(servers), census_(census), repair_(repair) {
+Rebalancer::Rebalancer(Term& term, const DataServers& servers, PlacementScan& placement_scan,
+                       Repair& repair)
+    : term_(term), servers_(servers), placement_scan_(placement_scan), repair_(repair) {
   scope_.spawn(run_rebalance());
 }
 
@@ -154,12 +155,12 @@ Task<bool> Rebalancer::is_ready_to_plan() {
   if (!running_moves_.empty() || servers_.count_servers(Health::kConnecting) > 0) {
     co_return false;
   }
-  co_await census_.wait_for_new_result();
-  co_return census_.get_last_result().moving_stripe_count == 0;
+  co_await placement_scan_.wait_for_new_result();
+  co_return placement_scan_.get_last_result().moving_stripe_count == 0;
 }
 
 Task<> Rebalancer::plan_moves() {
-  Balance balance(servers_, census_.get_last_result());
+  Balance balance(servers_, placement_scan_.get_last_result());
   for (const bool is_written : {false, true}) {
     co_await scan_files(term_, [&](const File& file) {
       if (queued_moves_.size() == kMaxQueuedFileCount) return false;

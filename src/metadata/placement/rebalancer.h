@@ -8,7 +8,7 @@ namespace leasefs::metadata {
 class Rebalancer {
  public:
   // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance.
-  Rebalancer(Term& term, const DataServers& servers, Census& census, Repair& repair);
+  Rebalancer(Term& term, const DataServers& servers, PlacementScan& placement_scan, Repair& repair);
 
   // An estimate from file sizes.
   [[nodiscard]] uint64_t get_remaining_bytes() const;
@@ -28,7 +28,7 @@ class Rebalancer {
 
   Term& term_;
   const DataServers& servers_;
-  Census& census_;
+  PlacementScan& placement_scan_;
   Repair& repair_;
   std::deque<FileMoves> queued_moves_;
   std::vector<FileMoves> running_moves_;

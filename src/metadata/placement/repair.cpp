@@ -12,7 +12,7 @@ namespace {
 // Lets failures and reports that arrive together share one epoch.
 constexpr Duration kPlanningDelay = 2ms;
 constexpr Duration kBacklogInterval = 50ms;
-constexpr Duration kCensusInterval = 500ms;
+constexpr Duration kScanInterval = 500ms;
 constexpr size_t kMaxStripesPerInterval = 50'000;
 constexpr size_t kMaxFilesPerInterval = 256;
 constexpr size_t kMaxCopiesPerServer = 4;
@@ -26,13 +26,14 @@ constexpr size_t kMaxRejectionsPerClient = 2;
 
 }  // namespace
 
-Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker, Census& census)
+Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker,
+               PlacementScan& placement_scan)
     : term_(term),
       servers_(servers),
       tracker_(tracker),
-      census_(census),
+      placement_scan_(placement_scan),
       planning_requested_(term.runtime),
-      next_census_time_(term.runtime.get_time()) {
+      next_scan_time_(term.runtime.get_time()) {
   servers.add_observer([this] { request_planning(); });
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.changed_stripes) schedule_file(change.file_id);
@@ -44,7 +45,7 @@ Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker, 
 
 void Repair::schedule_file(FileId file_id) {
   scheduled_file_ids_.insert(file_id);
-  needs_census_ = true;
+  needs_scan_ = true;
   planning_requested_.notify_all();
 }
 
@@ -57,7 +58,7 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   const bool is_full = request.is_full();
   const File& file = term_.state.files.at(layout.file_id);
   const LocalTime now = term_.runtime.get_time();
-  const DataServer& server = servers_.get_server(server_id);
+  const RegisteredServer& server = servers_.get_server(server_id);
   if (request.is_client_isolated()) {
     reports_.log_isolated_client(term_.state.clients.at(layout.client_id).identity, now);
     return {};
@@ -103,7 +104,7 @@ bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request&
                term_.state.get_server(server_id).name(),
                request.is_suspicion() ? ", which receives no writes" : "");
   const size_t suspected_count = std::ranges::count_if(
-      servers, [&](const DataServer& server) { return now < server.suspected_until; });
+      servers, [&](const RegisteredServer& server) { return now < server.suspected_until; });
   if (suspected_count < std::max<size_t>(1, servers.size() / 4)) {
     servers_.suspect_server(server_id, kUnreachableDuration);
   }
@@ -113,8 +114,8 @@ bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request&
 void Repair::handle_drain_change() {
   stuck_passes_.clear();
   backlog_.clear();
-  census_.discard_result();
-  next_census_time_ = term_.runtime.get_time();
+  placement_scan_.discard_result();
+  next_scan_time_ = term_.runtime.get_time();
   request_planning();
 }
 
@@ -183,7 +184,7 @@ void Repair::remove_finished_moves(const File& file) {
 void Repair::request_planning() {
   copy_counts_.reset();
   are_written_files_scheduled_ = true;
-  needs_census_ = true;
+  needs_scan_ = true;
   planning_requested_.notify_all();
 }
 
@@ -248,13 +249,13 @@ Task<> Repair::plan_backlog() {
 
 Task<> Repair::refill_backlog() {
   const LocalTime now = term_.runtime.get_time();
-  if (!needs_census_ || now < next_census_time_) co_return;
-  needs_census_ = false;
-  co_await census_.wait_for_new_result();
-  const std::vector<FileId>& file_ids = census_.get_last_result().irregular_file_ids;
+  if (!needs_scan_ || now < next_scan_time_) co_return;
+  needs_scan_ = false;
+  co_await placement_scan_.wait_for_new_result();
+  const std::vector<FileId>& file_ids = placement_scan_.get_last_result().irregular_file_ids;
   backlog_.assign(file_ids.begin(), file_ids.end());
-  needs_census_ |= !backlog_.empty();
-  next_census_time_ = now + kCensusInterval;
+  needs_scan_ |= !backlog_.empty();
+  next_scan_time_ = now + kScanInterval;
   pass_number_ += backlog_.empty() ? 2 : 1;
 }
 

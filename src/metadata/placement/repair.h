@@ -1,17 +1,19 @@
 // Decides when the placement of each file is planned again, and journals the result. Written files
-// come at once; all others come from the census, with a bounded number of concurrent copies.
+// come at once; all others come from the placement scan, with a bounded number of concurrent
+// copies.
 #pragma once
 
+#include "metadata/placement/file_planner.h"
 #include "metadata/placement/placement_scan.h"
 #include "metadata/servers/failure_reports.h"
-#include "metadata/placement/file_planner.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
 class Repair {
  public:
-  Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker, Census& census);
+  Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker,
+         PlacementScan& placement_scan);
 
   // Plans the file soon, without starting a drain or rebalance copy.
   void schedule_file(FileId file_id);
@@ -54,15 +56,15 @@ class Repair {
   Term& term_;
   DataServers& servers_;
   const ReplicaTracker& tracker_;
-  Census& census_;
+  PlacementScan& placement_scan_;
 
   absl::btree_set<FileId> scheduled_file_ids_;
   bool are_written_files_scheduled_ = false;
   Condition planning_requested_;
 
   std::deque<FileId> backlog_;
-  bool needs_census_ = true;
-  LocalTime next_census_time_;
+  bool needs_scan_ = true;
+  LocalTime next_scan_time_;
   uint64_t pass_number_ = 0;                     // Of the backlog.
   std::map<ServerId, uint64_t> stuck_passes_;    // The last pass in which a server was stuck.
   std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.

@@ -12,46 +12,48 @@ bool is_in_sync(const ReplicaPlacement& replica) {
   return replica.state == pb::REPLICA_IN_SYNC;
 }
 
-bool has_source(const StripeSituation& situation, const StripePlacement& stripe) {
+bool has_source(const StripePlanInput& input, const StripePlacement& stripe) {
   return std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
-    const Fitness fitness = situation.get_fitness(replica.server_id);
-    return fitness != Fitness::kAbsent && fitness != Fitness::kDown;
+    const ServerAvailability availability = input.get_availability(replica.server_id);
+    return availability != ServerAvailability::kAbsent && availability != ServerAvailability::kDown;
   });
 }
 
-bool is_staying(const StripeSituation& situation, const ReplicaPlacement& replica) {
+bool is_staying(const StripePlanInput& input, const ReplicaPlacement& replica) {
   if (!replica.is_writable()) return false;
-  const Fitness fitness = situation.get_fitness(replica.server_id);
-  if (fitness == Fitness::kLeaving) return !situation.may_start_move && !situation.is_empty;
-  return fitness == Fitness::kHealthy || fitness == Fitness::kAbsent;
+  const ServerAvailability availability = input.get_availability(replica.server_id);
+  if (availability == ServerAvailability::kLeaving) return !input.may_start_move && !input.is_empty;
+  return availability == ServerAvailability::kHealthy ||
+         availability == ServerAvailability::kAbsent;
 }
 
-void add_replicas(const StripeSituation& situation, StripePlacement& stripe, StripePlan& plan) {
+void add_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
   Domains domains;
   for (const ReplicaPlacement& replica : stripe.replicas) {
-    if (is_staying(situation, replica)) domains.push_back(situation.get_domain(replica.server_id));
+    if (is_staying(input, replica)) domains.push_back(input.get_domain(replica.server_id));
   }
-  while (domains.size() < situation.mirror_count) {
-    const std::optional<ServerId> target = situation.find_target(stripe, domains);
+  while (domains.size() < input.mirror_count) {
+    const std::optional<ServerId> target = input.find_target(stripe, domains);
     if (!target) {
       plan.lacks_target = true;
       return;
     }
     auto* replica = std::ranges::find(stripe.replicas, *target, &ReplicaPlacement::server_id);
     if (replica == stripe.replicas.end()) replica = &stripe.replicas.emplace_back();
-    *replica = {*target, situation.is_empty ? pb::REPLICA_IN_SYNC : pb::REPLICA_SYNCING};
-    domains.push_back(situation.get_domain(*target));
+    *replica = {*target, input.is_empty ? pb::REPLICA_IN_SYNC : pb::REPLICA_SYNCING};
+    domains.push_back(input.get_domain(*target));
     plan.has_new_writable_replica = true;
   }
 }
 
-void retire_replicas(const StripeSituation& situation, StripePlacement& stripe, StripePlan& plan) {
+void retire_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
   auto& replicas = stripe.replicas;
-  for (Fitness fitness : {Fitness::kDown, Fitness::kUnwritable}) {
+  for (ServerAvailability availability :
+       {ServerAvailability::kDown, ServerAvailability::kUnwritable}) {
     for (ReplicaPlacement& replica : replicas) {
-      if (!replica.is_writable() || situation.get_fitness(replica.server_id) != fitness) continue;
-      if (std::ranges::count_if(replicas, &ReplicaPlacement::is_writable) <=
-          situation.mirror_count) {
+      if (!replica.is_writable() || input.get_availability(replica.server_id) != availability)
+        continue;
+      if (std::ranges::count_if(replicas, &ReplicaPlacement::is_writable) <= input.mirror_count) {
         return;
       }
       // The last in-sync replica may be the only holder of batches that clients have freed.
@@ -62,17 +64,17 @@ void retire_replicas(const StripeSituation& situation, StripePlacement& stripe, 
   }
 }
 
-void remove_replicas(const StripeSituation& situation, StripePlacement& stripe, StripePlan& plan) {
-  if (stripe.replicas.size() <= situation.mirror_count) return;
+void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
+  if (stripe.replicas.size() <= input.mirror_count) return;
   // Among equals the newest replicas stay, which completes an interrupted rebalance.
   StripePlacement kept{.changed_epoch = stripe.changed_epoch};
   Domains domains;
   bool removes_writable_replica = false;
   for (size_t index = stripe.replicas.size(); index-- > 0;) {
     const ReplicaPlacement& replica = stripe.replicas[index];
-    const uint32_t domain = situation.get_domain(replica.server_id);
-    if (domains.size() < situation.mirror_count && is_in_sync(replica) &&
-        situation.get_fitness(replica.server_id) == Fitness::kHealthy &&
+    const uint32_t domain = input.get_domain(replica.server_id);
+    if (domains.size() < input.mirror_count && is_in_sync(replica) &&
+        input.get_availability(replica.server_id) == ServerAvailability::kHealthy &&
         std::ranges::count(domains, domain) == 0) {
       domains.push_back(domain);
       kept.replicas.insert(kept.replicas.begin(), replica);
@@ -80,19 +82,19 @@ void remove_replicas(const StripeSituation& situation, StripePlacement& stripe, 
       removes_writable_replica |= replica.is_writable();
     }
   }
-  if (domains.size() < situation.mirror_count) return;
+  if (domains.size() < input.mirror_count) return;
   stripe = std::move(kept);
   plan.has_lost_writable_replica |= removes_writable_replica;
 }
 
 }  // namespace
 
-StripePlan plan_stripe(const StripeSituation& situation, StripePlacement& stripe) {
+StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe) {
   StripePlan plan;
-  if (!situation.is_empty && !has_source(situation, stripe)) return plan;
-  add_replicas(situation, stripe, plan);
-  retire_replicas(situation, stripe, plan);
-  remove_replicas(situation, stripe, plan);
+  if (!input.is_empty && !has_source(input, stripe)) return plan;
+  add_replicas(input, stripe, plan);
+  retire_replicas(input, stripe, plan);
+  remove_replicas(input, stripe, plan);
   return plan;
 }
 

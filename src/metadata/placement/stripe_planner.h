@@ -11,7 +11,7 @@
 namespace leasefs::metadata {
 
 // How the planner treats a replica's server.
-enum class Fitness : uint8_t {
+enum class ServerAvailability : uint8_t {
   kHealthy,
   kAbsent,      // Not up, but expected back.
   kLeaving,     // Takes writes until its replacement is in sync.
@@ -19,13 +19,13 @@ enum class Fitness : uint8_t {
   kDown,
 };
 
-struct StripeSituation {
+struct StripePlanInput {
   uint32_t mirror_count = 0;
   // No replica can hold a batch, so a new replica is in sync at once.
   bool is_empty = false;
   // False postpones the replacement of kLeaving replicas, to bound the concurrent moves.
   bool may_start_move = false;
-  absl::FunctionRef<Fitness(ServerId)> get_fitness;
+  absl::FunctionRef<ServerAvailability(ServerId)> get_availability;
   absl::FunctionRef<uint32_t(ServerId)> get_domain;
   // Returns a healthy server outside `excluded_domains` that has no writable replica in `stripe`.
   absl::FunctionRef<std::optional<ServerId>(const StripePlacement& stripe,
@@ -41,6 +41,6 @@ struct StripePlan {
 
 // Adds syncing replicas until `mirror_count` will stay, retires those that take no writes and have
 // a replacement, and removes all others once a full set is in sync and healthy.
-StripePlan plan_stripe(const StripeSituation& situation, StripePlacement& stripe);
+StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe);
 
 }  // namespace leasefs::metadata

@@ -3,8 +3,8 @@
 
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
-#include "metadata/sessions.h"
 #include "metadata/servers/update_stream.h"
+#include "metadata/sessions.h"
 
 namespace leasefs::metadata {
 

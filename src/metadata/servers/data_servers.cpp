@@ -107,7 +107,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
     track_server(id);
   }
 
-  DataServer& server = servers_[id - 1];
+  RegisteredServer& server = servers_[id - 1];
   if (server.channel && server.channel != channel) server.channel->close();
   server.channel = channel;
   channel->set_owner_id(id);
@@ -126,7 +126,7 @@ Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const
 }
 
 ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& request) {
-  DataServer& server = servers_[id - 1];
+  RegisteredServer& server = servers_[id - 1];
   const bool was_full = server.report.is_full();
   server.activity.add_heartbeat(server.report, request, term_.runtime.get_time());
   request.clear_reports();
@@ -154,7 +154,7 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
 void DataServers::handle_closed_channel(const rpc::Channel& channel) {
   const Result<ServerId> id = identify_server(channel);
   if (!id) return;
-  DataServer& server = servers_[*id - 1];
+  RegisteredServer& server = servers_[*id - 1];
   const LocalTime deadline = term_.runtime.get_time() + kReconnectTimeout;
   server.connect_deadline = server.is_up() ? deadline : std::min(server.connect_deadline, deadline);
   if (server.is_up()) set_health(server, Health::kConnecting);
@@ -165,10 +165,10 @@ void DataServers::suspect_server(ServerId id, Duration duration) {
 }
 
 void DataServers::forget_slow_disks() {
-  for (DataServer& server : servers_) server.slow_until = {};
+  for (RegisteredServer& server : servers_) server.slow_until = {};
 }
 
-void DataServers::set_health(DataServer& server, Health health, std::string reason) {
+void DataServers::set_health(RegisteredServer& server, Health health, std::string reason) {
   if (server.health == health) return;
   const std::string& name = term_.state.get_server(server.id).name();
   if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
@@ -191,7 +191,7 @@ Task<> DataServers::run_failure_detector() {
     // Heartbeats that arrived while this process was paused or busy may still be unread.
     const LocalTime now = term_.runtime.get_time();
     const Duration lateness = std::max<Duration>(now - due_time, 0s);
-    for (DataServer& server : servers_) {
+    for (RegisteredServer& server : servers_) {
       server.connect_deadline += lateness;
       server.last_heartbeat_time = std::min(now, server.last_heartbeat_time + lateness);
       server.last_progress_time = std::min(now, server.last_progress_time + lateness);
@@ -203,13 +203,13 @@ Task<> DataServers::run_failure_detector() {
 
 // Running servers notice a takeover within about a second of each other.
 void DataServers::shorten_registration_deadlines() {
-  const auto is_missing = [](const DataServer& server) {
+  const auto is_missing = [](const RegisteredServer& server) {
     return server.health == Health::kConnecting && !server.channel;
   };
   const size_t missing_count = std::ranges::count_if(servers_, is_missing);
   if (missing_count * kUpServersPerMissingServer > count_servers(Health::kUp)) return;
   const LocalTime deadline = term_.runtime.get_time() + term_.options.failure_timeout;
-  for (DataServer& server : servers_) {
+  for (RegisteredServer& server : servers_) {
     if (is_missing(server)) server.connect_deadline = std::min(server.connect_deadline, deadline);
   }
 }
@@ -217,18 +217,18 @@ void DataServers::shorten_registration_deadlines() {
 void DataServers::detect_failures() {
   const LocalTime now = term_.runtime.get_time();
   // Stalled disks do not explain a silent server, so silence has its own count of slow servers.
-  const auto get_timeout = [&](LocalTime DataServer::* last_time) {
+  const auto get_timeout = [&](LocalTime RegisteredServer::* last_time) {
     const Duration timeout = term_.options.failure_timeout;
-    const size_t slow_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
+    const size_t slow_count = std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
       return server.is_up() && now - server.*last_time > timeout / 2;
     });
     const bool is_overloaded = slow_count > std::max<size_t>(1, count_servers(Health::kUp) / 4);
     return is_overloaded ? timeout * kOverloadTimeoutFactor : timeout;
   };
-  const Duration heartbeat_timeout = get_timeout(&DataServer::last_heartbeat_time);
-  const Duration progress_timeout = get_timeout(&DataServer::last_progress_time);
+  const Duration heartbeat_timeout = get_timeout(&RegisteredServer::last_heartbeat_time);
+  const Duration progress_timeout = get_timeout(&RegisteredServer::last_progress_time);
 
-  for (DataServer& server : servers_) {
+  for (RegisteredServer& server : servers_) {
     const Duration silence = now - server.last_heartbeat_time;
     if (server.health == Health::kConnecting && now >= server.connect_deadline) {
       set_health(server, Health::kDown,
@@ -242,12 +242,12 @@ void DataServers::detect_failures() {
   }
 }
 
-void DataServers::detect_slow_disk(DataServer& server) {
+void DataServers::detect_slow_disk(RegisteredServer& server) {
   const LocalTime now = term_.runtime.get_time();
   if (now < server.slow_until) return;
   std::vector<const WriteActivity*> others;
   size_t slow_count = 0;
-  for (const DataServer& other : servers_) {
+  for (const RegisteredServer& other : servers_) {
     if (now < other.slow_until) ++slow_count;
     if (other.is_up() && &other != &server) others.push_back(&other.activity);
   }
@@ -267,7 +267,7 @@ std::optional<ServerId> DataServers::find_server_id(std::string_view name) const
 }
 
 size_t DataServers::count_servers(Health health) const {
-  return std::ranges::count(servers_, health, &DataServer::health);
+  return std::ranges::count(servers_, health, &RegisteredServer::health);
 }
 
 uint32_t DataServers::count_available_replicas(const StripePlacement& stripe) const {
@@ -285,7 +285,7 @@ std::vector<Candidate> DataServers::get_candidates() const {
   const LocalTime now = term_.runtime.get_time();
   std::vector<Candidate> candidates;
   candidates.reserve(servers_.size());
-  for (const DataServer& server : servers_) {
+  for (const RegisteredServer& server : servers_) {
     if (!server.is_up() || server.report.is_full()) continue;
     if (term_.state.get_server(server.id).is_draining()) continue;
     candidates.push_back(
@@ -299,7 +299,7 @@ std::vector<Candidate> DataServers::get_candidates() const {
 
 bool DataServers::is_any_server_expected_back() const {
   const LocalTime now = term_.runtime.get_time();
-  return std::ranges::any_of(servers_, [&](const DataServer& server) {
+  return std::ranges::any_of(servers_, [&](const RegisteredServer& server) {
     if (server.is_up() || term_.state.get_server(server.id).is_draining()) return false;
     return server.health == Health::kConnecting ||
            now - server.health_change_time < term_.options.repair_delay;
@@ -308,9 +308,11 @@ bool DataServers::is_any_server_expected_back() const {
 
 bool DataServers::is_awaiting_registrations() const {
   if (term_.get_age() >= get_registration_timeout(term_.options)) return false;
-  const size_t connecting_count = std::ranges::count_if(servers_, [&](const DataServer& server) {
-    return server.health == Health::kConnecting && !term_.state.get_server(server.id).is_draining();
-  });
+  const size_t connecting_count =
+      std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
+        return server.health == Health::kConnecting &&
+               !term_.state.get_server(server.id).is_draining();
+      });
   if (term_.get_age() < kMinorityRegistrationWait) return connecting_count > 0;
   return connecting_count > count_servers(Health::kUp);
 }
@@ -319,7 +321,7 @@ const DataServers::ServerMap& DataServers::get_map() const {
   if (map_) return *map_;
   map_ = ServerMap();
   uint32_t checksum = 0;
-  for (const DataServer& server : servers_) {
+  for (const RegisteredServer& server : servers_) {
     map_->addresses.push_back(encode_address(server.id).SerializeAsString());
     checksum = compute_crc32c(map_->addresses.back(), checksum);
   }

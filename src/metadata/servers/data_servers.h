@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "metadata/placement/placement_selection.h"
-#include "metadata/term.h"
 #include "metadata/servers/write_activity.h"
+#include "metadata/term.h"
 #include "protocol/control.pb.h"
 #include "protocol/layout.pb.h"
 #include "rpc/channel.h"
@@ -19,7 +19,7 @@ enum class Health : uint8_t {
 };
 
 // What this term knows about one data server.
-struct DataServer {
+struct RegisteredServer {
   ServerId id = 0;
   uint32_t domain_index = 0;  // Equal for the servers of one failure domain.
   rpc::ChannelPointer channel;
@@ -60,8 +60,8 @@ class DataServers {
   // Lets written files use the servers that were found to be slow.
   void forget_slow_disks();
 
-  [[nodiscard]] const DataServer& get_server(ServerId id) const { return servers_[id - 1]; }
-  [[nodiscard]] const std::deque<DataServer>& get_servers() const { return servers_; }
+  [[nodiscard]] const RegisteredServer& get_server(ServerId id) const { return servers_[id - 1]; }
+  [[nodiscard]] const std::deque<RegisteredServer>& get_servers() const { return servers_; }
   [[nodiscard]] std::optional<ServerId> find_server_id(std::string_view name) const;
   [[nodiscard]] size_t count_servers(Health health) const;
   // Returns how many replicas of `stripe` are in sync and up.
@@ -90,15 +90,15 @@ class DataServers {
 
   [[nodiscard]] const ServerMap& get_map() const;
   void track_server(ServerId id);
-  void set_health(DataServer& server, Health health, std::string reason = {});
+  void set_health(RegisteredServer& server, Health health, std::string reason = {});
   void notify_observers();
   Task<> run_failure_detector();
   void shorten_registration_deadlines();
   void detect_failures();
-  void detect_slow_disk(DataServer& server);
+  void detect_slow_disk(RegisteredServer& server);
 
   Term& term_;
-  std::deque<DataServer> servers_;
+  std::deque<RegisteredServer> servers_;
   absl::flat_hash_map<std::string, ServerId> ids_by_name_;
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
   mutable std::optional<ServerMap> map_;  // Built on demand after each change.

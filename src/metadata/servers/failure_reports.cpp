@@ -16,18 +16,18 @@ constexpr Duration kMinorityFailureDuration = 8s;
 
 }  // namespace
 
-bool FailureReports::is_cut_off(const DataServer& server) const {
+bool FailureReports::is_cut_off(const RegisteredServer& server) const {
   return suspicion_times_.size() <= kMaxSuspectedServerCount &&
          server.activity.get_idle_duration() >= kMinIdleDuration;
 }
 
-bool FailureReports::confirm_suspicion(const DataServer& server, LocalTime now) {
+bool FailureReports::confirm_suspicion(const RegisteredServer& server, LocalTime now) {
   suspicion_times_[server.id] = now;
   return is_cut_off(server);
 }
 
-bool FailureReports::confirm_failure(const DataServer& server, const File& file, LayoutId layout_id,
-                                     LocalTime now) {
+bool FailureReports::confirm_failure(const RegisteredServer& server, const File& file,
+                                     LayoutId layout_id, LocalTime now) {
   auto& failures = failures_[{file.id, server.id}];
   Failure& failure = failures.try_emplace(layout_id, Failure{.first_time = now}).first->second;
   failure.last_time = now;

@@ -11,9 +11,9 @@ class FailureReports {
   // Each records a report and returns true if it is confirmed.
 
   // For a server that has missed one PING.
-  bool confirm_suspicion(const DataServer& server, LocalTime now);
+  bool confirm_suspicion(const RegisteredServer& server, LocalTime now);
   // For a server that a layout of `file` has given up on.
-  bool confirm_failure(const DataServer& server, const File& file, LayoutId layout_id,
+  bool confirm_failure(const RegisteredServer& server, const File& file, LayoutId layout_id,
                        LocalTime now);
 
   // Warns once per series of reports from a client that cannot reach most servers.
@@ -26,7 +26,7 @@ class FailureReports {
     LocalTime last_time;
   };
 
-  [[nodiscard]] bool is_cut_off(const DataServer& server) const;
+  [[nodiscard]] bool is_cut_off(const RegisteredServer& server) const;
 
   std::map<ServerId, LocalTime> suspicion_times_;  // The latest of each server.
   std::map<ClientId, LocalTime> isolation_times_;  // The latest of each client.

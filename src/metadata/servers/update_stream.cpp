@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "metadata/placement/file_scan.h"
 #include "metadata/layout/serialized_field.h"
+#include "metadata/placement/file_scan.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -156,7 +156,7 @@ Task<> UpdateStream::distribute_changes() {
       if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
     for (ServerId id = 1; id <= streams_.size(); ++id) {
-      const DataServer& server = servers_.get_server(id);
+      const RegisteredServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
       if (!stream.has_work() || !server.is_connected()) continue;
       if (std::exchange(stream.sending_channel, server.channel.get()) == server.channel.get()) {

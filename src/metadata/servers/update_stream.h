@@ -1,8 +1,8 @@
 // Streams stripe records, placement changes and deletions to the data servers.
 #pragma once
 
-#include "metadata/servers/data_servers.h"
 #include "metadata/placement/replica_tracker.h"
+#include "metadata/servers/data_servers.h"
 #include "metadata/state/stripe_index.h"
 
 namespace leasefs::metadata {

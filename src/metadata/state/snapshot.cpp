@@ -121,7 +121,7 @@ void write_clients(const State& state, SnapshotWriter& writer) {
       outcome.set_client_id(client_id);
       outcome.set_request_id(request_id);
       outcome.set_completed_below(client.completed_below);
-      outcome.set_subject_id(ids.subject_id);
+      outcome.set_result_id(ids.result_id);
       outcome.set_file_id(ids.file_id);
     }
     for (const Layout* layout : state.prefetch_layouts(client.layout_ids)) {

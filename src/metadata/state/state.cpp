@@ -211,7 +211,7 @@ Status RecordApplier::add_outcome(const stored::Outcome& outcome) {
   client->completed_below = std::max(client->completed_below, outcome.completed_below());
   auto& outcomes = client->outcomes;
   outcomes.erase(outcomes.begin(), outcomes.lower_bound(client->completed_below));
-  outcomes[outcome.request_id()] = {outcome.subject_id(), outcome.file_id()};
+  outcomes[outcome.request_id()] = {outcome.result_id(), outcome.file_id()};
   return {};
 }
 

@@ -119,7 +119,7 @@ struct Layout {
 
 // As stored::Outcome.
 struct RequestOutcome {
-  uint64_t subject_id = 0;
+  uint64_t result_id = 0;
   FileId file_id = 0;
 };
 

@@ -80,8 +80,8 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
     append_record(file, *stripe,
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
-                   .subject = layout->id,
-                   .argument = commit.transaction()});
+                   .first_operand = layout->id,
+                   .second_operand = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
   file.size = std::max(file.size, commit.end_offset());
@@ -109,7 +109,7 @@ Status RecordApplier::flush_aborts(FileId file_id) {
     const auto end =
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
     const StripeRecord record{
-        .kind = pb::RECORD_ABORT, .subject = *first, .argument = *std::prev(end)};
+        .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
     for (Stripe& stripe : file->stripes) append_record(*file, stripe, record);
     first = end;
   }
@@ -124,8 +124,9 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
     const uint64_t epoch = ++file->placement.epoch;
     for (Stripe& stripe : file->stripes) {
       if (stripe.version == 0) continue;
-      append_record(*file, stripe,
-                    {.kind = pb::RECORD_TRUNCATE, .subject = change.size(), .argument = epoch});
+      append_record(
+          *file, stripe,
+          {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});

@@ -92,10 +92,10 @@ void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& upda
     } else if (is_new && record.kind == pb::RECORD_ABORT) {
       stripe.aborts.push_back(record);
     } else if (is_new && record.kind == pb::RECORD_COMMIT) {
-      auto& versions = files_[file_id].commits[{record.subject, record.argument}];
+      auto& versions = files_[file_id].commits[{record.first_operand, record.second_operand}];
       if (!versions.emplace(update.stripe(), version).second) {
-        report_.add_violation("I1: transaction {}/{} was committed twice", record.subject,
-                              record.argument);
+        report_.add_violation("I1: transaction {}/{} was committed twice", record.first_operand,
+                              record.second_operand);
       }
       check_commit_record(file_id, update.stripe(), record);
     }
@@ -125,20 +125,21 @@ void ReplicaChecker::record_applied_commit(const pb::LayoutCommit::Request& requ
 void ReplicaChecker::check_commit_record(FileId file_id, uint32_t stripe_index,
                                          const StripeRecord& record) {
   Stripe& stripe = files_[file_id].stripes[stripe_index];
-  const std::string name = fmt::format("transaction {}/{} of file {} stripe {}", record.subject,
-                                       record.argument, file_id, stripe_index);
+  const std::string name =
+      fmt::format("transaction {}/{} of file {} stripe {}", record.first_operand,
+                  record.second_operand, file_id, stripe_index);
   const auto covers_layout = [&](const StripeRecord& abort) {
-    return abort.subject <= record.subject &&
-           record.subject <= std::max(abort.subject, abort.argument);
+    return abort.first_operand <= record.first_operand &&
+           record.first_operand <= std::max(abort.first_operand, abort.second_operand);
   };
   if (std::ranges::any_of(stripe.aborts, covers_layout)) {
     report_.add_violation("I1: {} was committed after its layout was aborted", name);
   }
-  if (stripe.batches.contains({record.subject, record.argument, record.batch_count})) {
+  if (stripe.batches.contains({record.first_operand, record.second_operand, record.batch_count})) {
     report_.add_violation("I1: {} was committed without batch {}", name, record.batch_count);
   }
   for (uint32_t sequence = 0; sequence < record.batch_count; ++sequence) {
-    const Batch& batch = stripe.batches[{record.subject, record.argument, sequence}];
+    const Batch& batch = stripe.batches[{record.first_operand, record.second_operand, sequence}];
     if (batch.acknowledging_servers.size() >= mirror_count_) continue;
     report_.add_violation("I1: {} was committed with batch {} on {} servers", name, sequence,
                           batch.acknowledging_servers.size());
@@ -153,17 +154,18 @@ std::optional<std::vector<ReplicaChecker::VisibleExtent>> ReplicaChecker::list_v
     if (position == stripe.records.end()) return std::nullopt;
     const StripeRecord& record = position->second;
     if (record.kind == pb::RECORD_TRUNCATE) {
-      std::erase_if(extents, [&](auto& entry) { return entry.extent.offset >= record.subject; });
+      std::erase_if(extents,
+                    [&](auto& entry) { return entry.extent.offset >= record.first_operand; });
       for (auto& [extent, layout_id, bytes] : extents) {
-        extent.length = std::min<uint64_t>(extent.length, record.subject - extent.offset);
+        extent.length = std::min<uint64_t>(extent.length, record.first_operand - extent.offset);
       }
     }
     if (record.kind != pb::RECORD_COMMIT) continue;
     for (uint32_t sequence = 0; sequence < record.batch_count; ++sequence) {
-      const Batch& batch = stripe.batches[{record.subject, record.argument, sequence}];
+      const Batch& batch = stripe.batches[{record.first_operand, record.second_operand, sequence}];
       const char* bytes = batch.bytes.data();
       for (const Extent& extent : batch.extents) {
-        extents.push_back({extent, record.subject, bytes});
+        extents.push_back({extent, record.first_operand, bytes});
         bytes += extent.length;
       }
     }

@@ -4,10 +4,10 @@
 #include <prometheus/registry.h>
 
 #include "data/data_server.h"
-#include "unit/data/fake_metadata_server.h"
 #include "protocol/admin.pb.h"
 #include "simulation/disk.h"
 #include "simulation/network.h"
+#include "unit/data/fake_metadata_server.h"
 #include "unit/data/test_data.h"
 
 namespace leasefs::data {

@@ -49,7 +49,7 @@ class StoreFixture {
     content += bytes;
   }
   Result<std::string> read_bytes(uint64_t offset, uint64_t length) {
-    ReadPlan plan;
+    DiskReadPlan plan;
     plan.add_range(*simulator.run_task(store->get_view()).index, {offset, offset + length});
     ASSIGN_OR_RETURN(const auto data, simulator.run_task(store->read(std::move(plan))));
     EXPECT_EQ(data.chunk_checksums, compute_chunk_checksums(data.buffers));

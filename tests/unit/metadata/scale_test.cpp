@@ -183,7 +183,7 @@ TEST_P(ScaleTest, ScansCoverEveryFile) {
     request.set_server_name(server.node.get_name());
     request.set_is_draining(true);
     ASSERT_TRUE(operator_->call<pb::SetDraining>(request));
-    // At the large sizes, the status requests take every scan that the census allows.
+    // At the large sizes, the status requests take every scan that the placement_scan allows.
     const simulation::SimulatedTime deadline = simulator_.get_time() + 60s;
     while (get_server_status(server).state() != "drained") {
       ASSERT_LT(simulator_.get_time(), deadline);

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "data/log/snapshot.h"
 #include "data/copy/transfers.h"
+#include "data/log/snapshot.h"
 
 namespace leasefs::data {
 namespace {

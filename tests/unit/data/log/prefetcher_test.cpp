@@ -13,7 +13,7 @@ class PrefetcherTest : public testing::Test, public StoreFixture {
   // For a READ of `length` bytes from each of the first `batch_count` batches.
   LogRegions find_regions(uint64_t batch_count, uint64_t length) {
     const auto index = simulator.run_task(store->get_view()).index;
-    ReadPlan plan;
+    DiskReadPlan plan;
     for (uint64_t offset = 0; offset < batch_count * kMiB; offset += kMiB) {
       plan.add_range(*index, {offset, offset + length});
     }

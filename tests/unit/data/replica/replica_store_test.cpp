@@ -365,7 +365,7 @@ TEST_F(ReplicaStoreTest, ReadOfManySmallPartsWaitsForBufferMemory) {
   EXPECT_EQ(get_value(read_bytes(0, 64 * kKiB)), content.substr(0, 64 * kKiB));
 
   const auto index = simulator.run_task(store->get_view()).index;
-  ReadPlan plan;
+  DiskReadPlan plan;
   for (uint64_t offset = 0; offset < content.size(); offset += 32 * kKiB) {
     plan.add_range(*index, {offset, offset + 1});
   }

@@ -99,8 +99,10 @@ TEST_F(CommitTest, AbortsOfManyLayoutsShareRecordsThatSpareSurvivors) {
   EXPECT_EQ(stat_file().lost_transaction_count(), 99);
   const FakeDataServer::Replica& replica =
       data_servers_[0].files[layout_.file_id()].begin()->second;
-  EXPECT_THAT(replica.update.records().subjects(), ElementsAre(layout_ids[0], layout_ids[61]));
-  EXPECT_THAT(replica.update.records().arguments(), ElementsAre(layout_ids[59], layout_ids[99]));
+  EXPECT_THAT(replica.update.records().first_operands(),
+              ElementsAre(layout_ids[0], layout_ids[61]));
+  EXPECT_THAT(replica.update.records().second_operands(),
+              ElementsAre(layout_ids[59], layout_ids[99]));
 }
 
 TEST_F(CommitTest, DeletionWithPendingAbortReachesEveryServer) {

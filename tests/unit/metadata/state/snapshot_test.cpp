@@ -68,7 +68,7 @@ constexpr char kRecordText[] = R"pb(
     }
   }
   mutations {
-    add_outcome { client_id: 3 request_id: 8 completed_below: 8 subject_id: 6 file_id: 5 }
+    add_outcome { client_id: 3 request_id: 8 completed_below: 8 result_id: 6 file_id: 5 }
   }
   mutations {
     set_lock {
@@ -113,7 +113,7 @@ TEST(SnapshotTest, RestoresEveryPartOfState) {
   EXPECT_EQ(file.released.exclusive, (ByteRange{90, 100}));
   EXPECT_EQ(file.released_expiry, 900);
   EXPECT_EQ(state.layouts.at(6).last_transaction, 1);
-  EXPECT_EQ(state.clients.at(3).outcomes.at(8).subject_id, 6);
+  EXPECT_EQ(state.clients.at(3).outcomes.at(8).result_id, 6);
   EXPECT_EQ(state.clients.at(3).outcomes.at(8).file_id, 5);
   EXPECT_EQ(state.clients.at(3).lock_count, 1);
   EXPECT_EQ(state.fences.size(), 1);

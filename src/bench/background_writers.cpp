@@ -1,18 +1,18 @@
-#include "bench/write_load.h"
+#include "bench/background_writers.h"
 
 #include <random>
 #include <thread>
 
 namespace leasefs::bench {
 
-Status WriteLoad::open_file(const std::string& path) {
+Status BackgroundWriters::open_file(const std::string& path) {
   ASSIGN_OR_RETURN(auto handle, rank_.get_client().open_file(path, OpenMode::kReadWrite));
   files_.push_back(
       {{path, files_.size(), content_.get()}, std::move(handle), region_.offset, region_.offset});
   return {};
 }
 
-Status WriteLoad::write_record(bool should_commit) {
+Status BackgroundWriters::write_record(bool should_commit) {
   File& file = files_[(rank_.get_index() + record_count_++) % files_.size()];
   const ByteRange record =
       region_.intersect({file.next_offset, file.next_offset + options_.record_size});
@@ -25,7 +25,7 @@ Status WriteLoad::write_record(bool should_commit) {
   return {};
 }
 
-Status WriteLoad::write_until_released(bool should_commit) {
+Status BackgroundWriters::write_until_released(bool should_commit) {
   std::minstd_rand random(std::random_device{}());
   std::uniform_real_distribution<double> pause_factor(0, 2);
   while (true) {
@@ -35,12 +35,12 @@ Status WriteLoad::write_until_released(bool should_commit) {
   }
 }
 
-Status WriteLoad::close_files() {
+Status BackgroundWriters::close_files() {
   for (File& file : files_) RETURN_IF_ERROR(std::exchange(file.handle, nullptr)->close());
   return {};
 }
 
-Status WriteLoad::verify_records() {
+Status BackgroundWriters::verify_records() {
   RETURN_IF_ERROR(rank_.connect_new_client());
   Verifier verifier(rank_);
   for (const File& file : files_) {

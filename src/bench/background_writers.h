@@ -14,9 +14,9 @@ struct WriteLoadOptions {
 inline constexpr const char* kRecordSample = "record_s";
 
 // One rank's load: consecutive records in its own region of each file.
-class WriteLoad {
+class BackgroundWriters {
  public:
-  WriteLoad(Rank& rank, WriteLoadOptions options, ByteRange region)
+  BackgroundWriters(Rank& rank, WriteLoadOptions options, ByteRange region)
       : rank_(rank), options_(options), region_(region), content_(rank.get_content(0)) {}
 
   Status open_file(const std::string& path);
