@@ -83,7 +83,6 @@ Status truncate_handle(const Request& request, Handle& handle, uint64_t size) {
   if (handle.has_failed_write.exchange(false)) {
     return make_error(ErrorCode::kIo, "truncate to {} bytes follows a failed write", size);
   }
-  RETURN_IF_ERROR(check_delegated_writes(handle));
   RETURN_IF_ERROR(request.run_task(handle.file->truncate(size, /*grow_only=*/false)));
   ASSIGN_OR_RETURN(const auto attributes, call_stat(request, make_location(handle.file_id)));
   return reply_attributes(request, attributes);
@@ -183,14 +182,6 @@ Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Locati
   inode->kernel_size = attributes.size();
   // The caller may go on to read up to the size that it is told.
   inode->reported_change_count = attributes.change_count();
-  std::ignore = inode->delegations.sync([&](const Delegation& delegation) {
-    return !delegation.is_writable && delegation.is_held_by(request.get_thread_id());
-  });
-  const std::optional<uint64_t> end = inode->delegations.get_uncommitted_end();
-  if (!end) return attributes;
-  // A delegation may have committed between the first reply and its own.
-  attributes = call_stat(request, make_location(attributes.file_id())).value_or(attributes);
-  attributes.set_size(std::max(attributes.size(), *end));
   return attributes;
 }
 

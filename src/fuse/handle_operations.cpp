@@ -1,7 +1,7 @@
-// Requests that open, delegate, commit and close regular files.
+// Requests that open, commit and close regular files.
 #include <spdlog/spdlog.h>
 
-#include <cstring>
+#include <array>
 
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
@@ -59,11 +59,6 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
   if ((info.flags & O_APPEND) != 0) handle.inode->require_exact_kernel_size();
-  // A read-only delegation sees neither a new writer's data nor what a new open must see.
-  std::ignore = handle.inode->delegations.recall([&](const Delegation& delegation) {
-    return !delegation.is_writable &&
-           (handle.is_writable || delegation.is_held_by(request.get_thread_id()));
-  });
   info.fh = reinterpret_cast<uintptr_t>(&handle);
   info.direct_io = 1;
   return attributes;
@@ -98,11 +93,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   Handle& handle = get_handle(info);
   // Every step runs, so that a failed commit still releases the locks.
-  const std::array statuses = {handle.inode->delegations.recall([&](const Delegation& delegation) {
-                                 return delegation.is_held_by(request.get_thread_id());
-                               }),
-                               check_delegated_writes(handle),
-                               request.run_task(handle.file->flush()),
+  const std::array statuses = {request.run_task(handle.file->flush()),
                                release_descriptor_locks(request, handle, info->lock_owner)};
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
@@ -111,10 +102,6 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                  fuse_file_info* info) {
   Handle& handle = get_handle(info);
-  RETURN_IF_ERROR(handle.inode->delegations.sync([&](const Delegation& delegation) {
-    return delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id());
-  }));
-  RETURN_IF_ERROR(check_delegated_writes(handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
@@ -128,54 +115,6 @@ Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info
   return request.reply_status();
 }
 
-// Otherwise the handle's later writes could be committed without its earlier ones. Returns a value
-// of `finished_write_count` whose writes are all committed.
-Result<uint64_t> commit_before_delegation(const Request& request, Handle& handle) {
-  if (!handle.is_writable) return 0;
-  handle.inode->delegations.recall_on_conflict(handle);
-  // The writes that the caller's other threads have in progress end during the first commit.
-  RETURN_IF_ERROR(request.run_task(handle.file->flush()));
-  const uint64_t write_count = handle.finished_write_count;
-  RETURN_IF_ERROR(request.run_task(handle.file->flush()));
-  return write_count;
-}
-
-Status delegate_file(const Request& request, Handle& handle, const void* input) {
-  DelegationRequest message;
-  std::memcpy(&message, input, sizeof(message));
-  Delegation delegation{message.id, message.process_id, handle.is_writable,
-                        handle.shared_from_this()};
-  FileSystem& file_system = request.get_file_system();
-  bool is_only_writer = false;
-  file_system.context.get_runtime().run_locked([&] {
-    delegation.lease_duration = file_system.session.get_lease_duration();
-    is_only_writer = handle.file->is_only_writer();
-  });
-  if (!delegation.is_held_by(request.get_thread_id())) {
-    return make_error(ErrorCode::kNotPermitted, "the caller is not process {}", message.process_id);
-  }
-  RETURN_IF_ERROR(handle.inode->delegations.check_eligibility(handle));
-  ASSIGN_OR_RETURN(const uint64_t committed_write_count, commit_before_delegation(request, handle));
-  // Lets the delegation become the file's only writer, which skips ordering waits and SYNCREAD.
-  if (is_only_writer) RETURN_IF_ERROR(request.run_task(handle.file->return_layout(kWholeFile)));
-  if (handle.is_writable) handle.inode->may_be_resized = true;
-  RETURN_IF_ERROR(handle.inode->delegations.grant(std::move(delegation), committed_write_count));
-  message.mount = file_system.identity;
-  fuse_reply_ioctl(request.get_raw(), 0, &message, sizeof(message));
-  return {};
-}
-
-Status control_file(const Request& request, fuse_ino_t /*inode*/, unsigned command,
-                    void* /*argument*/, fuse_file_info* info, unsigned flags, const void* input,
-                    size_t input_size, size_t /*output_size*/) {
-  if (command == kDelegateIoctl && (flags & FUSE_IOCTL_DIR) == 0 &&
-      input_size == sizeof(DelegationRequest)) {
-    return delegate_file(request, get_handle(info), input);
-  }
-  fuse_reply_err(request.get_raw(), ENOTTY);
-  return {};
-}
-
 }  // namespace
 
 void commit_local_writes(const Request& request, FileId file_id) {
@@ -183,19 +122,11 @@ void commit_local_writes(const Request& request, FileId file_id) {
   if (handles.empty()) return;
   handles.front()->inode->kernel_size = 0;
   handles.front()->inode->may_be_resized = true;
-  std::ignore = handles.front()->inode->delegations.recall(select_all);
   flush_handles(request, handles);
 }
 
-Status check_delegated_writes(const Handle& handle) {
-  if (!handle.has_lost_writes) return {};
-  return make_error(ErrorCode::kDataLost, "a preloaded process lost writes to file {}",
-                    handle.file_id);
-}
-
 void close_handle(FileSystem& file_system, Handle& handle) {
-  const std::array statuses = {handle.inode->delegations.recall(select_handle(handle)),
-                               release_handle_locks(file_system, handle),
+  const std::array statuses = {release_handle_locks(file_system, handle),
                                file_system.context.run_task(handle.file->close())};
   for (const Status& status : statuses) {
     if (!status) spdlog::warn("close of file {}: {}", handle.file_id, status.error().message);
@@ -210,7 +141,6 @@ void add_handle_operations(fuse_lowlevel_ops& operations) {
   operations.flush = dispatch_request<flush_file>;
   operations.fsync = dispatch_request<sync_file>;
   operations.release = dispatch_request<release_file>;
-  operations.ioctl = dispatch_request<control_file>;
 }
 
 }  // namespace leasefs::fuse

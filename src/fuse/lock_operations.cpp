@@ -69,26 +69,14 @@ void sync_mapped_pages(const Request& request, const Handle& handle) {
 }
 
 Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait) {
-  // The request may release or downgrade a lock. A failed commit must not keep the lock.
+  // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
-  Status commit_status;
-  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
-    commit_status = handle.inode->delegations.sync([&](const Delegation& delegation) {
-      return delegation.is_writable &&
-             (delegation.handle.get() == &handle || delegation.is_held_by(request.get_thread_id()));
-    });
-  } else {
-    // A delegation has its own lease, and could commit after the mount has lost the lock.
-    handle.inode->delegations.disable();
-  }
   const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
   }));
   RETURN_IF_ERROR(status);
-  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
-    return commit_status ? check_delegated_writes(handle) : commit_status;
-  }
+  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return {};
   {
     const auto guard = acquire_lock_mutex(handle);
     LockOwnerState& state = handle.lock_owners[{lock.owner(), lock.is_flock()}];

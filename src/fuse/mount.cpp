@@ -64,15 +64,13 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   return request_loop.run();
 }
 
-// The daemon leaves its working directory, and preloaded processes never shared it.
-Result<MountOptions> resolve_paths(MountOptions options) {
-  for (std::filesystem::path* path : {&options.config_path, &options.mount_point}) {
-    std::error_code error;
-    if (!std::filesystem::exists(*path, error)) {
-      return make_system_error(error ? error.value() : ENOENT, path->native());
-    }
-    *path = std::filesystem::absolute(*path);
+// The daemon leaves its working directory.
+Result<MountOptions> resolve_mount_point(MountOptions options) {
+  std::error_code error;
+  if (!std::filesystem::exists(options.mount_point, error)) {
+    return make_system_error(error ? error.value() : ENOENT, options.mount_point.native());
   }
+  options.mount_point = std::filesystem::absolute(options.mount_point);
   if (!std::filesystem::is_directory(options.mount_point)) {
     return make_system_error(ENOTDIR, options.mount_point.native());
   }
@@ -83,16 +81,12 @@ Result<MountOptions> resolve_paths(MountOptions options) {
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
-  ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_paths(options));
+  ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_mount_point(options));
   client::Context context(std::move(config));
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());
 
-  MountIdentity identity{
-      .user_id = geteuid(),
-      .cluster_name = make_cluster_name(context.get_config().session.metadata_addresses)};
-  resolved_options.config_path.native().copy(identity.config_path.data(), PATH_MAX - 1);
-  FileSystem file_system{context, *session, identity};
+  FileSystem file_system{context, *session};
   const Status status = serve_kernel(file_system, resolved_options, on_mounted);
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);

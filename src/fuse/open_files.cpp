@@ -12,12 +12,12 @@ Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id
   Entry& entry = entries_[file_id];
   entry.handles.insert(handle);
   handle->inode = entry.inode;
-  if (is_writable) entry.inode->delegations.add_writer();
+  if (is_writable) ++entry.inode->writer_count;
   return *handle;
 }
 
 void OpenFiles::remove_handle(Handle& handle) {
-  if (handle.is_writable) handle.inode->delegations.remove_writer();
+  if (handle.is_writable) --handle.inode->writer_count;
   const std::scoped_lock lock(mutex_);
   const auto position = entries_.find(handle.file_id);
   position->second.handles.erase(handle.shared_from_this());

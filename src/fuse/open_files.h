@@ -3,19 +3,20 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "client/session/session.h"
 #include "fuse/append_tracker.h"
-#include "fuse/delegations.h"
 #include "fuse/page_baseline.h"
 
 namespace leasefs::fuse {
 
 // What the handles of one file share.
 struct OpenInode {
-  Delegations delegations;
+  std::atomic<size_t> writer_count = 0;  // Of writable handles.
   AppendTracker append_tracker;
   PageBaseline page_baseline;
   // Set once a handle that allows a writable shared mapping has been opened.
@@ -23,7 +24,7 @@ struct OpenInode {
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
   std::atomic<bool> has_cached_pages = false;
 
-  // Set before the first request or delegation that may change the size.
+  // Set before the first request that may change the size.
   std::atomic<bool> may_be_resized = false;
   // An estimate of the size that the kernel has cached.
   std::atomic<uint64_t> kernel_size = 0;
@@ -32,10 +33,7 @@ struct OpenInode {
   std::atomic<bool> needs_exact_kernel_size = false;
 
   // For O_APPEND and the page cache, which rely on the kernel's knowledge of every write.
-  void require_exact_kernel_size() {
-    needs_exact_kernel_size = true;
-    delegations.disable();
-  }
+  void require_exact_kernel_size() { needs_exact_kernel_size = true; }
 };
 
 struct LockOwner {
@@ -60,18 +58,11 @@ struct Handle : std::enable_shared_from_this<Handle> {
   bool is_writable = false;
   bool is_synchronous = false;  // O_SYNC or O_DSYNC.
 
-  std::atomic<bool> has_lost_writes = false;  // Those of a delegation; `file` tracks its own.
   std::atomic<bool> has_failed_write = false;
-  // Of the writes through `file`.
-  std::atomic<uint64_t> started_write_count = 0;
-  std::atomic<uint64_t> finished_write_count = 0;
-  // How often a second writer of this handle has ended or prevented a delegation.
-  std::atomic<size_t> delegation_conflict_count = 0;
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
   std::atomic<bool> has_set_id_bits = false;
-  // A read-only handle's view is at least as new as these values of its inode.
+  // A read-only handle's view is at least as new as this value of its inode.
   std::atomic<uint64_t> change_count = 0;
-  std::atomic<uint64_t> delegation_generation = 0;
 
   std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
   std::mutex lock_mutex;

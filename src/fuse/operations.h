@@ -12,18 +12,15 @@ void add_handle_operations(fuse_lowlevel_ops& operations);
 void add_transfer_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
-// Returns current attributes, whose size includes the uncommitted writes of this mount and of its
-// delegations.
+// Returns current attributes, whose size includes the uncommitted writes of this mount.
 Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location);
 
-// Commits this mount's writes to the file, and those of its delegations, so that they cannot undo a
+// Commits this mount's writes to the file, so that they cannot undo a
 // later change of the size or times. A failure is reported by the handle that made the writes.
 void commit_local_writes(const Request& request, FileId file_id);
 
-// Commits and releases `handle`, with its locks and delegations. Errors are logged.
+// Commits and releases `handle`, with its locks. Errors are logged.
 void close_handle(FileSystem& file_system, Handle& handle);
-// Fails if a delegation of `handle` has lost writes.
-Status check_delegated_writes(const Handle& handle);
 
 // Does what the close of one descriptor means for locks. `owner_id` names the closing process.
 Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id);

@@ -14,21 +14,6 @@ bool is_thread_of_process(pid_t thread_id, pid_t process_id) {
   return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
 }
 
-bool is_thread_alive(pid_t process_id, int64_t thread_id) {
-  std::ifstream statistics(fmt::format("/proc/{}/task/{}/statm", process_id, thread_id));
-  uint64_t page_count = 0;
-  statistics >> page_count;
-  return page_count > 0;
-}
-
-bool is_thread_stopped(pid_t process_id, int64_t thread_id) {
-  std::ifstream status(fmt::format("/proc/{}/task/{}/status", process_id, thread_id));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("State:\tT") || line.starts_with("State:\tt")) return true;
-  }
-  return false;
-}
-
 std::optional<uint64_t> identify_write_call(pid_t thread_id) {
   std::ifstream counters(fmt::format("/proc/{0}/task/{0}/io", thread_id));
   std::optional<uint64_t> sum;

@@ -17,7 +17,6 @@ namespace leasefs::fuse {
 struct FileSystem {
   client::Context& context;
   client::Session& session;
-  MountIdentity identity;
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;

@@ -1,6 +1,5 @@
 // Requests that read and write file data. read() and write() bypass the page cache; only mappings
 // and splice use it.
-#include <absl/cleanup/cleanup.h>
 #include <linux/falloc.h>
 #include <spdlog/spdlog.h>
 
@@ -23,18 +22,14 @@ constexpr size_t kCopyStepSize = 4 * kMiB;
 // The kernel locks the target for a whole request, and a signal does not end it.
 constexpr size_t kMaxCopySize = 64 * kMiB;
 
-// Lets a read-only handle see the data that a stat() has announced, and the writes of this mount's
-// delegations. The protocol already guarantees both for a writable handle.
+// Lets a read-only handle see the data that a stat() has announced. The protocol already guarantees
+// that for a writable handle.
 Status refresh_stale_view(const Request& request, Handle& handle) {
   if (handle.is_writable) return {};
-  Delegations& delegations = handle.inode->delegations;
   const uint64_t change_count = handle.inode->reported_change_count;
-  const uint64_t generation = delegations.advance_writer_generation();
-  if (change_count <= handle.change_count && generation == handle.delegation_generation) return {};
-  std::ignore = delegations.sync(select_writable);
+  if (change_count <= handle.change_count) return {};
   RETURN_IF_ERROR(request.run_task(handle.file->sync()));
   handle.change_count = change_count;
-  handle.delegation_generation = generation;
   return {};
 }
 
@@ -112,10 +107,6 @@ Status append_bytes(const Request& request, Handle& handle, client::WritePiece p
 // `flags` are the descriptor's current status flags. The write must not return before `reply_time`.
 Status write_directly(const Request& request, Handle& handle, client::WritePiece piece, int flags,
                       LocalTime& reply_time) {
-  ++handle.started_write_count;
-  const absl::Cleanup count_write = [&handle] { ++handle.finished_write_count; };
-  handle.inode->delegations.recall_on_conflict(handle);
-  RETURN_IF_ERROR(check_delegated_writes(handle));
   handle.inode->may_be_resized = true;
   if (is_append(piece.offset, flags)) {
     RETURN_IF_ERROR(append_bytes(request, handle, piece));
@@ -124,7 +115,7 @@ Status write_directly(const Request& request, Handle& handle, client::WritePiece
     // The kernel locks the inode exclusively for a write that passes its cached size, so the
     // processes of one machine would extend a file one write at a time.
     const uint64_t end = piece.offset + piece.bytes.size();
-    if (end > handle.inode->kernel_size && handle.inode->delegations.get_writer_count() > 1) {
+    if (end > handle.inode->kernel_size && handle.inode->writer_count > 1) {
       raise_kernel_size(request, handle);
     }
   }
@@ -186,16 +177,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
 Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
                       off_t length, fuse_file_info* info) {
   Handle& handle = get_handle(info);
-  if (mode == FALLOC_FL_KEEP_SIZE) {
-    // A delegation announces its writes this way. See delegation_protocol.h.
-    if (handle.inode->delegations.advance_writer_generation() > 0) {
-      // Makes the kernel discard the attributes in flight, whose size may predate the write.
-      fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, -1,
-                                       0);
-      raise_kernel_size(request, handle);
-    }
-    return request.reply_status();
-  }
+  if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
   handle.inode->may_be_resized = true;
   return request.reply_status(
