@@ -35,8 +35,9 @@ std::vector<ClientId> State::get_sorted_client_ids() const {
 }
 
 Result<Effects> apply_record(State& state, const stored::Record& record) {
-  if (record.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "the record has format version {}; expected {}",
+  if (record.format_version() == 0 || record.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the record has format version {}; this program reads 1 to {}",
                       record.format_version(), kFormatVersion);
   }
   return RecordApplier(state, record).apply_mutations();

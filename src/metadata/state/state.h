@@ -20,7 +20,9 @@
 
 namespace leasefs::metadata {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Raise it in each release that adds a stored field or mutation: an older server would ignore an
+// unknown field, and then lead or save a snapshot without it. All earlier versions are read.
+inline constexpr uint32_t kFormatVersion = 2;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 
