@@ -2,14 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/task_group.h"
+
 namespace leasefs {
-namespace {
-
-Task<> forward_status(Task<Status> task, Promise<Status> promise) {
-  promise.set_value(co_await task);
-}
-
-}  // namespace
 
 internal::WaitAwaiter Condition::wait(Duration timeout) {
   if (waiters_.size() >= prune_threshold_) {
@@ -77,19 +72,9 @@ Task<> run_in_parallel(Runtime& runtime, Callback work) {
 
 Task<Status> wait_for_all(Runtime& runtime, std::vector<Task<Status>> tasks) {
   if (tasks.size() == 1) co_return co_await tasks.front();
-  std::vector<Future<Status>> futures;
-  TaskScope scope;
-  for (auto& task : tasks) {
-    Promise<Status> promise(runtime);
-    futures.push_back(promise.get_future());
-    scope.spawn(forward_status(std::move(task), promise));
-  }
-  Status first_error;
-  for (auto& future : futures) {
-    Status status = co_await future;
-    if (first_error && !status) first_error = std::move(status);
-  }
-  co_return first_error;
+  TaskGroup group(runtime);
+  for (auto& task : tasks) group.spawn_task(std::move(task));
+  co_return co_await group.finish();
 }
 
 }  // namespace leasefs

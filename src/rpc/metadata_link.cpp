@@ -29,12 +29,6 @@ constexpr Duration kMaxWakeupDelay = 500us;
 constexpr Duration kTightTransitTime = 15us;
 constexpr int kMaxProbesInRow = 3;
 
-// Returns a random duration of up to `delay` and at least half of it, and doubles `delay`.
-Duration advance_backoff(Runtime& runtime, Duration& delay, Duration max_delay) {
-  const Duration half = std::exchange(delay, std::min(2 * delay, max_delay)) / 2;
-  return half + Duration(runtime.generate_random() % half.count());
-}
-
 }  // namespace
 
 MetadataLink::MetadataLink(Runtime& runtime, Network& network, Options options)
@@ -72,7 +66,7 @@ void MetadataLink::reconnect() {
 
 MetadataLink::Attempts MetadataLink::start_attempts(Duration timeout) const {
   return {.deadline = timeout == kNoTimeout ? LocalTime::max() : runtime_.get_time() + timeout,
-          .retry_delay = kMinRetryDelay};
+          .backoff = Backoff(runtime_, kMinRetryDelay, kMaxRetryDelay)};
 }
 
 Duration MetadataLink::get_remaining_time(const Attempts& attempts) const {
@@ -103,7 +97,7 @@ Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) 
 Task<Status> MetadataLink::prepare_retry(Attempts& attempts, ChannelPointer channel, Error error) {
   if (error.code == ErrorCode::kRetryLater) {
     attempts.last_cause = error.message;
-    const Duration delay = advance_backoff(runtime_, attempts.retry_delay, kMaxRetryDelay);
+    const Duration delay = attempts.backoff.get_next_delay();
     co_await sleep_for(runtime_, std::min(delay, get_remaining_time(attempts)));
   } else if (error.code == ErrorCode::kNotActive || error.code == ErrorCode::kDisconnected) {
     if (channel == channel_) reconnect();
@@ -169,7 +163,7 @@ void MetadataLink::start_search(bool include_current_server) {
 
 Task<> MetadataLink::locate_server(std::string address) {
   ChannelPointer channel;
-  Duration backoff = kMinReconnectDelay;
+  Backoff backoff(runtime_, kMinReconnectDelay, kMaxReconnectDelay);
   while (true) {
     if (!channel) {
       channel =
@@ -184,11 +178,11 @@ Task<> MetadataLink::locate_server(std::string address) {
     if (!response) connect_errors_[address] = response.error();
     if (has_error(response, ErrorCode::kUnauthenticated)) established_.notify_all();
     if (has_error(response, ErrorCode::kNotActive)) {
-      backoff = kMinReconnectDelay;
+      backoff.reset_delay();
     } else {
       channel = nullptr;
     }
-    co_await sleep_for(runtime_, advance_backoff(runtime_, backoff, kMaxReconnectDelay));
+    co_await sleep_for(runtime_, backoff.get_next_delay());
   }
 }
 

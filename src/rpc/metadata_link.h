@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "common/backoff.h"
 #include "common/cluster_clock.h"
 #include "rpc/channel.h"
 
@@ -56,7 +57,7 @@ class MetadataLink {
  private:
   struct Attempts {
     LocalTime deadline;
-    Duration retry_delay;
+    Backoff backoff;
     std::string last_cause;
   };
   struct Candidate {

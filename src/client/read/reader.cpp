@@ -5,6 +5,7 @@
 #include "client/copy_limits.h"
 #include "client/read/replica_read.h"
 #include "common/checksum.h"
+#include "common/task_group.h"
 
 namespace leasefs::client {
 namespace {
@@ -82,37 +83,26 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   }
 }
 
-// The concurrent READs of one call.
-struct ReadGroup {
-  Status status;
-  Condition finished;
-  TaskScope scope;
-};
-
-Task<> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*byte_permit*/,
-                Semaphore::Permit /*call_permit*/, ReadGroup& group) {
+Task<Status> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*byte_permit*/,
+                      Semaphore::Permit /*call_permit*/) {
   const Status status = co_await read_stripe(layout, read);
-  if (!status && group.status) {
-    group.status =
-        make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
-                   read.range.offset, read.range.end, layout.get_file_id(), status.error().message);
-  }
-  if (group.scope.get_task_count() == 1) group.finished.notify_all();
+  if (status) co_return status;
+  co_return make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
+                       read.range.offset, read.range.end, layout.get_file_id(),
+                       status.error().message);
 }
 
 }  // namespace
 
 Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan) {
-  ReadGroup group{.finished = Condition(layout.get_runtime())};
+  TaskGroup group(layout.get_runtime());
   for (StripeRead& read : plan.get_reads()) {
     auto byte_permit = co_await window.acquire(read.byte_count);
     auto call_permit = co_await layout.get_pool().get_read_permits().acquire();
-    if (!group.status) break;
-    group.scope.spawn(
-        run_read(layout, read, std::move(byte_permit), std::move(call_permit), group));
+    if (group.has_failed()) break;
+    group.spawn_task(run_read(layout, read, std::move(byte_permit), std::move(call_permit)));
   }
-  while (group.scope.get_task_count() > 0) co_await group.finished.wait();
-  co_return std::move(group.status);
+  co_return co_await group.finish();
 }
 
 Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,

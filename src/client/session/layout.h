@@ -1,9 +1,9 @@
 // The client's side of one layout: its state, and the requests that change it.
 #pragma once
 
-#include "client/backoff.h"
 #include "client/session/file_view.h"
 #include "client/session/lease.h"
+#include "common/backoff.h"
 
 namespace leasefs::client {
 
@@ -44,7 +44,9 @@ class Layout {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] DataServerPool& get_pool() const { return pool_; }
   [[nodiscard]] FileView& get_view() const { return view_; }
-  [[nodiscard]] Backoff create_backoff() const { return {runtime_, operation_timeout_}; }
+  [[nodiscard]] Backoff create_backoff() const {
+    return {runtime_, kFirstRetryDelay, kMaxRetryDelay, operation_timeout_};
+  }
 
   // True if a new operation may use `iomode` on `range`: it is granted and not being released.
   [[nodiscard]] bool permits(ByteRange range, pb::Iomode iomode) const;
@@ -117,6 +119,9 @@ class Layout {
   }
 
  private:
+  static constexpr Duration kFirstRetryDelay = 4ms;
+  static constexpr Duration kMaxRetryDelay = 400ms;
+
   [[nodiscard]] bool is_being_released(ByteRange range, pb::Iomode iomode) const;
   [[nodiscard]] bool needs_view(const pb::Layout& state, const SegmentSet& segments) const;
   Status adopt_placement(const pb::Layout& state);

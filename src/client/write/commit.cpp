@@ -1,6 +1,7 @@
 #include "client/write/commit.h"
 
 #include "client/write/batch_sender.h"
+#include "common/task_group.h"
 
 namespace leasefs::client {
 namespace {
@@ -44,13 +45,6 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
   return proof;
 }
 
-// One set of concurrent CONFIRM calls.
-struct ConfirmRound {
-  size_t remaining_count;
-  Status status;
-  Condition finished;
-};
-
 Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKey replica) {
   StripeWrites& writes = transaction.stripes.at(replica.stripe);
   pb::Confirm::Request request;
@@ -73,26 +67,18 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKe
   }
 }
 
-Task<> report_to_round(Task<Status> task, ConfirmRound& round) {
-  Status status = co_await task;
-  if (round.status) round.status = std::move(status);
-  if (--round.remaining_count == 0 || !round.status) round.finished.notify_all();
-}
-
 // Returns early, and abandons its calls, if the placement changes.
 Task<Status> confirm_replicas(Layout& layout, Transaction& transaction,
                               std::vector<ReplicaKey> replicas) {
   const uint64_t epoch = layout.get_epoch();
-  ConfirmRound round{replicas.size(), {}, Condition(layout.get_runtime())};
-  TaskScope scope;
-  for (const ReplicaKey replica : replicas) {
-    scope.spawn(report_to_round(confirm_replica(layout, transaction, replica), round));
+  TaskGroup group(layout.get_runtime());
+  for (const ReplicaKey replica : replicas)
+    group.spawn_task(confirm_replica(layout, transaction, replica));
+  while (layout.get_status() && layout.get_epoch() == epoch) {
+    if (!group.is_running() || group.has_failed()) co_return group.get_status();
+    co_await group.wait_for_task(kPlacementPollInterval);
   }
-  while (round.remaining_count > 0 && round.status && layout.get_status() &&
-         layout.get_epoch() == epoch) {
-    co_await round.finished.wait(kPlacementPollInterval);
-  }
-  co_return layout.get_epoch() == epoch&& layout.get_status() ? round.status : layout.get_status();
+  co_return layout.get_status();
 }
 
 pb::LayoutCommit::Request build_request(const Transaction& transaction,

@@ -1,6 +1,7 @@
 #include "data/copy/copy_session.h"
 
-#include "data/copy/transfers.h"
+#include "common/task_group.h"
+#include "data/copy/extent_cursor.h"
 #include "data/log/snapshot.h"
 
 namespace leasefs::data {
@@ -81,7 +82,7 @@ Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<S
 
 Task<Status> CopySession::copy_batches() {
   CO_ASSIGN_OR_RETURN(auto transfers, co_await plan_batch_transfers());
-  Pipeline pipeline(target_.server.runtime, kPipelineDepth);
+  TaskGroup pipeline(target_.server.runtime, kPipelineDepth);
   for (const BatchTransfer& transfer : transfers) {
     const auto attempt = [this, &transfer] { return transfer_batches(transfer); };
     co_await pipeline.start_task(run_transfer(transfer.byte_count, attempt));
@@ -199,7 +200,7 @@ Task<Status> CopySession::assemble_index(const ExtentIndex& local, ExtentIndex& 
 }
 
 Task<Status> CopySession::fetch_extents(const StoredExtents& extents, ExtentIndex& fetched) {
-  Pipeline pipeline(target_.server.runtime, kPipelineDepth);
+  TaskGroup pipeline(target_.server.runtime, kPipelineDepth);
   for (ExtentCursor cursor(extents); cursor.has_extents() && !pipeline.has_failed();) {
     const StoredExtents taken = cursor.take_extents(get_transfer_size());
     const auto attempt = [this, taken, &fetched] { return transfer_extents(taken, fetched); };

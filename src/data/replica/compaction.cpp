@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/copy/transfers.h"
+#include "common/task_group.h"
+#include "data/copy/extent_cursor.h"
 
 namespace leasefs::data {
 namespace {
@@ -37,7 +38,7 @@ class Compaction {
 
   // Writes and seals the new log.
   Task<Status> write_log(const ReplicaImage& image) {
-    Pipeline pipeline(server_.runtime, kPipelineDepth);
+    TaskGroup pipeline(server_.runtime, kPipelineDepth);
     for (ExtentCursor cursor(*image.index); cursor.has_extents() && !pipeline.has_failed();) {
       co_await pipeline.start_task(copy_extents(cursor.take_extents(kTransferSize)));
     }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/copy/transfers.h"
+#include "common/task_group.h"
 #include "data/replica/compaction.h"
 
 namespace leasefs::data {
@@ -31,7 +31,7 @@ Maintenance::Maintenance(ServerContext& server)
 
 Task<> Maintenance::run_idle_maintenance() {
   const Duration idle_delay = server_.options.compaction_delay;
-  Pipeline pipeline(server_.runtime, kMaxRunningMaintenanceCount);
+  TaskGroup tasks(server_.runtime, kMaxRunningMaintenanceCount);
   while (true) {
     co_await sleep_for(server_.runtime, std::clamp<Duration>(idle_delay, 10ms, kPollInterval));
     const auto keys = context_.unmaintained;
@@ -46,7 +46,7 @@ Task<> Maintenance::run_idle_maintenance() {
       if (running_.contains(key)) continue;
       waiting_since_.erase(key);
       context_.unmaintained.erase(key);
-      if (replica) co_await pipeline.start_task(maintain_replica(replica));
+      if (replica) co_await tasks.start_task(maintain_replica(replica));
     }
   }
 }
@@ -115,11 +115,11 @@ std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
 }
 
 Task<> Maintenance::unload_replicas(std::vector<ReplicaPointer> replicas) {
-  Pipeline pipeline(server_.runtime, kMaxRunningUnloadCount);
+  TaskGroup tasks(server_.runtime, kMaxRunningUnloadCount);
   for (ReplicaPointer& replica : replicas) {
-    co_await pipeline.start_task(unload_replica(std::move(replica)));
+    co_await tasks.start_task(unload_replica(std::move(replica)));
   }
-  std::ignore = co_await pipeline.finish();
+  std::ignore = co_await tasks.finish();
 }
 
 // Always succeeds; a replica that is in use or cannot be written stays loaded.

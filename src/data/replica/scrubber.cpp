@@ -1,6 +1,7 @@
 #include "data/replica/scrubber.h"
 
-#include "data/copy/transfers.h"
+#include "common/task_group.h"
+#include "data/copy/extent_cursor.h"
 
 namespace leasefs::data {
 namespace {
@@ -25,7 +26,7 @@ Task<uint64_t> verify_payloads(ServerContext& server, ReplicaStore& store,
                                pb::ScrubProgress& progress) {
   const ReplicaImage image = co_await store.capture_image();
   uint64_t corrupt_count = 0;
-  Pipeline pipeline(server.runtime, kPipelineDepth);
+  TaskGroup pipeline(server.runtime, kPipelineDepth);
   for (ExtentCursor cursor(*image.index); cursor.has_extents();) {
     DiskReadPlan plan;
     plan.add_extents(cursor.take_extents(kTransferSize));

@@ -1,5 +1,6 @@
 #include "metadata/layout/recalls.h"
 
+#include "common/backoff.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
@@ -153,13 +154,13 @@ Task<> Recalls::deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPoi
   const bool may_overtake_replies = recall->terms.includes_only_writer &&
                                     recall->terms.range.is_empty() && term_.has_leader_lease();
   if (!may_overtake_replies) co_await term_.wait_until_durable();
-  for (Duration delay = kFirstRetryDelay; !recall->is_finished && channel->is_open();
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
+  Backoff backoff(term_.runtime, kFirstRetryDelay, kMaxRetryDelay);
+  while (!recall->is_finished && channel->is_open()) {
     if (co_await send_callback(*recall, term_.number, *channel)) {
       if (recall->terms.is_flush) finish_recall(*recall);
       co_return;
     }
-    co_await sleep_for(term_.runtime, delay);
+    co_await sleep_for(term_.runtime, backoff.get_next_delay());
   }
 }
 

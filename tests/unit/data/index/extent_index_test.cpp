@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "data/copy/transfers.h"
+#include "data/copy/extent_cursor.h"
 #include "data/log/snapshot.h"
 
 namespace leasefs::data {

@@ -1,7 +1,6 @@
-// Bulk data movement in bounded steps, for copy, compaction and scrub.
+// Divides extents into transfers of bounded size, for copy, compaction and scrub.
 #pragma once
 
-#include "common/async.h"
 #include "data/index/extent_index.h"
 
 namespace leasefs::data {
@@ -37,28 +36,6 @@ class ExtentCursor {
   decltype(std::declval<const Extents&>().begin()) next_;
   decltype(next_) end_;
   uint32_t taken_length_ = 0;  // Of the extent at next_.
-};
-
-// Runs tasks with bounded concurrency and keeps the first error. Call finish() before destroying
-// it.
-class Pipeline {
- public:
-  Pipeline(Runtime& runtime, size_t max_task_count)
-      : max_task_count_(max_task_count), task_finished_(runtime) {}
-
-  // Waits for a free slot, then starts `task` unless an earlier one has failed.
-  Task<> start_task(Task<Status> task);
-  [[nodiscard]] bool has_failed() const { return !status_; }
-  // Waits for the running tasks.
-  Task<Status> finish();
-
- private:
-  Task<> run_task(Task<Status> task);
-
-  size_t max_task_count_;
-  Status status_;
-  Condition task_finished_;
-  TaskScope scope_;
 };
 
 }  // namespace leasefs::data
