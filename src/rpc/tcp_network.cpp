@@ -9,6 +9,7 @@
 
 #include "rpc/address.h"
 #include "rpc/send_queue.h"
+#include "rpc/tcp_socket.h"
 #include "rpc/tcp_stream.h"
 
 namespace leasefs::rpc {
@@ -40,6 +41,35 @@ class TcpConnection final : public Connection {
   RealRuntime& runtime_;
   SendQueue& send_queue_;
 };
+
+// Binds the open `socket` to the I/O thread of `context`.
+std::error_code move_socket(tcp::socket& socket, asio::io_context& context) {
+  std::error_code error;
+  const tcp::endpoint endpoint = socket.local_endpoint(error);
+  if (error) return error;
+  const int descriptor = socket.release();
+  socket = tcp::socket(context);
+  if (socket.assign(endpoint.protocol(), descriptor, error)) close(descriptor);
+  return error;
+}
+
+void start_accepted_stream(const std::shared_ptr<const TcpEnvironment>& environment,
+                           AuthenticatedSocket accepted,
+                           const std::weak_ptr<Network::AcceptCallback>& weak_on_accept) {
+  if (accepted.peer.role == Role::kServer && environment->priority_context != nullptr) {
+    if (const auto error = move_socket(accepted.socket, *environment->priority_context)) {
+      return spdlog::warn("cannot accept the connection from {}: {}", accepted.peer.address,
+                          error.message());
+    }
+  }
+  std::make_shared<TcpStream>(environment, std::move(accepted.socket))
+      ->start_as_server(std::move(accepted.peer),
+                        [weak_on_accept](std::shared_ptr<TcpStream> stream) {
+                          auto connection = std::make_unique<TcpConnection>(std::move(stream));
+                          if (const auto on_accept = weak_on_accept.lock())
+                            (*on_accept)(std::move(connection));
+                        });
+}
 
 // Accepts on one I/O thread and spreads the sockets over all of them.
 class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
@@ -95,11 +125,15 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   }
 
   void authenticate_socket(tcp::socket socket) {
-    std::make_shared<TcpStream>(environment_, std::move(socket))
-        ->start_as_server([weak_on_accept = weak_on_accept_](std::shared_ptr<TcpStream> stream) {
-          auto connection = std::make_unique<TcpConnection>(std::move(stream));
-          if (const auto on_accept = weak_on_accept.lock()) (*on_accept)(std::move(connection));
+    const auto executor = socket.get_executor();
+    const auto handshake = std::make_shared<TcpHandshake>(
+        std::move(socket), [environment = environment_,
+                            on_accept = weak_on_accept_](Result<AuthenticatedSocket> result) {
+          if (result) start_accepted_stream(environment, std::move(*result), on_accept);
         });
+    asio::post(executor, [handshake, &authenticator = *environment_->authenticator] {
+      handshake->start_as_server(authenticator);
+    });
   }
 
   std::shared_ptr<const TcpEnvironment> environment_;

@@ -1,51 +1,24 @@
 #include "rpc/tcp_stream.h"
 
-#include <fcntl.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
-#include <asio/read.hpp>
-#include <asio/write.hpp>
 
-#include "rpc/address.h"
+#include "rpc/tcp_socket.h"
 
 namespace leasefs::rpc {
 namespace {
 
 using asio::ip::tcp;
 
-// A handshake, or a payload that holds receive budget, must progress within this time.
+// A payload that holds receive budget must progress within this time.
 constexpr Duration kStallTimeout = 10s;
 // A peer that sends requests and does not read the replies is disconnected at this backlog.
 constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
 
-template <typename Message>
-asio::mutable_buffer get_message_bytes(Message& message) {
-  return {&message, sizeof(message)};
-}
-
 }  // namespace
-
-void replace_rate_based_congestion_control(int descriptor) {
-  std::array<char, 16> name{};
-  socklen_t size = name.size();
-  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
-  if (!std::string_view(name.data(), name.size()).starts_with("bbr")) return;
-  // Only Reno is always available to unprivileged processes.
-  for (const std::string_view algorithm : {"cubic", "reno"}) {
-    if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) ==
-        0)
-      return;
-  }
-}
-
-std::string format_endpoint(const tcp::endpoint& endpoint) {
-  const std::string host = endpoint.address().to_string();
-  return fmt::format("{}:{}", endpoint.address().is_v6() ? "[" + host + "]" : host,
-                     endpoint.port());
-}
 
 TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::socket socket)
     : environment_(std::move(environment)),
@@ -54,20 +27,6 @@ TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::soc
       socket_(std::move(socket)),
       stall_timer_(socket_.get_executor()),
       decoder_(std::bind_front(&TcpStream::allocate_payload, this)) {}
-
-template <typename Next>
-auto TcpStream::continue_with(Next next) {
-  return [self = shared_from_this(), next = std::move(next)](std::error_code error,
-                                                             auto result) mutable {
-    if (self->is_closed_) return;
-    if (error) return self->close_with_error(ErrorCode::kDisconnected, error.message());
-    if constexpr (std::is_member_function_pointer_v<Next>) {
-      std::invoke(next, *self);
-    } else {
-      next(std::move(result));
-    }
-  };
-}
 
 template <typename Function>
 void TcpStream::post_to_io_thread(Function function) {
@@ -91,152 +50,46 @@ void TcpStream::submit_callback(Callback callback) {
 void TcpStream::start_as_client(const std::string& address, bool has_arrival_times) {
   has_arrival_times_ = has_arrival_times;
   peer_ = {.role = Role::kServer, .address = address};
-  post_to_io_thread([this] { connect_socket(); });
-}
-
-void TcpStream::connect_socket() {
-  watch_for_stall("connecting");
-  const auto parts = split_address(peer_.address);
-  if (!parts) return close_with_error(ErrorCode::kDisconnected, parts.error().message);
-  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      parts->first, parts->second, tcp::resolver::numeric_service,
-      continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
-        connect_to_endpoint(endpoints.begin());
-      }));
-}
-
-// asio::async_connect() would open the socket itself, too late for configure_socket().
-void TcpStream::connect_to_endpoint(const tcp::resolver::results_type::iterator& endpoint) {
-  std::error_code open_error;  // async_connect() then opens the socket again, and reports it.
-  std::ignore = socket_.close(open_error);
-  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) {
-    configure_socket();
-    replace_rate_based_congestion_control(socket_.native_handle());
-  }
-  socket_.async_connect(
-      *endpoint, [self = shared_from_this(), next = std::next(endpoint)](std::error_code error) {
-        if (self->is_closed_) return;
-        if (!error) return self->send_hello();
-        if (next != decltype(next)()) return self->connect_to_endpoint(next);
-        self->close_with_error(ErrorCode::kDisconnected, error.message());
-      });
-}
-
-void TcpStream::send_hello() {
-  hello_ = create_hello(environment_->key);
-  asio::async_write(socket_, get_message_bytes(hello_), continue_with([this](size_t /*size*/) {
-                      asio::async_read(socket_, get_message_bytes(challenge_),
-                                       continue_with(&TcpStream::send_proof));
-                    }));
-}
-
-void TcpStream::send_proof() {
-  const Result<Proof> proof = answer_challenge(environment_->key, hello_, challenge_);
-  if (!proof) return close_with_error(proof.error().code, proof.error().message);
-  proof_ = *proof;
-  asio::async_write(socket_, get_message_bytes(proof_), continue_with(&TcpStream::start_transfer));
-}
-
-void TcpStream::start_as_server(std::function<void(std::shared_ptr<TcpStream>)> on_authenticated) {
-  on_authenticated_ = std::move(on_authenticated);
   post_to_io_thread([this] {
-    std::error_code ignored_error;
-    peer_.address = format_endpoint(socket_.remote_endpoint(ignored_error));
-    configure_socket();
-    watch_for_stall("authenticating");
-    asio::async_read(socket_, get_message_bytes(hello_), continue_with(&TcpStream::send_challenge));
+    const auto handshake = std::make_shared<TcpHandshake>(
+        tcp::socket(io_context_), [self = shared_from_this()](Result<AuthenticatedSocket> result) {
+          if (!result) return self->close_with_error(result.error().code, result.error().message);
+          self->socket_ = std::move(result->socket);
+          self->start_transfer();
+        });
+    handshake_ = handshake;
+    handshake->start_as_client(environment_->key, peer_.address);
   });
 }
 
-void TcpStream::send_challenge() {
-  challenge_ = environment_->authenticator->create_challenge(hello_);
-  asio::async_write(socket_, get_message_bytes(challenge_), continue_with([this](size_t /*size*/) {
-                      if (challenge_.is_accepted == 0) return accept_proof();
-                      asio::async_read(socket_, get_message_bytes(proof_),
-                                       continue_with(&TcpStream::accept_proof));
-                    }));
-}
-
-void TcpStream::accept_proof() {
-  const Result<Peer> peer = environment_->authenticator->verify_proof(hello_, challenge_, proof_);
-  if (!peer) {
-    spdlog::warn("refused the connection from {}: {}", peer_.address, peer.error().message);
-    return close_socket();
-  }
-  peer_.role = peer->role;
-  peer_.user_id = peer->user_id;
-  if (peer_.role == Role::kServer && environment_->priority_context != nullptr) {
-    return move_to_priority_thread();
-  }
-  finish_accept();
-}
-
-// A stream is bound to one I/O thread, so a new one takes over the socket.
-void TcpStream::move_to_priority_thread() {
-  tcp::socket socket(*environment_->priority_context);
-  std::error_code error;
-  const tcp::endpoint endpoint = socket_.local_endpoint(error);
-  if (!error) {
-    const int descriptor = socket_.release();
-    if (socket.assign(endpoint.protocol(), descriptor, error)) close(descriptor);
-  }
-  close_socket();
-  if (error) {
-    return spdlog::warn("cannot accept the connection from {}: {}", peer_.address, error.message());
-  }
-  const auto stream = std::make_shared<TcpStream>(environment_, std::move(socket));
-  stream->peer_ = peer_;
-  stream->on_authenticated_ = std::move(on_authenticated_);
-  stream->post_to_io_thread([successor = stream.get()] { successor->finish_accept(); });
-}
-
-void TcpStream::finish_accept() {
+void TcpStream::start_as_server(Peer peer,
+                                std::function<void(std::shared_ptr<TcpStream>)> on_start) {
+  peer_ = std::move(peer);
   has_arrival_times_ = environment_->has_accepted_arrival_times;
-  submit_callback(
-      [self = shared_from_this()] { std::exchange(self->on_authenticated_, nullptr)(self); });
-  start_transfer();
-}
-
-void TcpStream::set_option(int level, int name, int value) {
-  setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
-}
-
-void TcpStream::configure_socket() {
-  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
-  fcntl(socket_.native_handle(), F_SETFL, O_NONBLOCK);
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  // Frees the connections of machines that have disappeared. Failure detection does not rely on it.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  asio::dispatch(io_context_, [self = shared_from_this(), on_start = std::move(on_start)] {
+    self->submit_callback([self, on_start] { on_start(self); });
+    self->start_transfer();
+  });
 }
 
 void TcpStream::start_transfer() {
-  is_authenticated_ = true;
-  stall_timer_.cancel();
   if (has_arrival_times_) {
-    set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     last_read_clocks_ = read_clocks();
   }
   receive_bytes();
   flush_frames();
 }
 
-void TcpStream::watch_for_stall(const char* activity) {
+void TcpStream::watch_for_stall() {
   if (std::exchange(is_watching_, true)) return;
   has_progressed_ = false;
   stall_timer_.expires_after(kStallTimeout);
-  stall_timer_.async_wait([self = shared_from_this(), activity](std::error_code error) {
+  stall_timer_.async_wait([self = shared_from_this()](std::error_code /*error*/) {
     self->is_watching_ = false;
-    if (self->is_closed_ || (self->is_authenticated_ && !self->decoder_.is_receiving_payload()))
-      return;
-    // Unread bytes mean that this process was paused or busy, not that the peer has stalled.
-    std::error_code ignored_error;
-    if (error || self->has_progressed_ || self->socket_.available(ignored_error) > 0)
-      return self->watch_for_stall(activity);
-    self->close_with_error(ErrorCode::kDisconnected, fmt::format("timeout while {}", activity));
+    if (self->is_closed_ || !self->decoder_.is_receiving_payload()) return;
+    if (self->has_progressed_ || has_unread_bytes(self->socket_)) return self->watch_for_stall();
+    self->close_with_error(ErrorCode::kDisconnected, "timeout while receiving a payload");
   });
 }
 
@@ -281,7 +134,11 @@ void TcpStream::receive_bytes() {
   const auto [in_place, staging] = decoder_.get_receive_buffers();
   const std::array buffers{asio::buffer(in_place.data(), in_place.size()),
                            asio::buffer(staging.data(), staging.size())};
-  socket_.async_read_some(buffers, continue_with([this](size_t size) { decode_frames(size); }));
+  socket_.async_read_some(buffers, [self = shared_from_this()](std::error_code error, size_t size) {
+    if (self->is_closed_) return;
+    if (error) return self->close_with_error(ErrorCode::kDisconnected, error.message());
+    self->decode_frames(size);
+  });
 }
 
 void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arrival_time) {
@@ -299,7 +156,7 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
     spdlog::warn("closing the connection with {}: {}", peer_.address, status.error().message);
     return close_with_error(ErrorCode::kDisconnected, status.error().message);
   }
-  if (decoder_.is_receiving_payload()) watch_for_stall("receiving a payload");
+  if (decoder_.is_receiving_payload()) watch_for_stall();
   if (!decoder_.is_paused()) receive_bytes();
 }
 
@@ -360,10 +217,8 @@ void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {
 
 void TcpStream::close_socket() {
   is_closed_ = true;
-  std::error_code ignored_error;
-  // A forked child may share the descriptor, so close() alone would not end the connection.
-  std::ignore = socket_.shutdown(tcp::socket::shutdown_both, ignored_error);
-  std::ignore = socket_.close(ignored_error);
+  if (const auto handshake = handshake_.lock()) handshake->cancel();
+  shut_down_socket(socket_);
   stall_timer_.cancel();
 }
 

@@ -1,4 +1,4 @@
-// One TCP socket: its handshake, then frames in both directions.
+// Carries frames in both directions over one TCP socket.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -9,9 +9,9 @@
 #include "rpc/arrival_clock.h"
 #include "rpc/frame_codec.h"
 #include "rpc/frame_writer.h"
-#include "rpc/handshake.h"
 #include "rpc/receive_budget.h"
 #include "rpc/receive_queue.h"
+#include "rpc/tcp_handshake.h"
 
 namespace leasefs::rpc {
 
@@ -27,21 +27,15 @@ struct TcpEnvironment {
   bool has_accepted_arrival_times = false;
 };
 
-// Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
-// of seconds, and the slowest one decides the stall. Call it before connect() or listen(): a
-// connection that starts with BBR keeps its pacing timer. See journal/send-window.md.
-void replace_rate_based_congestion_control(int descriptor);
-
-std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
-
 // Socket operations run outside the runtime's mutex, always on the I/O thread that owns the socket.
 class TcpStream : public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(std::shared_ptr<const TcpEnvironment> environment, asio::ip::tcp::socket socket);
 
-  // Each may be called on any thread. `on_authenticated` runs under the mutex.
+  // Each may be called on any thread. A client connects and authenticates first. A server's socket
+  // is already authenticated, and `on_start` runs under the mutex before the first frame.
   void start_as_client(const std::string& address, bool has_arrival_times);
-  void start_as_server(std::function<void(std::shared_ptr<TcpStream>)> on_authenticated);
+  void start_as_server(Peer peer, std::function<void(std::shared_ptr<TcpStream>)> on_start);
 
   // Called under the mutex.
   void set_callbacks(Connection::Callbacks callbacks) { callbacks_ = std::move(callbacks); }
@@ -64,9 +58,6 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void close_socket();
 
  private:
-  // Returns a completion handler that closes the stream on an error and otherwise calls `next`.
-  template <typename Next>
-  auto continue_with(Next next);
   template <typename Function>
   void post_to_io_thread(Function function);
   // `method` learns of an error from its own system call.
@@ -75,24 +66,13 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Runs `callback` under the mutex, after this stream's earlier callbacks.
   void submit_callback(Callback callback);
 
-  void connect_socket();
-  void connect_to_endpoint(const asio::ip::tcp::resolver::results_type::iterator& endpoint);
-  void send_hello();
-  void send_proof();
-  void send_challenge();
-  void accept_proof();
-  void move_to_priority_thread();
-  void finish_accept();
-  void set_option(int level, int name, int value);
-  void configure_socket();
   void start_transfer();
-
   void receive_bytes();
   void receive_timestamped_bytes();
   [[nodiscard]] ClockReading read_clocks() const;
   void decode_frames(size_t received_size, std::optional<LocalTime> arrival_time = {});
   std::optional<Buffer> allocate_payload(const FrameHeader& header);
-  void watch_for_stall(const char* activity);
+  void watch_for_stall();
   void flush_frames();
   void write_frames();
   void close_with_error(ErrorCode code, const std::string& cause);
@@ -110,14 +90,10 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   asio::ip::tcp::socket socket_;
   asio::steady_timer stall_timer_;
   bool is_closed_ = false;
-  bool is_authenticated_ = false;
   bool has_arrival_times_ = false;
   bool is_watching_ = false;
   bool has_progressed_ = false;
-  Hello hello_;
-  Challenge challenge_;
-  Proof proof_{};
-  std::function<void(std::shared_ptr<TcpStream>)> on_authenticated_;
+  std::weak_ptr<TcpHandshake> handshake_;
   FrameDecoder decoder_;
   ClockReading last_read_clocks_{};  // Only with arrival times.
   std::optional<Buffer> granted_payload_;

@@ -1,0 +1,143 @@
+#include "rpc/tcp_handshake.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+#include "rpc/address.h"
+#include "rpc/tcp_socket.h"
+
+namespace leasefs::rpc {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr Duration kHandshakeTimeout = 10s;
+
+template <typename Message>
+asio::mutable_buffer get_message_bytes(Message& message) {
+  return {&message, sizeof(message)};
+}
+
+}  // namespace
+
+TcpHandshake::TcpHandshake(tcp::socket socket, EndCallback on_end)
+    : socket_(std::move(socket)), timer_(socket_.get_executor()), on_end_(std::move(on_end)) {}
+
+template <typename Next>
+auto TcpHandshake::continue_with(Next next) {
+  return [self = shared_from_this(), next = std::move(next)](std::error_code error,
+                                                             auto result) mutable {
+    if (!self->on_end_) return;
+    if (error) return self->fail({ErrorCode::kDisconnected, error.message()});
+    if constexpr (std::is_member_function_pointer_v<Next>) {
+      std::invoke(next, *self);
+    } else {
+      next(std::move(result));
+    }
+  };
+}
+
+void TcpHandshake::start_as_client(const Key& key, const std::string& address) {
+  key_ = &key;
+  start_timer("connecting");
+  const auto parts = split_address(address);
+  if (!parts) return fail({ErrorCode::kDisconnected, parts.error().message});
+  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+  resolver->async_resolve(
+      parts->first, parts->second, tcp::resolver::numeric_service,
+      continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
+        connect_to_endpoint(endpoints.begin());
+      }));
+}
+
+// asio::async_connect() would open the socket itself, too late for configure_socket().
+void TcpHandshake::connect_to_endpoint(const tcp::resolver::results_type::iterator& endpoint) {
+  std::error_code open_error;  // async_connect() then opens the socket again, and reports it.
+  std::ignore = socket_.close(open_error);
+  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) {
+    configure_socket(socket_);
+    replace_rate_based_congestion_control(socket_.native_handle());
+  }
+  socket_.async_connect(
+      *endpoint, [self = shared_from_this(), next = std::next(endpoint)](std::error_code error) {
+        if (!self->on_end_) return;
+        if (!error) return self->send_hello();
+        if (next != decltype(next)()) return self->connect_to_endpoint(next);
+        self->fail({ErrorCode::kDisconnected, error.message()});
+      });
+}
+
+void TcpHandshake::send_hello() {
+  hello_ = create_hello(*key_);
+  asio::async_write(socket_, get_message_bytes(hello_), continue_with([this](size_t /*size*/) {
+                      asio::async_read(socket_, get_message_bytes(challenge_),
+                                       continue_with(&TcpHandshake::send_proof));
+                    }));
+}
+
+void TcpHandshake::send_proof() {
+  const Result<Proof> proof = answer_challenge(*key_, hello_, challenge_);
+  if (!proof) return fail(proof.error());
+  proof_ = *proof;
+  asio::async_write(socket_, get_message_bytes(proof_), continue_with(&TcpHandshake::succeed));
+}
+
+void TcpHandshake::start_as_server(const Authenticator& authenticator) {
+  authenticator_ = &authenticator;
+  std::error_code ignored_error;
+  peer_.address = format_endpoint(socket_.remote_endpoint(ignored_error));
+  configure_socket(socket_);
+  start_timer("authenticating");
+  asio::async_read(socket_, get_message_bytes(hello_),
+                   continue_with(&TcpHandshake::send_challenge));
+}
+
+void TcpHandshake::send_challenge() {
+  challenge_ = authenticator_->create_challenge(hello_);
+  asio::async_write(socket_, get_message_bytes(challenge_), continue_with([this](size_t /*size*/) {
+                      if (challenge_.is_accepted == 0) return accept_proof();
+                      asio::async_read(socket_, get_message_bytes(proof_),
+                                       continue_with(&TcpHandshake::accept_proof));
+                    }));
+}
+
+void TcpHandshake::accept_proof() {
+  Result<Peer> peer = authenticator_->verify_proof(hello_, challenge_, proof_);
+  if (!peer) {
+    spdlog::warn("refused the connection from {}: {}", peer_.address, peer.error().message);
+    return fail(peer.error());
+  }
+  peer->address = peer_.address;
+  peer_ = std::move(*peer);
+  succeed();
+}
+
+void TcpHandshake::start_timer(const char* activity) {
+  timer_.expires_after(kHandshakeTimeout);
+  timer_.async_wait([self = shared_from_this(), activity](std::error_code /*error*/) {
+    if (!self->on_end_) return;
+    if (has_unread_bytes(self->socket_)) return self->start_timer(activity);
+    self->fail({ErrorCode::kDisconnected, fmt::format("timeout while {}", activity)});
+  });
+}
+
+void TcpHandshake::succeed() {
+  timer_.cancel();
+  std::exchange(on_end_, nullptr)(AuthenticatedSocket{std::move(socket_), std::move(peer_)});
+}
+
+void TcpHandshake::fail(Error error) {
+  const EndCallback on_end = std::move(on_end_);
+  cancel();
+  on_end(tl::unexpected(std::move(error)));
+}
+
+void TcpHandshake::cancel() {
+  on_end_ = nullptr;
+  timer_.cancel();
+  shut_down_socket(socket_);
+}
+
+}  // namespace leasefs::rpc

@@ -1,0 +1,54 @@
+// Establishes one TCP connection: name resolution, connect, and the messages of handshake.h.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "rpc/handshake.h"
+
+namespace leasefs::rpc {
+
+struct AuthenticatedSocket {
+  asio::ip::tcp::socket socket;
+  Peer peer;
+};
+
+// Use it only on the I/O thread of its socket. It keeps itself alive until it has ended.
+class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
+ public:
+  // Is invoked once, unless the handshake is cancelled.
+  using EndCallback = std::function<void(Result<AuthenticatedSocket>)>;
+
+  TcpHandshake(asio::ip::tcp::socket socket, EndCallback on_end);
+
+  // `key` and `authenticator` must stay valid as long as `on_end` exists.
+  void start_as_client(const Key& key, const std::string& address);
+  void start_as_server(const Authenticator& authenticator);
+  void cancel();
+
+ private:
+  // Returns a completion handler that ends the handshake on an error and otherwise calls `next`.
+  template <typename Next>
+  auto continue_with(Next next);
+
+  void connect_to_endpoint(const asio::ip::tcp::resolver::results_type::iterator& endpoint);
+  void send_hello();
+  void send_proof();
+  void send_challenge();
+  void accept_proof();
+  void start_timer(const char* activity);
+  void succeed();
+  void fail(Error error);
+
+  asio::ip::tcp::socket socket_;
+  asio::steady_timer timer_;
+  EndCallback on_end_;  // Empty once the handshake has ended.
+  const Key* key_ = nullptr;
+  const Authenticator* authenticator_ = nullptr;
+  Peer peer_;
+  Hello hello_;
+  Challenge challenge_;
+  Proof proof_{};
+};
+
+}  // namespace leasefs::rpc
