@@ -34,7 +34,7 @@ void Worker::run_ranks(const RankProgram& program) {
 }
 
 std::shared_ptr<const FileContent> Worker::get_content(uint64_t generation) {
-  const std::scoped_lock lock(content_mutex_);
+  const MutexLock lock(content_mutex_);
   auto content = contents_[generation].lock();
   if (!content) {
     content = std::make_shared<const FileContent>(options_.seed, generation);
@@ -44,7 +44,7 @@ std::shared_ptr<const FileContent> Worker::get_content(uint64_t generation) {
 }
 
 std::shared_future<void> Worker::add_arrival(uint64_t barrier_index, const wire::Arrival& arrival) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Barrier& barrier = barriers_[barrier_index];
   LEASEFS_CHECK(barrier.arrived_count == 0 || barrier.arrival.next_phase() == arrival.next_phase());
   barrier.arrival.MergeFrom(arrival);
@@ -64,7 +64,7 @@ void Worker::run_rank(uint32_t index, const RankProgram& program) {
 void Worker::forward_barriers() {
   bool is_last = false;
   for (uint64_t barrier_index = 0; !is_last; ++barrier_index) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     Barrier& barrier = barriers_[barrier_index];
     all_arrived_.wait(lock, [&] { return barrier.arrived_count == options_.ranks.count; });
     is_last = barrier.arrival.next_phase().empty();
@@ -93,7 +93,7 @@ void Worker::add_resource_usage(wire::Arrival& arrival) {
 void Worker::fail_run(const std::string& message) {
   wire::Arrival failure;
   failure.set_error(message);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::ignore = parent_.send(failure);  // The parent also notices the closed socket.
   std::_Exit(EXIT_FAILURE);
 }

@@ -6,6 +6,7 @@
 #include "bench/message_socket.h"
 #include "bench/rank.h"
 #include "bench/rendezvous.h"
+#include "common/mutex.h"
 
 namespace leasefs::bench {
 
@@ -57,12 +58,12 @@ class Worker {
   std::unique_ptr<Target> target_;
   double reported_cpu_seconds_ = 0;
 
-  std::mutex content_mutex_;
-  std::map<uint64_t, std::weak_ptr<const FileContent>> contents_;
+  Mutex content_mutex_;
+  std::map<uint64_t, std::weak_ptr<const FileContent>> contents_ ABSL_GUARDED_BY(content_mutex_);
 
-  std::mutex mutex_;  // Guards `barriers_` and sends to `parent_`.
-  std::condition_variable all_arrived_;
-  std::map<uint64_t, Barrier> barriers_;
+  Mutex mutex_;  // Also serializes the sends to `parent_`.
+  std::condition_variable_any all_arrived_;
+  std::map<uint64_t, Barrier> barriers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::bench

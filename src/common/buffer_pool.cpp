@@ -7,11 +7,11 @@
 #include <bit>
 #include <list>
 #include <map>
-#include <mutex>
 #include <set>
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/mutex.h"
 #include "common/units.h"
 
 namespace leasefs {
@@ -54,15 +54,16 @@ class BufferPool {
   static BufferPool& get_instance() {
     // Never destroyed: threads may release buffers during exit.
     static BufferPool* const kInstance = [] {
-      const auto unlock = [] { get_instance().mutex_.unlock(); };
-      pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock);
+      const auto unlock = []() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.unlock(); };
+      pthread_atfork([]() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.lock(); }, unlock,
+                     unlock);
       return new BufferPool;
     }();
     return *kInstance;
   }
 
   PooledBlock allocate_block(size_t block_size) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     SizeClass& size_class = classes_[block_size];
     if (size_class.available.empty())
       size_class.available.push_back(create_slab(block_size, size_class.full.empty()));
@@ -81,7 +82,7 @@ class BufferPool {
   }
 
   void replace_pages_on_release(const char* address) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     pinned_addresses_.insert(address);
   }
 
@@ -97,7 +98,8 @@ class BufferPool {
     std::list<Slab> full;
   };
 
-  Slab create_slab(size_t block_size, bool is_first_of_class) {
+  Slab create_slab(size_t block_size, bool is_first_of_class)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const bool uses_huge_pages =
         block_size >= (is_first_of_class ? kMinFirstHugePageBlockSize : kMinHugePageBlockSize);
     Slab slab{.size = uses_huge_pages ? round_up(block_size, kHugePageSize) : kHugePageSize / 4,
@@ -116,7 +118,7 @@ class BufferPool {
     return slab;
   }
 
-  void replace_pinned_pages(char* block, size_t size) {
+  void replace_pinned_pages(char* block, size_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto first = pinned_addresses_.lower_bound(block);
     const auto last = pinned_addresses_.lower_bound(block + size);
     if (first == last) return;
@@ -126,7 +128,7 @@ class BufferPool {
   }
 
   void release_block(SizeClass& size_class, std::list<Slab>::iterator slab, char* block) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     replace_pinned_pages(block, slab->block_size);
     ASAN_POISON_MEMORY_REGION(block, slab->block_size);
     if (slab->free_blocks.empty()) {
@@ -148,11 +150,11 @@ class BufferPool {
     munmap(memory, size);
   }
 
-  std::mutex mutex_;
-  std::map<size_t, SizeClass> classes_;
-  std::map<size_t, std::vector<char*>> idle_slabs_;  // By slab size.
-  size_t idle_bytes_ = 0;
-  std::set<const char*> pinned_addresses_;
+  Mutex mutex_;
+  std::map<size_t, SizeClass> classes_ ABSL_GUARDED_BY(mutex_);
+  std::map<size_t, std::vector<char*>> idle_slabs_ ABSL_GUARDED_BY(mutex_);  // By slab size.
+  size_t idle_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<const char*> pinned_addresses_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

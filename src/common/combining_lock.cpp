@@ -1,7 +1,6 @@
 #include "common/combining_lock.h"
 
 #include <csignal>
-#include <mutex>
 #include <optional>
 
 #include "common/result.h"
@@ -94,7 +93,7 @@ void CombiningLock::spin_while_locked() const {
 }
 
 bool CombiningLock::acquire_or_enqueue(Callback& section, Priority priority) {
-  std::unique_lock guard(queue_mutex_);
+  MutexLock guard(queue_mutex_);
   if (!is_locked_.load(std::memory_order_relaxed)) {
     is_locked_.store(true, std::memory_order_relaxed);
     return true;
@@ -148,7 +147,7 @@ bool CombiningLock::run_slice() {
   while (true) {
     std::vector<QueuedSection> overtaking_sections;
     if (batch_.empty() || has_overtaking_section_.load(std::memory_order_relaxed)) {
-      const std::lock_guard guard(queue_mutex_);
+      const MutexLock guard(queue_mutex_);
       overtaking_sections = take_overtaking_sections();
       if (batch_.empty()) batch_.swap(queue_);
       is_released = batch_.empty() && overtaking_sections.empty();

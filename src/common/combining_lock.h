@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/runtime.h"
 
 namespace leasefs {
@@ -58,10 +59,10 @@ class CombiningLock {
 
  private:
   // Spins briefly before it sleeps.
-  class AdaptiveMutex {
+  class ABSL_LOCKABLE AdaptiveMutex {
    public:
-    void lock() { pthread_mutex_lock(&mutex_); }
-    void unlock() { pthread_mutex_unlock(&mutex_); }
+    void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { pthread_mutex_lock(&mutex_); }
+    void unlock() ABSL_UNLOCK_FUNCTION() { pthread_mutex_unlock(&mutex_); }
 
    private:
     pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
@@ -81,8 +82,8 @@ class CombiningLock {
   bool acquire_or_enqueue(Callback& section, Priority priority);
   void run_as_holder(Callback section);
   void run_section(QueuedSection queued);
-  // Called under `queue_mutex_`. Returns the sections to run before the next one of `batch_`.
-  std::vector<QueuedSection> take_overtaking_sections();
+  // Returns the sections to run before the next one of `batch_`.
+  std::vector<QueuedSection> take_overtaking_sections() ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
   // Runs queued sections for one time slice. Returns true if it has released the lock.
   bool run_slice();
   void run_dedicated_thread();
@@ -94,10 +95,11 @@ class CombiningLock {
   std::vector<Callback> deferred_;
   bool is_stopped_ = false;
 
-  alignas(64) AdaptiveMutex queue_mutex_;  // Guards the writes to the next five members.
-  std::deque<QueuedSection> queue_;
-  std::deque<QueuedSection> priority_queue_;
-  std::vector<QueuedSection> urgent_queue_;
+  alignas(64) AdaptiveMutex queue_mutex_;
+  std::deque<QueuedSection> queue_ ABSL_GUARDED_BY(queue_mutex_);
+  std::deque<QueuedSection> priority_queue_ ABSL_GUARDED_BY(queue_mutex_);
+  std::vector<QueuedSection> urgent_queue_ ABSL_GUARDED_BY(queue_mutex_);
+  // These two are written under `queue_mutex_`, and read without it.
   alignas(64) std::atomic<bool> is_locked_ = false;
   std::atomic<bool> has_overtaking_section_ = false;
 

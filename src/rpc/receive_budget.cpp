@@ -9,7 +9,7 @@ namespace leasefs::rpc {
 
 std::optional<Buffer> ReceiveBudget::allocate_buffer(size_t size,
                                                      std::function<void(Buffer)> on_granted) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!requests_.empty() || !try_reserve(size)) {
     requests_.push_back({size, std::move(on_granted)});
     return std::nullopt;
@@ -19,7 +19,7 @@ std::optional<Buffer> ReceiveBudget::allocate_buffer(size_t size,
 }
 
 void ReceiveBudget::cancel_requests() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto cancelled = std::exchange(requests_, {});
   lock.unlock();
 }
@@ -41,7 +41,7 @@ Buffer ReceiveBudget::create_buffer(size_t size) {
 
 void ReceiveBudget::release_bytes(size_t size) {
   std::vector<Request> granted;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   used_bytes_ -= round_up(size, kBlockSize);
   while (!requests_.empty() && try_reserve(requests_.front().size)) {
     granted.push_back(std::move(requests_.front()));

@@ -3,10 +3,10 @@
 
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <optional>
 
 #include "common/buffer.h"
+#include "common/mutex.h"
 
 namespace leasefs::rpc {
 
@@ -28,14 +28,14 @@ class ReceiveBudget : public std::enable_shared_from_this<ReceiveBudget> {
     std::function<void(Buffer)> on_granted;
   };
 
-  bool try_reserve(size_t size);
+  bool try_reserve(size_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Buffer create_buffer(size_t size);
   void release_bytes(size_t size);
 
   const uint64_t capacity_bytes_;
-  std::mutex mutex_;
-  uint64_t used_bytes_ = 0;
-  std::deque<Request> requests_;
+  Mutex mutex_;
+  uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::deque<Request> requests_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::rpc

@@ -1,7 +1,6 @@
 #include "rpc/receive_queue.h"
 
-#include <mutex>
-
+#include "common/mutex.h"
 #include "common/prefetch.h"
 #include "rpc/tcp_stream.h"
 
@@ -18,14 +17,14 @@ class ReceiveQueue::Batch {
  public:
   // Moves `frames` into the batch, unless it is full or its delivery has started.
   bool try_add_frames(TcpStream& stream, std::span<Frame> frames) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_delivered_ || entries_.size() >= kFullBatchFrameCount) return false;
     for (Frame& frame : frames) entries_.emplace_back(stream.shared_from_this(), std::move(frame));
     return true;
   }
 
   void deliver_frames() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     is_delivered_ = true;
     auto entries = std::move(entries_);
     lock.unlock();
@@ -40,9 +39,9 @@ class ReceiveQueue::Batch {
   }
 
  private:
-  std::mutex mutex_;
-  std::vector<std::pair<std::shared_ptr<TcpStream>, Frame>> entries_;
-  bool is_delivered_ = false;
+  Mutex mutex_;
+  std::vector<std::pair<std::shared_ptr<TcpStream>, Frame>> entries_ ABSL_GUARDED_BY(mutex_);
+  bool is_delivered_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 void ReceiveQueue::submit_frames(const TcpEnvironment& environment, TcpStream& stream,

@@ -14,20 +14,22 @@ constexpr size_t kMaxRetainedFrameCapacity = 4096;
 }  // namespace
 
 void SendQueue::add_frame(RealRuntime& runtime, TcpStream& stream, Frame frame) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   queued_.frames.emplace_back(&stream, std::move(frame));
-  wake_thread(runtime, std::move(lock));
+  const size_t entry_count = queued_.get_size();
+  lock.unlock();
+  wake_thread(runtime, entry_count);
 }
 
 void SendQueue::add_close(RealRuntime& runtime, std::shared_ptr<TcpStream> stream) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   queued_.closed_streams.push_back(std::move(stream));
-  wake_thread(runtime, std::move(lock));
+  const size_t entry_count = queued_.get_size();
+  lock.unlock();
+  wake_thread(runtime, entry_count);
 }
 
-void SendQueue::wake_thread(RealRuntime& runtime, std::unique_lock<std::mutex> lock) {
-  const size_t entry_count = queued_.frames.size() + queued_.closed_streams.size();
-  lock.unlock();
+void SendQueue::wake_thread(RealRuntime& runtime, size_t entry_count) {
   const auto post_batch = [this] { asio::post(get_io_context(), [this] { send_batch(); }); };
   if (entry_count == 1) runtime.defer_wakeup(post_batch);
   if (entry_count == kImmediateWakeupCount) post_batch();
@@ -35,7 +37,7 @@ void SendQueue::wake_thread(RealRuntime& runtime, std::unique_lock<std::mutex> l
 
 void SendQueue::send_batch() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::swap(queued_, sending_);
   }
   // In two passes, so that the frames of one stream share a system call.

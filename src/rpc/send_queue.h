@@ -2,8 +2,8 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "common/real_runtime.h"
 #include "rpc/network.h"
 
@@ -28,14 +28,19 @@ class SendQueue final : public asio::io_context::service {
   struct Batch {
     std::vector<std::pair<TcpStream*, Frame>> frames;
     std::vector<std::shared_ptr<TcpStream>> closed_streams;
+
+    [[nodiscard]] size_t get_size() const { return frames.size() + closed_streams.size(); }
   };
 
-  void shutdown() override { queued_ = {}; }
-  void wake_thread(RealRuntime& runtime, std::unique_lock<std::mutex> lock);
+  void shutdown() override {
+    const MutexLock lock(mutex_);
+    queued_ = {};
+  }
+  void wake_thread(RealRuntime& runtime, size_t entry_count);
   void send_batch();
 
-  std::mutex mutex_;
-  Batch queued_;   // Guarded by `mutex_`.
+  Mutex mutex_;
+  Batch queued_ ABSL_GUARDED_BY(mutex_);
   Batch sending_;  // Used only by the I/O thread.
 };
 

@@ -31,7 +31,7 @@ IoRing::IoRing(RealRuntime& runtime, const io_uring& ring)
 
 IoRing::~IoRing() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   wake_thread();
@@ -41,7 +41,7 @@ IoRing::~IoRing() {
 }
 
 void IoRing::submit_operation(std::unique_ptr<Operation> operation) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool needs_wakeup = std::exchange(is_waiting_, false);
   queue_.push_back(std::move(operation));
   lock.unlock();
@@ -61,7 +61,7 @@ void IoRing::run_ring() {
     }
     bool can_submit_more = false;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (is_stopping_ && queue_.empty() && running_count_ == 0) return;
       // One entry stays free for the wakeup.
       for (; !queue_.empty() && running_count_ + 1 < kQueueDepth; ++running_count_) {
@@ -77,7 +77,7 @@ void IoRing::run_ring() {
     const int result = io_uring_submit_and_wait(&ring_, can_submit_more ? 0 : 1);
     LEASEFS_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN || result == -EBUSY);
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       is_waiting_ = false;
     }
     reap_completions();

@@ -3,9 +3,9 @@
 
 #include <liburing.h>
 
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "common/real_runtime.h"
 
 namespace leasefs::data {
@@ -41,10 +41,11 @@ class IoRing {
   io_uring ring_;
   const int wakeup_descriptor_;
 
-  std::mutex mutex_;
-  std::deque<std::unique_ptr<Operation>> queue_;
-  bool is_waiting_ = false;  // The thread checks `queue_` again only after a wakeup.
-  bool is_stopping_ = false;
+  Mutex mutex_;
+  std::deque<std::unique_ptr<Operation>> queue_ ABSL_GUARDED_BY(mutex_);
+  // The thread checks `queue_` again only after a wakeup.
+  bool is_waiting_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 
   // Used only by the ring's thread.
   size_t running_count_ = 0;
