@@ -1,0 +1,91 @@
+# Design journal
+
+One file per decision: the problem, every option tried with its numbers, and what failed. An entry
+describes the code of its time; [docs/](../docs) describes the present. The gains below are those of the
+entry's own measurements, on its own machine.
+
+## Protocol
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [write-ordering](write-ordering.md) | Stamp each write from a bounded clock, and wait out the uncertainty | Overwrites are ordered with no message; an interval of 40 to 100 us on loopback, from 300 |
+| [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
+| [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
+| [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
+| [conflict-queue](conflict-queue.md) | A claim waits for the nearest earlier conflicting one | One wakeup per handover, in place of one per waiter |
+| [batched-aborts](batched-aborts.md) | One abort record for a range of layouts | A killed job adds 1 MiB to the metadata server, in place of 630 |
+| [writable-handle-reads](writable-handle-reads.md) | A read on a writable handle makes the other writers commit | No returned write is missed; doubles the cost if every rank reads |
+
+## Metadata server
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [metadata-journal](metadata-journal.md) | Election by appending to the log; standbys take the snapshots | An outage of 1.05 s, where etcd's leases need 2 s |
+| [metadata-state-machine](metadata-state-machine.md) | Records hold effects, and a snapshot is a list of records | One decoder; policy is no part of the format |
+| [leader-lease-under-load](leader-lease-under-load.md) | A slow read extends the leader's time; heartbeats have their own queue | No takeover when an etcd member hangs, from 3 to 4 in nine |
+| [metadata-scale](metadata-scale.md) | Indexes of exclusive ranges and of stripes by server | 16,000 exclusive grants in 1.6 s, from 60 |
+| [renewal-cost](renewal-cost.md) | RENEW prefetches its layouts | Half of the handler's time |
+| [metadata-restore](metadata-restore.md) | A restore number, and moved replicas join as retired | Four ways to lose or mix data are closed |
+| [etcd-members](etcd-members.md) | Members without a quorum start in the order of their logs | An old disk loses no entry; a second restart waits for a dead member |
+| [grpc-resolver](grpc-resolver.md) | gRPC resolves names with `getaddrinfo` | No listening socket is shut down, as in one start of ten before |
+| [small-operations](small-operations.md) | Nothing; appends do not wait for more records | Only removals would have gained |
+| [fixed-cost](fixed-cost.md) | Queues per I/O thread; the only-writer recall skips the journal | 4,000 clients open, write and close in 0.53 s, from 0.84 |
+
+## Failures and repair
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [repair-planning](repair-planning.md) | One planner for repair, drain and rebalance | One set of rules for removing a replica |
+| [replica-copy](replica-copy.md) | A session pins the source, and the target fetches what it lacks | An old 4 MiB replica fetches 5,000 bytes |
+| [lost-data](lost-data.md) | A chunk that no source has is recorded as lost | The rest of the stripe is repaired, and reads give `EIO` |
+| [failure-stall](failure-stall.md) | Spare servers, and written files move after their last close | A hang adds 3 s in place of 5; a drain nothing |
+| [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
+| [client-failure-handling](client-failure-handling.md) | A new lease object after an expiry; no sticky error flag | A commit whose reply was lost is never reported as failed |
+
+## Data server
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [replica-log](replica-log.md) | One log per replica, with its index as an entry | A sealed replica loads in 6 disk operations |
+| [group-commit](group-commit.md) | Each batch is durable at its reply; small ones wait for the running sync | Strided at 392 MiB/s, from 259 |
+| [direct-io](direct-io.md) | Direct writes, buffered reads, prefetching in offset order | A quarter less CPU time; 11,000 disk requests for a grid, from 85,000 |
+| [space-reclamation](space-reclamation.md) | A new log overwrites a removed one | Later checkpoints at 71 to 96% of the limit, from 47 to 59% |
+| [index-memory](index-memory.md) | A compressed index, and a budget for read buffers | A peak of 720 MiB, from 1,200 |
+| [read-latency](read-latency.md) | At most 8 MiB of running writes while small reads arrive | A p99 of 40 to 50 ms, from 125 to 150 |
+| [memory-speed](memory-speed.md) | No preallocation on tmpfs; checksums on receipt | About 5,000 MiB/s, from 3,100 |
+
+## Network and client
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [send-window](send-window.md) | CUBIC in place of BBR, and a window per client | A stall of 5.5 s, from 9 to 35 |
+| [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |
+| [receive-window](receive-window.md) | Reverted | It cost 4 to 14% of the stall on separate machines |
+| [separate-machines](separate-machines.md) | No sealing by age while the window is full | Half as many WRITEs for strided records |
+| [small-batches](small-batches.md) | Tiny batches wait for the commit, and leave in groups | 262 B records in 28 s, from 93 s or a lost lease |
+| [write-batching](write-batching.md) | Batches are lists of blocks, sealed by age | 40% less server CPU time for grids |
+| [zero-copy-sends](zero-copy-sends.md) | Batches are spliced into sockets | 14% less CPU time on mounts, at the same rate |
+| [runtime](runtime.md) | One lock per process, system calls outside it | The simulator runs the production logic |
+| [combining-lock](combining-lock.md) | The holder of the lock runs the others' work | A stall of 1.5 s, from 2.1 |
+
+## Mount
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [fuse-mount](fuse-mount.md) | libfuse, uncached attributes, STAT without a journal wait | 1,200 creates per second, from 700 |
+| [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
+| [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised | Strided at 1,030 MiB/s, from 600 |
+| [fuse-appends](fuse-appends.md) | The layout is kept until the caller's system call ends | A split append stays contiguous |
+| [preload-delegations](preload-delegations.md) | Each preloaded process is a client | 2.7 us per write in place of 14, for a file's only writer |
+
+## Measurement and testing
+
+| Entry | Chosen | Gain |
+| --- | --- | --- |
+| [roofline](roofline.md) | The limit is fio, measured beside each run | The history of runs against `baseline` |
+| [performance-0.1](performance-0.1.md) | | Every run of the first release, and its bottlenecks |
+| [benchmark-design](benchmark-design.md) | Test data from one stream with a prime period | Every byte is verified at no cost to the stall |
+| [simulator](simulator.md) | Checkers of both calls and frames | 18 kinds of bug that no scripted scenario had found |
+| [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
+| [test-review](test-review.md) | Changed tests are reviewed by a model that wrote none of them | Loosened checks were restored, and found a breach of P2 |
+| [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
