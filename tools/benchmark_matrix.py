@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs every access pattern through the library, the preload library and FUSE.
+"""Runs every access pattern through the library and FUSE.
 
 Starts its own cluster. Each round measures the disk limit with fio and then every cell once, so
 that all cells see the same conditions. Prints a table, and the JSON result as the last line.
@@ -51,7 +51,6 @@ class Interface:
     name: str
     arguments: list[str]
     removal_command: list[object]  # Removes KEPT_DIRECTORY.
-    environment: dict[str, str] = dataclasses.field(default_factory=dict)
 
 
 def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
@@ -106,9 +105,9 @@ def measure_disk_limit(parent: Path, size_mib: int, job_count: int) -> dict[str,
     return {"write_mib_s": write_limits, "read_mib_s": read_limits}
 
 
-def make_mount_interface(name: str, directories: str, **environment: str) -> Interface:
+def make_mount_interface(name: str, directories: str) -> Interface:
     removal_command: list[object] = ["rm", "-r", directories.split(",")[0] + KEPT_DIRECTORY]
-    return Interface(name, ["--mount", directories], removal_command, environment)
+    return Interface(name, ["--mount", directories], removal_command)
 
 
 @contextlib.contextmanager
@@ -127,13 +126,8 @@ def start_interfaces(options: argparse.Namespace, directory: Path) -> Iterator[l
             run_command([options.binary, "mount", *config, mount_point])
             cleanups.callback(run_command, ["fusermount3", "-u", "-z", mount_point])
         mounts = ",".join(map(str, mount_points))
-        preload = {"LD_PRELOAD": str(options.binary.parents[1] / "lib/libleasefs_preload.so"),
-                   "LEASEFS_CONFIG": config[1]}
-        if "preload" in options.interfaces and not Path(preload["LD_PRELOAD"]).exists():
-            raise CommandError(f"{preload['LD_PRELOAD']} does not exist")
         interfaces = [
             Interface("library", config, [options.binary, "rm", *config, "-r", KEPT_DIRECTORY]),
-            make_mount_interface("preload", mounts, **preload),
             make_mount_interface("fuse", mounts)]
         yield [interface for interface in interfaces if interface.name in options.interfaces] + [
             make_mount_interface(name, directories) for name, directories in options.peer]
@@ -144,10 +138,10 @@ def run_cell(options: argparse.Namespace, workload: Workload, interface: Interfa
     command = [options.binary, "bench", *workload.arguments.split(), "--json",
                "--clients", options.clients, *interface.arguments]
     if not workload.is_reread:
-        return json.loads(run_command(command, interface.environment))
+        return json.loads(run_command(command))
     command += ["--directory", KEPT_DIRECTORY]
-    seed = json.loads(run_command([*command, "--keep"], interface.environment))["seed"]
-    output = run_command([*command, "--verify-only", "--seed", seed], interface.environment)
+    seed = json.loads(run_command([*command, "--keep"]))["seed"]
+    output = run_command([*command, "--verify-only", "--seed", seed])
     run_command(interface.removal_command)
     return json.loads(output)
 
@@ -222,7 +216,7 @@ def parse_arguments() -> argparse.Namespace:
                                        ("--runs", 3, "rounds")]:
         parser.add_argument(flag, type=parse_count, default=default, help=description)
     for flag, choices in [("--workloads", list(define_workloads(1, 1))),
-                          ("--interfaces", ["library", "preload", "fuse"])]:
+                          ("--interfaces", ["library", "fuse"])]:
         parser.add_argument(flag, nargs="+", choices=choices, default=choices, help="cells to run")
     parser.add_argument("--peer", type=parse_peer, action="append", default=[],
                         metavar="NAME=DIR[,DIR...]", help="also measure this mounted file system")

@@ -1,4 +1,4 @@
-"""Fixtures that run unmodified programs on several mounts, with and without the preload library."""
+"""Fixtures that run unmodified programs on several mounts."""
 
 import pytest
 
@@ -7,11 +7,6 @@ from applications.machines import Machines
 MOUNT_COUNT = 3
 
 
-@pytest.fixture(params=[False, True], ids=["fuse", "preload"])
-def is_preloaded(request):
-    return request.param
-
-
 @pytest.fixture
-def machines(cluster, is_preloaded):
-    return Machines(cluster, MOUNT_COUNT, is_preloaded)
+def machines(cluster):
+    return Machines(cluster, MOUNT_COUNT)

@@ -3,26 +3,19 @@
 import subprocess
 import sys
 
-from support.build import PRELOAD_LIBRARY, REPOSITORY
+from support.build import REPOSITORY
 
 COMMAND_TIMEOUT_SECONDS = 600
 
 
 class Machines:
-    """`paths` are the mount points. With `is_preloaded`, every file bypasses FUSE at once."""
+    """`paths` are the mount points."""
 
-    def __init__(self, cluster, mount_count, is_preloaded):
+    def __init__(self, cluster, mount_count):
         self.cluster = cluster
         self.mounts = [cluster.mount() for _ in range(mount_count)]
         self.paths = [mount.path for mount in self.mounts]
-        self.preload_variables = {}
-        if is_preloaded:
-            self.preload_variables = {"LD_PRELOAD": str(PRELOAD_LIBRARY),
-                                      "LEASEFS_PRELOAD_THRESHOLD": "0"}
-        self.environment = {**cluster.environment, **self.preload_variables,
-                            "PYTHONPATH": str(REPOSITORY / "tests")}
-        # The preload library must find the configuration through the mount.
-        del self.environment["LEASEFS_CONFIG"]
+        self.environment = {**cluster.environment, "PYTHONPATH": str(REPOSITORY / "tests")}
 
     def run_command(self, *command, mount_index=0, check=True):
         """Runs `command` in a mount point and returns the CompletedProcess."""

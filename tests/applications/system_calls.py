@@ -45,7 +45,7 @@ def wait_for_children(*process_ids):
 
 
 def start_script(source, *arguments, **options):
-    """Starts a new interpreter, which unlike a forked child can obtain delegations."""
+    """Runs `source` in a new interpreter, with `arguments` in sys.argv."""
     prologue = "import ctypes, fcntl, os, signal, sys\n"
     return subprocess.Popen([sys.executable, "-c", prologue + textwrap.dedent(source),
                              *map(str, arguments)], **options)

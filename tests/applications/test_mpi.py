@@ -57,10 +57,10 @@ def test_analysis_tools_read_the_checkpoint(machines, file_format):
 
 
 @pytest.mark.parametrize("file_format,library", [("pnetcdf", "romio321"), ("hdf5", "ompio")])
-def test_checkpoint_survives_faults(start_cluster, is_preloaded, file_format, library):
+def test_checkpoint_survives_faults(start_cluster, file_format, library):
     """Kills a data server and the active metadata server, and drains, after the first step."""
     cluster = start_cluster(move_delay="100ms")  # The drain moves the file while it is written.
-    machines = Machines(cluster, MOUNT_COUNT, is_preloaded)
+    machines = Machines(cluster, MOUNT_COUNT)
     cluster.start_node("ds4")
     shape = (12, 41, 67, 301)
     options = {"file_format": file_format, "library": library}

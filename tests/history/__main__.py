@@ -33,8 +33,7 @@ def create_log(arguments):
 def record_client(arguments):
     deadline = recorder.Deadline(arguments.duration)
     log = create_log(arguments)
-    posix_interface = "preload" if "leasefs" in os.environ.get("LD_PRELOAD", "") else "mount"
-    interface = posix_interface if arguments.mount else "library"
+    interface = "mount" if arguments.mount else "library"
 
     def create_workload(client):
         if arguments.workload == "checkpoint":

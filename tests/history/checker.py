@@ -22,7 +22,7 @@ FILE_RULES = (
     metadata_rules.check_evictions,
     metadata_rules.check_failed_handles,
 )
-COUNTED_VARIANTS = ("final", "bypassed", "relaxed", "shared", "flock", "additional")
+COUNTED_VARIANTS = ("final", "relaxed", "shared", "flock", "additional")
 MAX_VIOLATIONS_PER_RULE = 3  # For each file.
 
 

@@ -175,8 +175,8 @@ class ClientFaults(FaultGroup):
             [recorder for recorder, mount in self._clients.values() if not mount])
         kill_processes(list_child_processes(recorder.pid))
 
-    def inject_kill_of_preloaded_process(self, _):
-        if names := self._recording.list_preloaded_recorders():
+    def inject_kill_of_process_on_mount(self, _):
+        if names := self._recording.list_recorders_on_mounts():
             self._recording.kill_and_restart_recorder(self.random.choice(names))
 
     def inject_pause(self, name):

@@ -44,7 +44,7 @@ def split_vectored_calls(operations):
 
 
 def _is_divisible(call, interface):
-    uses_fuse = interface != "library" and not call.is_bypassed
+    uses_fuse = interface != "library"
     max_page_count = sum(length // PAGE_SIZE + 2 for _, length in call.ranges)
     return (call.end - call.start >= MIN_SPLIT_DURATION_NS
             or (uses_fuse and max_page_count > MAX_FUSE_PAGE_COUNT))

@@ -1,7 +1,6 @@
 """The interface of support.client.Client, with system calls on a mount."""
 
 import fcntl
-import functools
 import os
 import socket
 
@@ -43,15 +42,14 @@ class PosixFile:
 
     def __init__(self, descriptor):
         self._descriptor = descriptor
-        self._start_byte_count = 0
 
     def write(self, offset, data):
-        _check_length(self._run_transfer(os.pwrite, data, offset), len(data))
+        _check_length(os.pwrite(self._descriptor, data, offset), len(data))
 
     def write_pieces(self, pieces):
         """The (offset, data) pairs must be adjacent."""
         buffers = [data for _, data in pieces]
-        _check_length(self._run_transfer(os.pwritev, buffers, pieces[0][0]), sum(map(len, buffers)))
+        _check_length(os.pwritev(self._descriptor, buffers, pieces[0][0]), sum(map(len, buffers)))
 
     def append(self, data):
         flags = fcntl.fcntl(self._descriptor, fcntl.F_GETFL)
@@ -59,17 +57,13 @@ class PosixFile:
         _check_length(os.write(self._descriptor, data), len(data))
 
     def read(self, offset, length):
-        return self._run_transfer(os.pread, length, offset)
+        return os.pread(self._descriptor, length, offset)
 
     def read_pieces(self, ranges):
         """The (offset, length) pairs must be adjacent."""
         buffers = [bytearray(b"?" * length) for _, length in ranges]
-        byte_count = self._run_transfer(os.preadv, buffers, ranges[0][0])
+        byte_count = os.preadv(self._descriptor, buffers, ranges[0][0])
         return b"".join(buffers)[:byte_count]
-
-    def has_bypassed_kernel(self, byte_count):
-        """True if system calls moved fewer than the `byte_count` bytes of the last transfer."""
-        return _read_kernel_byte_counts()[0] - self._start_byte_count < byte_count
 
     def sync(self):
         os.fsync(self._descriptor)
@@ -91,23 +85,6 @@ class PosixFile:
 
     def _set_lock(self, operation, is_flock):
         (fcntl.flock if is_flock else fcntl.lockf)(self._descriptor, operation)
-
-    def _run_transfer(self, function, *arguments):
-        self._start_byte_count = _read_kernel_byte_counts()[1]
-        return function(self._descriptor, *arguments)
-
-
-@functools.cache
-def _open_io_counters():
-    return os.open("/proc/thread-self/io", os.O_RDONLY)
-
-
-def _read_kernel_byte_counts():
-    """Returns the thread's rchar + wchar, before and after this function's own read."""
-    text = os.pread(_open_io_counters(), 1024, 0)
-    _, read_count, _, written_count, *_ = text.split()
-    byte_count = int(read_count) + int(written_count)
-    return byte_count, byte_count + len(text)
 
 
 def _check_length(written_length, expected_length):

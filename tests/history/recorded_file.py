@@ -3,7 +3,6 @@
 import io
 
 from history import content
-from history.posix_client import PosixFile
 
 
 def is_log_file(path):
@@ -30,7 +29,7 @@ class RecordedFile:
         data = content.encode_write(write_id, self.path, offset, length)
         with self._record_call("write", id=write_id, offset=offset, length=length) as results:
             self._file.write(offset, data)
-            self._finish_transfer(results, length)
+            self._finish_transfer(results)
 
     def write_ranges(self, ranges):
         """Makes one vectored call for the (offset, length) pairs. Each piece has its own id."""
@@ -39,7 +38,7 @@ class RecordedFile:
                   for write_id, (offset, length) in zip(write_ids, ranges)]
         with self._record_call("writev", ranges=ranges, write_ids=write_ids) as results:
             self._file.write_pieces(pieces)
-            self._finish_transfer(results, sum(length for _, length in ranges))
+            self._finish_transfer(results)
 
     def append(self, length):
         with self._record_call("append", length=length) as results:
@@ -49,7 +48,7 @@ class RecordedFile:
     def read(self, offset, length):
         with self._record_call("read", offset=offset, length=length) as results:
             data = self._file.read(offset, length)
-            self._finish_transfer(results, len(data))
+            self._finish_transfer(results)
             results["runs"] = content.decode_runs(
                 self.path, offset, data, is_masked=not is_log_file(self.path))
 
@@ -57,7 +56,7 @@ class RecordedFile:
         """Makes one vectored call. The (offset, length) pairs must be ascending and disjoint."""
         with self._record_call("readv", ranges=ranges) as results:
             data = self._file.read_pieces(ranges)
-            self._finish_transfer(results, len(data))
+            self._finish_transfer(results)
             stream = io.BytesIO(data)
             results["piece_runs"] = [content.decode_runs(self.path, offset, stream.read(length))
                                      for offset, length in ranges]
@@ -81,11 +80,9 @@ class RecordedFile:
         with self._record_call("ticket") as results:
             return results["id"], self._file.get_ticket()
 
-    def _finish_transfer(self, results, byte_count):
+    def _finish_transfer(self, results):
         results["end"] = self._log.clock.get_latest_time()  # Excludes the recorder's further work.
         results["client_id"] = self._client.client_id
-        results["is_bypassed"] = (isinstance(self._file, PosixFile)
-                                  and self._file.has_bypassed_kernel(byte_count))
 
     def _record_call(self, kind, **arguments):
         return self._log.record_operation(kind, path=self.path, handle=self._handle, **arguments)

@@ -3,36 +3,32 @@
 import concurrent.futures
 import contextlib
 import functools
-import itertools
+import re
 import signal
-import statistics
 import sys
 import threading
 
 from history import checker, recorder
 from history.clock import LocalClock
 from history.events import HistoryLog, load_operations
-from support.build import PRELOAD_LIBRARY, REPOSITORY
+from support.build import REPOSITORY
 from support.cluster import parse_json_output
 from support.processes import CORE_COUNT, wait_until
 
 DIRECTORY = "/history"
 SERVER_COUNT = 5
-INTERFACES = ("library", "mount", "preload")
+# Of the recorders of one history. Two mounts stand for two machines.
+INTERFACES = ("library", "mount", "mount")
 FILE_OPERATIONS = ("open", "stat", "write", "append", "read", "sync", "truncate", "lock", "unlock",
                    "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink")
-# The files of a history rarely reach the default. With the second value, bypassing starts mid-file.
-PRELOAD_THRESHOLDS = ("0", "256KiB")
-# Of a preloaded recorder's writes. Locked files and traffic below the threshold stay on FUSE.
-MIN_BYPASSED_SHARE = 0.25
 # By workload and interface.
 REQUIRED_COVERAGE = {
     ("mixed", "library"): ["write", "append", "read", "sync", "lock", "lock:shared", "lock:flock",
                            "open:additional", "rename", "fetch", "replay:after recall",
                            "replay:accepted while valid"],
-    ("mixed", "preload"): ["write:bypassed", "read:bypassed"],
+    ("mixed", "mount"): ["write", "read"],
     ("checkpoint", "library"): ["writev", "readv", "open:relaxed", "layout", "unlink"],
-    ("checkpoint", "preload"): ["writev:bypassed", "readv:bypassed"],
+    ("checkpoint", "mount"): ["writev", "readv"],
 }
 
 
@@ -50,13 +46,11 @@ class Recording:
         self._interfaces = {}  # By the name of the recorder.
         self._process_starters = {}
         self._required_coverage = []
-        self._preload_thresholds = itertools.cycle(PRELOAD_THRESHOLDS)
         client = cluster.start_client()
         recorder.create_directory(client, DIRECTORY, SERVER_COUNT)
         client.disconnect()
 
-    def start_recorder(self, interface, preload_library=PRELOAD_LIBRARY, workload="mixed",
-                       mount=None):
+    def start_recorder(self, interface, workload="mixed", mount=None):
         """Returns its Mount, if any. A new client or mount has the build of `cluster.binary`."""
         name = f"client{len(self.clients)}"
         command = [sys.executable, "-m", "history", "record", "--directory", DIRECTORY,
@@ -67,9 +61,6 @@ class Recording:
         mount = None if interface == "library" else mount or self.cluster.mount(name=name)
         if mount:
             command += ["--mount", mount.path]
-        if interface == "preload":
-            environment["LD_PRELOAD"] = str(preload_library)
-            environment["LEASEFS_PRELOAD_THRESHOLD"] = next(self._preload_thresholds)
         self._process_starters[name] = functools.partial(
             self.cluster.start_process, command, name, env=environment)
         self.clients[name] = self._process_starters[name](), mount
@@ -78,8 +69,8 @@ class Recording:
                                     *REQUIRED_COVERAGE.get((workload, interface), [])]
         return mount
 
-    def list_preloaded_recorders(self):
-        return [name for name, interface in self._interfaces.items() if interface == "preload"]
+    def list_recorders_on_mounts(self):
+        return [name for name, interface in self._interfaces.items() if interface == "mount"]
 
     def kill_and_restart_recorder(self, name):
         process, mount = self.clients[name]
@@ -87,15 +78,15 @@ class Recording:
         self._wait_for_exit(name, -signal.SIGKILL)
         self.clients[name] = self._process_starters[name](), mount
 
-    def wait_for_bypassed_calls(self):
-        """Waits until each preloaded recorder has made one more call that bypasses FUSE."""
-        def count_calls(name):
-            return sum(path.read_bytes().count(b'"is_bypassed":true')
+    def wait_for_transfers(self):
+        """Waits until each recorder on a mount has started one more read or write."""
+        def count_transfers(name):
+            return sum(len(re.findall(rb'"kind":"(?:read|write)v?"', path.read_bytes()))
                        for path in (self._output / name).glob("*.jsonl"))
 
-        call_counts = {name: count_calls(name) for name in self.list_preloaded_recorders()}
-        for name, call_count in call_counts.items():
-            wait_until(lambda: count_calls(name) > call_count, f"{name} bypasses FUSE")
+        counts = {name: count_transfers(name) for name in self.list_recorders_on_mounts()}
+        for name, count in counts.items():
+            wait_until(lambda: count_transfers(name) > count, f"{name} reads or writes")
 
     def run_checkpoint(self, binary, *flags):
         """Adds the output of a run that fails to `checkpoint_failures`."""
@@ -109,7 +100,7 @@ class Recording:
 
     def finish_history(self):
         """Stops the recorders and returns the checker's report, which has no violations."""
-        self.wait_for_bypassed_calls()
+        self.wait_for_transfers()
         for process, _ in self.clients.values():
             process.terminate()
         for name in self.clients:
@@ -121,20 +112,11 @@ class Recording:
         assert not report.violations, report.format_text()
         for kind in self._required_coverage:
             assert report.coverage[kind] > 0, f"the history has no {kind}"
-        self._check_bypassed_shares()
         return report
 
     def _wait_for_exit(self, name, expected_status):
         status = self.clients[name][0].wait(300)
         assert status == expected_status, self.cluster.get_client_log_path(name).read_text()
-
-    def _check_bypassed_shares(self):
-        """The recorders without the preload library show that the measurement is right."""
-        for name, interface in self._interfaces.items():
-            if interface != "library":
-                share = _compute_bypassed_share(load_operations([self._output / name]))
-                print(f"{name} ({interface}): {share:.0%} of the writes bypassed FUSE")
-                assert share >= MIN_BYPASSED_SHARE if interface == "preload" else share == 0
 
     def _read_back_files(self):
         """Reads everything with all servers, and again after the loss of one."""
@@ -144,14 +126,6 @@ class Recording:
         self.cluster.run_command("fsck")
         self.cluster.wipe_disk("ds0")
         recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
-
-
-def _compute_bypassed_share(operations):
-    """Counts the writes from the first bypassed call on, which ends the higher first threshold."""
-    first_time = min((call.start for call in operations if call.is_bypassed), default=0)
-    return statistics.mean(
-        call.is_bypassed for call in operations
-        if call.kind in ("write", "writev") and call.is_successful and call.start >= first_time)
 
 
 @contextlib.contextmanager

@@ -207,9 +207,9 @@ def commit_splits_a_short_call(history, is_wrong):
 
 
 @violates("atomic-commit")
-def commit_splits_a_large_call_that_bypasses_fuse(history, is_wrong):
-    handle = history.open("w", interface="preload")
-    [write_id] = history.write_pieces(handle, (0, 2 << 20), is_bypassed=is_wrong)
+def commit_splits_a_large_call_of_the_library(history, is_wrong):
+    handle = history.open("w", interface="library" if is_wrong else "mount")
+    [write_id] = history.write_pieces(handle, (0, 2 << 20))
     for _ in range(2):
         history.read(write_id)
 

@@ -1,4 +1,4 @@
-"""Records histories through the library, mounts and preload under faults, and checks them."""
+"""Records histories through the library and mounts under faults, and checks them."""
 
 import os
 
@@ -24,7 +24,7 @@ def start_recording(start_cluster, lease, may_evict):
     mount = None  # Shared, as by the ranks of one machine.
     for interface in interfaces * RECORDERS_PER_INTERFACE:
         mount = recording.start_recorder(interface, workload="checkpoint", mount=mount) or mount
-    recording.wait_for_bypassed_calls()
+    recording.wait_for_transfers()
     return recording
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
-from support.build import BINARY, PRELOAD_LIBRARY
+from support.build import BINARY
 
 PREVIOUS_BUILD = os.environ.get("LEASEFS_PREVIOUS_BUILD")
 STEP_DURATION = 3  # Seconds of history for each combination of versions.
@@ -39,7 +39,6 @@ def upgrade_servers(cluster):
 def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
     previous_build = Path(PREVIOUS_BUILD).resolve()
     previous_binary = previous_build / "bin" / BINARY.name
-    previous_preload_library = previous_build / "lib" / PRELOAD_LIBRARY.name
     cluster = start_cluster(data_servers=SERVER_COUNT, binary=previous_binary)
     recording = Recording(cluster, lease=10, may_evict=False)
     seeds = itertools.count(KEPT_CHECKPOINT_INTERVAL)
@@ -55,16 +54,14 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
 
     write_checkpoint(previous_binary)
     for interface in INTERFACES:
-        recording.start_recorder(interface, previous_preload_library)
-    # A package upgrade replaces the preload library while the old mount keeps running.
-    recording.start_recorder("preload")
-    recording.wait_for_bypassed_calls()
+        recording.start_recorder(interface)
+    recording.wait_for_transfers()
     with repeat_in_background(write_checkpoint, previous_binary):
         time.sleep(STEP_DURATION)
         cluster.binary = BINARY
         for interface in INTERFACES:
             recording.start_recorder(interface)
-        recording.wait_for_bypassed_calls()
+        recording.wait_for_transfers()
         with repeat_in_background(write_checkpoint, BINARY):
             upgrade_servers(cluster)
             time.sleep(STEP_DURATION)

@@ -8,4 +8,3 @@ BINARY = Path(os.environ.get("LEASEFS_BINARY", REPOSITORY / "build/release/bin/l
 TEST_CLIENT = BINARY.parent / "leasefs_test_client"
 # The build whose libraries are loaded into other programs, which have no sanitizer runtime.
 LIBRARY_BUILD_DIRECTORY = Path(os.environ.get("LEASEFS_LIBRARY_BUILD", BINARY.parents[1])).resolve()
-PRELOAD_LIBRARY = LIBRARY_BUILD_DIRECTORY / "lib/libleasefs_preload.so"

@@ -1,0 +1,57 @@
+"""A write that has returned belongs to the mount, whatever happens to the process that made it."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from applications.interpreter import execute_successfully, start_interpreter
+from applications.system_calls import open_descriptor
+from support.processes import pause_process
+
+# Writes "abc" to one open file description, through three interfaces.
+MIXED_WRITES = ["os.write(descriptor, b'a')", "os.write(os.dup(descriptor), b'b')",
+                "call_libc('dprintf', descriptor, b'c')"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM],
+                         ids=["SIGKILL", "SIGTERM"])
+def test_killed_process_loses_no_write(cluster, signal_number):
+    path, other_path = [cluster.mount().path / "file" for _ in range(2)]
+    with start_interpreter(path) as interpreter:
+        execute_successfully(interpreter, *MIXED_WRITES)
+        interpreter.send_signal(signal_number)
+        assert interpreter.wait() == -signal_number
+    assert other_path.read_bytes() == b"abc"
+
+
+def test_crash_of_the_mount_loses_only_a_suffix_of_the_writes(start_cluster):
+    cluster = start_cluster(lease="3s")
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    other_path.write_bytes(b"....")
+    with start_interpreter(mount.path / "file") as interpreter:
+        execute_successfully(interpreter, *MIXED_WRITES)
+        mount.process.kill()
+        mount.process.wait()
+    assert other_path.read_bytes() in [b"....", b"a...", b"ab..", b"abc."]
+
+
+def test_stopped_process_neither_blocks_readers_nor_loses_writes(start_cluster):
+    cluster = start_cluster(lease="3s")
+    path, other_path = [cluster.mount().path / "file" for _ in range(2)]
+    with start_interpreter(path) as interpreter:
+        execute_successfully(interpreter, "os.write(descriptor, b'a')")
+        with pause_process(interpreter.pid), open_descriptor(other_path) as other_descriptor:
+            assert path.read_bytes() == b"a"
+            assert os.read(other_descriptor, 2) == b"a"
+        execute_successfully(interpreter, "os.write(descriptor, b'b')", "os.close(descriptor)")
+    assert other_path.read_bytes() == b"ab"
+
+
+def test_threads_share_the_offset_of_a_descriptor(cluster):
+    path = cluster.mount().path / "file"
+    with open_descriptor(path) as descriptor, ThreadPoolExecutor(3) as executor:
+        byte_counts = executor.map(lambda byte: os.write(descriptor, bytes([byte])), b"abc" * 300)
+        assert sum(byte_counts) == 900
+    assert bytes(sorted(path.read_bytes())) == b"a" * 300 + b"b" * 300 + b"c" * 300
