@@ -65,6 +65,9 @@ struct ReadAhead::Prefetch {
 };
 
 Task<Result<uint64_t>> ReadAhead::read(ReadPiece piece) {
+  if (!layout_.get_view().get_lost_ranges().is_empty()) {
+    co_return co_await read_pieces(layout_, window_, {&piece, 1});
+  }
   const uint64_t generation = layout_.get_view().get_generation();
   if (std::exchange(generation_, generation) != generation) end_run();
   const ByteRange range{piece.offset, piece.offset + piece.destination.size()};

@@ -35,6 +35,12 @@ void ReadPlan::add_range(uint64_t offset, uint64_t length, char* destination) {
   }
 }
 
+uint64_t ReadPlan::find_first_lost_offset() const {
+  uint64_t offset = kMaxFileSize;
+  for (const StripeRead& read : reads_) offset = std::min(offset, read.first_lost_offset);
+  return offset;
+}
+
 StripeRead& ReadPlan::select_read(uint32_t stripe, uint64_t length) {
   size_t& index = latest_indices_.try_emplace(stripe, reads_.size()).first->second;
   if (index == reads_.size() || reads_[index].byte_count + length > kReadSize ||

@@ -17,6 +17,7 @@ struct StripeRead {
   ByteRange range;  // The hull.
   std::vector<std::span<char>> destinations;
   Buffer payload;  // Receives the verified bytes if there are no destinations.
+  uint64_t first_lost_offset = kMaxFileSize;  // See lost_bytes.h.
 };
 
 // Collects few requests of at most 1 MiB each.
@@ -30,6 +31,8 @@ class ReadPlan {
 
   std::vector<StripeRead>& get_reads() { return reads_; }
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
+  // The lowest of the executed reads; kMaxFileSize if they met no lost byte.
+  [[nodiscard]] uint64_t find_first_lost_offset() const;
 
  private:
   StripeRead& select_read(uint32_t stripe, uint64_t length);

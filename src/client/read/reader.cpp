@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "client/copy_limits.h"
+#include "client/read/lost_bytes.h"
 #include "client/read/replica_read.h"
 #include "common/checksum.h"
 #include "common/task_group.h"
@@ -62,7 +63,10 @@ Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb:
 Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
   CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
+  layout.get_view().get_lost_ranges().intersect(read.range).encode_ranges(
+      *read.request.mutable_lost_ranges());
   if (min_version == 0) {
+    read.first_lost_offset = find_first_lost_offset(read, nullptr);
     if (read.destinations.empty()) {
       read.payload = Buffer::allocate(read.byte_count);
       std::memset(read.payload.data(), 0, read.byte_count);
@@ -75,6 +79,7 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   while (true) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corruption));
     const uint64_t version = reply.response.reply.version();
+    read.first_lost_offset = find_first_lost_offset(read, &reply.response.reply);
     if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
       layout.get_view().observe_version(stripe, version);
       co_return Status();
@@ -117,7 +122,7 @@ Task<Result<uint64_t>> read_pieces(Layout& layout, Semaphore& window,
     CO_RETURN_IF_ERROR(co_await execute_plan(layout, window, plan));
     // A truncate changes the epoch, and may have removed bytes that were then read as a hole.
     if (layout.get_epoch() == epoch || layout.get_view().get_size() == file_size) {
-      co_return plan.get_byte_count();
+      co_return count_readable_bytes(layout, pieces, plan, file_size);
     }
   }
 }

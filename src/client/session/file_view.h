@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/result.h"
+#include "protocol/range_set.h"
 #include "protocol/types.pb.h"
 
 namespace leasefs::client {
@@ -16,6 +17,8 @@ class FileView {
 
   [[nodiscard]] uint64_t get_size() const { return view_.size(); }
   [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
+  // Not empty if the file is incomplete.
+  [[nodiscard]] const RangeSet& get_lost_ranges() const { return lost_ranges_; }
   // Changes whenever data that was read earlier may have become outdated for this Session.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
 
@@ -23,6 +26,7 @@ class FileView {
   void merge_view(pb::FileView& view) {
     if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
     view_.Swap(&view);
+    lost_ranges_ = RangeSet::decode_ranges(view_.lost_ranges());
     ++generation_;
   }
 
@@ -68,6 +72,7 @@ class FileView {
  private:
   uint64_t& close_count_;
   pb::FileView view_;
+  RangeSet lost_ranges_;
   absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;  // Those ahead of view_.
   uint64_t generation_ = 0;
   uint64_t unseen_close_number_ = 0;

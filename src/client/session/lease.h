@@ -30,6 +30,7 @@ class Lease {
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
+  [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   StampClock& get_clock() { return clock_; }
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }

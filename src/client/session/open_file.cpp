@@ -89,6 +89,9 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_READ));
     const ByteRange range = get_hull(pieces);
     if (range.is_empty()) co_return 0;
+    if (LossReporter& reporter = session_.get_loss_reporter(); reporter.has_pending_reports()) {
+      CO_RETURN_IF_ERROR(co_await reporter.wait_until_reported());
+    }
     co_return co_await run_on_handle<Result<uint64_t>>(
         [&](Handle& handle) { return handle.read(pieces, range); });
   }
@@ -99,8 +102,7 @@ class OpenFile final : public File {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_open());
-    const std::shared_ptr<Handle> handle = handle_;
-    CO_RETURN_IF_ERROR(co_await handle->get_writer().commit());
+    CO_RETURN_IF_ERROR(co_await commit_handle(handle_));
     co_return check_locks();
   }
 
@@ -123,12 +125,24 @@ class OpenFile final : public File {
     is_closed_ = true;
     const auto permit = co_await reopen_mutex_.acquire();
     if (reopen_request_.write()) {
-      CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit(Writer::CommitMode::kClose));
+      CO_RETURN_IF_ERROR(co_await commit_handle(handle_, Writer::CommitMode::kClose));
     } else {
       // The Session closes the layout in the background. Its journal record changes no result.
       handle_->get_layout().end({ErrorCode::kBadHandle, "the handle is closed"});
     }
     co_return check_locks();
+  }
+
+  Task<Status> close_unfinished() override {
+    const std::shared_ptr<Handle> handle = handle_;
+    if (reopen_request_.write() && co_await flush()) {
+      pb::LayoutCommit::Request request;
+      request.set_close(true);
+      request.set_abort(true);
+      Layout& layout = handle->get_layout();
+      if (co_await layout.call<pb::LayoutCommit>(std::move(request))) layout.mark_closed();
+    }
+    co_return co_await close();
   }
 
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
@@ -152,8 +166,7 @@ class OpenFile final : public File {
     pb::SetLock::Request request = make_lock_request<pb::SetLock>(std::move(lock));
     if (request.lock().type() == pb::LOCK_TYPE_UNLOCKED) {
       if (!session_.get_locks().has_locks(get_file_id(), request.lock())) co_return check_locks();
-      const std::shared_ptr<Handle> handle = handle_;
-      const Status committed = co_await handle->get_writer().commit();
+      const Status committed = co_await commit_handle(handle_);
       CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));
       co_return committed ? check_locks() : committed;
     }
@@ -174,7 +187,7 @@ class OpenFile final : public File {
     const auto permit = co_await reopen_mutex_.acquire();
     CO_RETURN_IF_ERROR(check_open());
     if (handle_->get_layout().get_status()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await handle_->get_writer().commit());
+    CO_RETURN_IF_ERROR(co_await commit_handle(handle_));
     CO_RETURN_IF_ERROR(check_locks());
     auto opened = co_await session_.open_handle(reopen_request_, options_);
     if (!opened) {
@@ -188,6 +201,14 @@ class OpenFile final : public File {
 
  private:
   static Task<Status> do_nothing() { co_return Status(); }
+
+  // If writes are lost, returns once the file has its mark.
+  Task<Status> commit_handle(std::shared_ptr<Handle> handle,
+                             Writer::CommitMode mode = Writer::CommitMode::kNormal) {
+    const Status status = co_await handle->get_writer().commit(mode);
+    if (!status) co_await session_.get_loss_reporter().delay_failure();
+    co_return status;
+  }
 
   template <typename M>
   [[nodiscard]] typename M::Request make_lock_request(pb::FileLock lock) const {
@@ -225,7 +246,9 @@ class OpenFile final : public File {
       CO_RETURN_IF_ERROR(check_locks());
       const std::shared_ptr<Handle> handle = handle_;
       Outcome outcome = co_await operation(*handle);
-      if (outcome || handle->get_layout().get_status() || !Layout::is_revocation(outcome.error())) {
+      if (outcome || handle->get_layout().get_status()) co_return outcome;
+      if (!Layout::is_revocation(outcome.error())) {
+        std::ignore = co_await commit_handle(handle);
         co_return outcome;
       }
     }

@@ -55,6 +55,7 @@ class File {
   // Writes `bytes` at the end of the file, atomically across clients. Returns the previous end.
   virtual Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options = {}) = 0;
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.
+  // In an incomplete file it stops before a lost byte or fails; see count_readable_bytes().
   virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
   // Commits every write that has returned, and refreshes the size and versions.
   virtual Task<Status> sync() = 0;
@@ -64,6 +65,8 @@ class File {
   virtual Task<Status> truncate(uint64_t size, bool grow_only) = 0;
   // Commits and closes. The handle is closed even if the result is an error.
   virtual Task<Status> close() = 0;
+  // As close(), for a program that was killed: the handle counts in lost_transaction_count.
+  virtual Task<Status> close_unfinished() = 0;
 
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
@@ -93,6 +96,12 @@ struct SessionOptions {
   uint64_t write_buffer_bytes = 128 * kMiB;
   // An operation that makes no progress for this long fails with an error that names the cause.
   Duration operation_timeout = 120s;
+  // The following two are for programs that never sync or ignore the result of close. Mounts set
+  // them. The library does not, because its callers choose the commit points and get each error.
+  // Commits in the background; see CommitScheduler and journal/commit-by-age.md.
+  bool commits_by_age = false;
+  // Marks a file as incomplete when writes to it are lost; see journal/incomplete-mark.md.
+  bool marks_lost_writes = false;
 };
 
 // Connections to data servers. Sessions of one Runtime may share a pool, which must outlive them.

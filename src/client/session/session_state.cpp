@@ -20,6 +20,8 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
       options_(std::move(options)),
       budgets_(runtime, options_.write_buffer_bytes, pool_->get_send_window()),
       open_finished_(runtime),
+      loss_reporter_(runtime, options_.operation_timeout,
+                     std::bind_front(&SessionState::apply_mark, this)),
       dispatcher_(std::in_place) {
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
@@ -46,7 +48,9 @@ Result<std::shared_ptr<Lease>> SessionState::get_lease() {
 
 Task<Status> SessionState::disconnect() {
   is_disconnected_ = true;
-  co_return co_await lease_->disconnect();
+  const Status status = co_await lease_->disconnect();
+  CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
+  co_return status;
 }
 
 void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time) {
@@ -110,6 +114,7 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   std::shared_ptr<Lease> lease;
   Result<pb::Open::Reply> reply;
   do {
+    CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
     CO_ASSIGN_OR_RETURN(lease, get_lease());
     reply = co_await lease->call<pb::Open>(request);
   } while (has_error(reply, ErrorCode::kExpired) ||
@@ -168,6 +173,8 @@ void SessionState::retire_handle(Handle& handle) {
   handles_.erase(layout.get_id());
   if (!outstanding_opens_.empty())
     retained_files_.emplace_back(next_open_number_, handle.get_file());
+  loss_reporter_.report_loss(layout.get_lease(), layout.get_file_id(), layout.get_ticket(),
+                             handle.get_writer().get_uncommitted_ranges());
   const Error& cause = layout.get_status().error();
   if (Layout::is_revocation(cause)) return;
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
@@ -177,10 +184,21 @@ void SessionState::retire_handle(Handle& handle) {
   scope_.spawn(discard_layout(layout.get_lease(), layout.get_id(), has_lost_writes));
 }
 
+void SessionState::apply_mark(FileId file_id, pb::MarkIncomplete::Reply& reply) const {
+  const auto file = find_file(file_id);
+  if (!file || !reply.has_view()) return;
+  file->view.merge_view(*reply.mutable_view());
+  for (Handle* handle : std::vector(file->handles)) {
+    Layout& layout = handle->get_layout();
+    if (reply.epoch() > layout.get_epoch()) layout.request_refresh(reply.epoch());
+  }
+}
+
 Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id,
                                     bool has_lost_writes) {
   discarding_layouts_.insert(layout_id);
   co_await sleep_for(runtime_, 0s);  // A Session that is destroyed with its Files sends nothing.
+  co_await loss_reporter_.delay_failure();  // Others wait for the layout until the mark is set.
   pb::LayoutCommit::Request request;
   request.set_layout_id(layout_id);
   request.set_close(true);
@@ -230,6 +248,7 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
   if (const auto handle = find_handle(call.request.layout_id())) {
     co_await handle->flush_range(decode_range(call.request.range()));
   }
+  CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
   co_return pb::LayoutFlush::Reply();
 }
 

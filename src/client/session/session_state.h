@@ -3,6 +3,7 @@
 
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
+#include "client/session/loss_reporter.h"
 
 namespace leasefs::client {
 
@@ -20,6 +21,7 @@ class SessionState {
   Runtime& get_runtime() { return runtime_; }
   DataServerPool& get_pool() { return *pool_; }
   HeldLocks& get_locks() { return locks_; }
+  LossReporter& get_loss_reporter() { return loss_reporter_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
   [[nodiscard]] Duration get_lease_duration() const { return lease_duration_; }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
@@ -30,6 +32,10 @@ class SessionState {
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request) {
     while (true) {
+      // A rename, for example, must not overtake the mark.
+      if (loss_reporter_.has_pending_reports()) {
+        CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
+      }
       CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, get_lease());
       auto reply = co_await lease->call<M>(request);
       if (!has_error(reply, ErrorCode::kExpired)) co_return reply;
@@ -50,6 +56,7 @@ class SessionState {
   void handle_expiry(const Lease& lease);
   std::shared_ptr<SharedFile> share_file(FileId file_id);
   void retire_handle(Handle& handle);
+  void apply_mark(FileId file_id, pb::MarkIncomplete::Reply& reply) const;
   Task<> discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id, bool has_lost_writes);
 
   [[nodiscard]] std::shared_ptr<Handle> find_handle(LayoutId layout_id) const;
@@ -78,6 +85,7 @@ class SessionState {
   bool is_disconnected_ = false;
   Duration lease_duration_{};  // Of the last lease that was granted.
   std::shared_ptr<Lease> lease_;
+  LossReporter loss_reporter_;
   TaskScope scope_;
   std::optional<rpc::Dispatcher> dispatcher_;
 };

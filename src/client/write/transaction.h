@@ -6,6 +6,7 @@
 #include <map>
 
 #include "client/write/batch_builder.h"
+#include "client/write/written_ranges.h"
 #include "protocol/segments.h"
 
 namespace leasefs::client {
@@ -37,6 +38,7 @@ struct StripeWrites {
 struct Transaction {
   uint64_t number = 0;
   ByteRange written_range;                   // The hull of its extents.
+  WrittenRanges ranges;
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
   size_t unacknowledged_count = 0;           // Of sealed batches.
 };

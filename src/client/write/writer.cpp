@@ -57,7 +57,12 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
       changed_(layout.get_runtime()),
       commit_mutex_(layout.get_runtime(), 1),
       append_mutex_(layout.get_runtime(), 1),
-      sender_(layout) {}
+      sender_(layout) {
+  if (layout.get_lease()->get_options().commits_by_age) {
+    scheduler_.emplace(layout.get_runtime(), std::bind_front(&Writer::is_busy, this),
+                       std::bind_front(&Writer::commit_in_background, this));
+  }
+}
 
 Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
                            LocalTime* return_time) {
@@ -187,6 +192,7 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
       co_await run_in_parallel(runtime, [&call] { call.run_copies(); });
     }
     call.finish_slice();
+    if (scheduler_) scheduler_->record_write();
     if (call.is_complete()) co_return;
     if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
     if (!buffer_.has_room()) co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
@@ -239,6 +245,8 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
     }
   }
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
+  open_->ranges.record_write({offset, offset + bytes.size()}, layout_.get_view().get_lost_ranges(),
+                             layout_.get_lease()->get_options().marks_lost_writes);
   if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
   buffer_.seal_excess_batches();
 }
@@ -249,6 +257,32 @@ void Writer::send_partial_batches() {
 
 ByteRange Writer::get_uncommitted_range() const {
   return open_->written_range.get_hull(committing_ ? committing_->written_range : ByteRange{});
+}
+
+RangeSet Writer::get_uncommitted_ranges() const {
+  RangeSet ranges = committing_ ? committing_->ranges.get_superset() : RangeSet();
+  for (const ByteRange range : open_->ranges.get_superset().get_ranges()) ranges.add_range(range);
+  return ranges;
+}
+
+// A handle whose writes wait for flow control is not idle. Neither is one whose program waits in a
+// write to another file.
+bool Writer::is_busy() const {
+  return admitted_call_count_ > 0 || pause_count_ > 0 || open_->unacknowledged_count > 0 ||
+         !buffer_.has_room();
+}
+
+Task<> Writer::commit_in_background() {
+  // A failure means that the layout has ended, which the next call on the handle reports.
+  std::ignore = co_await commit(CommitMode::kBackground);
+}
+
+// A timeout would lose writes, so only a caller that has waited for it may cause one.
+bool Writer::may_retry_after_timeout() const {
+  const Duration timeout = layout_.get_lease()->get_options().operation_timeout;
+  return scheduler_ && layout_.get_status() &&
+         (foreground_commit_count_ == 0 ||
+          layout_.get_runtime().get_time() - foreground_start_time_ < timeout);
 }
 
 Task<> Writer::wait_for_last_stamp() {
@@ -263,7 +297,17 @@ Task<Status> Writer::commit(CommitMode mode) {
 
   const size_t urgency = mode == CommitMode::kUrgent ? 1 : 0;
   urgent_commit_count_ += urgency;
-  const absl::Cleanup on_exit = [&] { urgent_commit_count_ -= urgency; };
+  const size_t foreground_count = mode == CommitMode::kBackground ? 0 : 1;
+  if (foreground_commit_count_ == 0) {
+    foreground_start_time_ = layout_.get_runtime().get_time();
+    // They travel while this call waits for the background commit.
+    if (is_commit_running_) send_partial_batches();
+  }
+  foreground_commit_count_ += foreground_count;
+  const absl::Cleanup on_exit = [&] {
+    urgent_commit_count_ -= urgency;
+    foreground_commit_count_ -= foreground_count;
+  };
   const auto permit = co_await commit_mutex_.acquire();
   if (committing_) co_return describe_loss();
   if (!close && (!includes_open || open_->number > open_number)) co_return Status();
@@ -285,13 +329,16 @@ Task<Status> Writer::commit_open_transaction(bool close) {
   if (close) buffer_.seal_older_batches(0s);
   committing_ = std::exchange(open_, std::make_shared<Transaction>());
   open_->number = committing_->number + 1;
+  if (scheduler_) scheduler_->record_seal();
   const Stamp last_stamp = last_stamp_;
   if (!close) pause.reset();
 
   Status status = co_await sender_.wait_until_drained(*committing_);
   if (status) {
     co_await layout_.get_lease()->get_clock().wait_until_passed(last_stamp);
-    status = co_await commit_transaction(layout_, *committing_, close);
+    do {
+      status = co_await commit_transaction(layout_, *committing_, close);
+    } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
   }
   if (!status) {
     layout_.end(std::move(status.error()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/write/batch_sender.h"
+#include "client/write/commit_scheduler.h"
 
 namespace leasefs::client {
 
@@ -12,6 +13,7 @@ class Writer {
     kNormal,  // Waits for the write calls in progress, so that each is in one transaction.
     kUrgent,  // For callbacks, which have a deadline: a long write call is split.
     kClose,
+    kBackground,  // As kNormal, but no timeout ends it until another commit has waited as long.
   };
 
   // Keeps new write calls waiting while it exists.
@@ -42,6 +44,8 @@ class Writer {
 
   // The hull of the writes that are not committed; those that are lost too.
   [[nodiscard]] ByteRange get_uncommitted_range() const;
+  // A closer superset of them. Empty without SessionOptions::marks_lost_writes.
+  [[nodiscard]] RangeSet get_uncommitted_ranges() const;
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
   // While this is true, writes may still be saved although the layout has ended.
@@ -62,6 +66,9 @@ class Writer {
   void send_partial_batches();
   Task<Status> commit_open_transaction(bool close);
   Task<Status> close_clean_layout();
+  Task<> commit_in_background();
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool may_retry_after_timeout() const;
   [[nodiscard]] bool must_append_yield() const;
   [[nodiscard]] Status describe_loss() const;
 
@@ -82,12 +89,15 @@ class Writer {
   size_t admitted_call_count_ = 0;
   size_t pause_count_ = 0;
   size_t urgent_commit_count_ = 0;
+  size_t foreground_commit_count_ = 0;
+  LocalTime foreground_start_time_;  // Since then, that count has not been 0.
   std::function<bool()> may_append_continue_;  // Of the last append that was admitted.
   size_t record_waiter_count_ = 0;
   Condition changed_;
   Semaphore commit_mutex_;
   Semaphore append_mutex_;
   BatchSender sender_;
+  std::optional<CommitScheduler> scheduler_;  // With SessionOptions::commits_by_age.
 };
 
 }  // namespace leasefs::client

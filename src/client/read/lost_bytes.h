@@ -1,0 +1,20 @@
+// Keeps a read from returning lost writes as zeros. A byte is lost if it is in one of the file's
+// lost ranges and no committed write covers it.
+#pragma once
+
+#include "client/read/read_plan.h"
+#include "client/session/layout.h"
+
+namespace leasefs::client {
+
+// Returns the lowest lost offset of `read`, or kMaxFileSize. `reply` is null for a stripe without
+// data.
+uint64_t find_first_lost_offset(const StripeRead& read, const pb::Read::Reply* reply);
+
+// Returns the result of a read of `pieces` that has executed `plan` at `file_size`. One piece ends
+// before its first lost byte. Fails with kDataLost if it starts there, if one of several pieces has
+// a lost byte, or if a piece starts past `file_size` and overlaps a lost range.
+Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const ReadPiece> pieces,
+                                      const ReadPlan& plan, uint64_t file_size);
+
+}  // namespace leasefs::client

@@ -1,0 +1,53 @@
+#include "client/session/loss_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::client {
+
+void LossReporter::report_loss(std::shared_ptr<Lease> lease, FileId file_id, std::string ticket,
+                               RangeSet lost_ranges) {
+  if (lost_ranges.is_empty()) return;
+  lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  pb::MarkIncomplete::Request request;
+  request.set_ticket(std::move(ticket));
+  lost_ranges.encode_ranges(*request.mutable_lost_ranges());
+  ++pending_count_;
+  last_loss_time_ = runtime_.get_time();
+  scope_.spawn(send_report(std::move(lease), file_id, std::move(request)));
+}
+
+Task<> LossReporter::send_report(std::shared_ptr<Lease> lease, FileId file_id,
+                                 pb::MarkIncomplete::Request request) {
+  co_await sleep_for(runtime_, 0s);  // A Session that is destroyed with its Files sends nothing.
+  spdlog::error(
+      "writes to bytes {} of file {} were lost; marking the file as incomplete. To clear the mark, "
+      "overwrite those bytes, truncate the file to 0, or run `leasefs accept-loss PATH` as its "
+      "owner",
+      RangeSet::decode_ranges(request.lost_ranges()).format_ranges(), file_id);
+  Result<pb::MarkIncomplete::Reply> reply;
+  do {
+    reply = co_await lease->call<pb::MarkIncomplete>(request);
+  } while (has_error(reply, ErrorCode::kTimeout));
+  if (reply) {
+    on_reply_(file_id, *reply);
+  } else {
+    spdlog::error("cannot mark file {} as incomplete: {}", file_id, reply.error().message);
+  }
+  --pending_count_;
+  finished_.notify_all();
+}
+
+Task<Status> LossReporter::wait_for_reports(LocalTime start_time) {
+  const LocalTime deadline = start_time + operation_timeout_;
+  while (has_pending_reports()) {
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "no metadata server has answered {} reports of lost writes",
+                           pending_count_);
+    }
+    co_await finished_.wait(deadline - runtime_.get_time());
+  }
+  co_return Status();
+}
+
+}  // namespace leasefs::client

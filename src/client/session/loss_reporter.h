@@ -1,0 +1,45 @@
+// Marks files as incomplete at the metadata server, after their writes were lost.
+#pragma once
+
+#include "client/session/lease.h"
+#include "protocol/range_set.h"
+
+namespace leasefs::client {
+
+class LossReporter {
+ public:
+  // Receives the file's view with the mark.
+  using ReplyCallback = std::function<void(FileId, pb::MarkIncomplete::Reply&)>;
+
+  LossReporter(Runtime& runtime, Duration operation_timeout, ReplyCallback on_reply)
+      : runtime_(runtime),
+        operation_timeout_(operation_timeout),
+        on_reply_(std::move(on_reply)),
+        finished_(runtime) {}
+
+  // Sends MARKINCOMPLETE in the background, over the connection of `lease`, which may have expired.
+  // Repeats it until a metadata server answers.
+  void report_loss(std::shared_ptr<Lease> lease, FileId file_id, std::string ticket,
+                   RangeSet lost_ranges);
+  [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
+  // Returns when no report is pending. Fails with kTimeout after the operation timeout.
+  Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }
+  // For calls that fail anyway. The timeout counts from the last loss, so that a program's later
+  // calls fail at once while no metadata server answers.
+  Task<> delay_failure() { std::ignore = co_await wait_for_reports(last_loss_time_); }
+
+ private:
+  Task<Status> wait_for_reports(LocalTime start_time);
+  Task<> send_report(std::shared_ptr<Lease> lease, FileId file_id,
+                     pb::MarkIncomplete::Request request);
+
+  Runtime& runtime_;
+  Duration operation_timeout_;
+  ReplyCallback on_reply_;
+  size_t pending_count_ = 0;
+  LocalTime last_loss_time_;
+  Condition finished_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::client

@@ -1,0 +1,39 @@
+#include "client/write/commit_scheduler.h"
+
+#include <algorithm>
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kMinIdleTime = 600ms;
+constexpr Duration kMinWriteAge = 12s;
+
+}  // namespace
+
+Duration CommitScheduler::draw_duration(Duration minimum, Duration maximum) {
+  return minimum + Duration(runtime_.generate_random() % (maximum - minimum).count());
+}
+
+void CommitScheduler::record_write() {
+  last_busy_time_ = runtime_.get_time();
+  if (deadline_) return;
+  deadline_ = last_busy_time_ + draw_duration(kMinWriteAge, kMaxWriteAge);
+  idle_time_ = draw_duration(kMinIdleTime, kMaxIdleTime);
+  if (scope_.get_task_count() == 0) scope_.spawn(run_commits());
+}
+
+Task<> CommitScheduler::run_commits() {
+  while (deadline_) {
+    const LocalTime now = runtime_.get_time();
+    if (is_busy_()) last_busy_time_ = now;
+    const LocalTime due_time = std::min(*deadline_, last_busy_time_ + idle_time_);
+    if (now < due_time) {
+      co_await sleep_for(runtime_, due_time - now);
+    } else {
+      deadline_.reset();
+      co_await commit_();
+    }
+  }
+}
+
+}  // namespace leasefs::client
