@@ -63,8 +63,10 @@ Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb:
 Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
   CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
-  layout.get_view().get_lost_ranges().intersect(read.range).encode_ranges(
-      *read.request.mutable_lost_ranges());
+  layout.get_view()
+      .get_lost_ranges()
+      .intersect(read.range)
+      .encode_ranges(*read.request.mutable_lost_ranges());
   if (min_version == 0) {
     read.first_lost_offset = find_first_lost_offset(read, nullptr);
     if (read.destinations.empty()) {

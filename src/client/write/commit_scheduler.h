@@ -9,8 +9,8 @@
 namespace leasefs::client {
 
 // Starts a commit when the handle has been idle for at most kMaxIdleTime, or its oldest uncommitted
-// write is at most kMaxWriteAge old. Both limits are lowered at random for each transaction, so that
-// the ranks of a job do not commit at the same time. See journal/commit-by-age.md.
+// write is at most kMaxWriteAge old. Both limits are lowered at random for each transaction, so
+// that the ranks of a job do not commit at the same time. See journal/commit-by-age.md.
 class CommitScheduler {
  public:
   static constexpr Duration kMaxIdleTime = 1s;

@@ -37,7 +37,7 @@ struct StripeWrites {
 
 struct Transaction {
   uint64_t number = 0;
-  ByteRange written_range;                   // The hull of its extents.
+  ByteRange written_range;  // The hull of its extents.
   WrittenRanges ranges;
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
   size_t unacknowledged_count = 0;           // Of sealed batches.

@@ -90,7 +90,7 @@ class Writer {
   size_t pause_count_ = 0;
   size_t urgent_commit_count_ = 0;
   size_t foreground_commit_count_ = 0;
-  LocalTime foreground_start_time_;  // Since then, that count has not been 0.
+  LocalTime foreground_start_time_;            // Since then, that count has not been 0.
   std::function<bool()> may_append_continue_;  // Of the last append that was admitted.
   size_t record_waiter_count_ = 0;
   Condition changed_;
