@@ -157,6 +157,7 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return {};
     case Kind::kSetLock:
       return set_lock(mutation.set_lock());
+    case Kind::kSetLostRanges:
     case Kind::KIND_NOT_SET:
       break;
   }
