@@ -33,6 +33,24 @@ LEASEFS_API const char* leasefs_get_error_message(void);
 /* Returns the version of the library, such as "0.1.0". */
 LEASEFS_API const char* leasefs_get_version(void);
 
+/* Logging */
+
+enum {
+  LEASEFS_LOG_DEBUG = 1,
+  LEASEFS_LOG_INFO = 2,
+  LEASEFS_LOG_WARNING = 3,
+  LEASEFS_LOG_ERROR = 4
+};
+
+/* Runs on any thread, for one message at a time, and delays the clients until it returns. It must
+ * not call the library. `message` has no trailing newline and is valid only during the call. */
+typedef void (*leasefs_log_handler)(void* context, int level, const char* message);
+
+/* Passes the messages of `min_level` and above, of all clients of the process, to `handler`. With a
+ * null `handler`, the default, they are discarded. On return, the previous handler is not running.
+ */
+LEASEFS_API int leasefs_set_log_handler(leasefs_log_handler handler, void* context, int min_level);
+
 /* Clients */
 
 /* A null or empty `config_path` selects the file that LEASEFS_CONFIG names. */
