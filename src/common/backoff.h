@@ -26,6 +26,7 @@ class Backoff {
     return half + Duration(runtime_.generate_random() % half.count());
   }
   void reset_delay() { delay_ = first_delay_; }
+  void restart_timeout() { start_time_ = runtime_.get_time(); }
   [[nodiscard]] bool has_started() const { return start_time_.has_value(); }
   [[nodiscard]] bool has_timed_out() const {
     return start_time_ && runtime_.get_time() - *start_time_ >= timeout_;

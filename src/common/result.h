@@ -56,6 +56,8 @@ enum class ErrorCode : uint32_t {
 struct Error {
   ErrorCode code;
   std::string message;
+  // The work that the refused request waits for has advanced, so a retry starts its timeout anew.
+  bool is_progressing = false;
 };
 
 template <typename T>

@@ -4,6 +4,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <string_view>
 #include <utility>
 
 #include "common/units.h"
@@ -14,6 +15,13 @@ using Callback = absl::AnyInvocable<void()>;
 
 // A due timer with kHigh overtakes a backlog of due timers with kNormal.
 enum class TimerPriority : uint8_t { kHigh, kNormal };
+
+// A limit that only a large cluster reaches. The code must work with any value from `minimum` up.
+struct SizeLimit {
+  std::string_view name;
+  uint64_t value = 0;
+  uint64_t minimum = 1;
+};
 
 // Runs callbacks one at a time, so the objects of one Runtime need no mutex. Every method, and
 // every method of such an object, must be called from a callback or task of this Runtime.
@@ -40,6 +48,11 @@ class Runtime {
   virtual TimerId schedule_timer(Duration delay, Callback callback,
                                  TimerPriority priority = TimerPriority::kNormal) = 0;
   virtual void cancel_timer(TimerId id) = 0;
+
+  // The simulator may return a lower value, the same on all nodes and for the whole run.
+  virtual uint64_t get_size_limit(const SizeLimit& limit) { return limit.value; }
+  // Marks a short-lived state. The simulator may inject a fault after the current callback.
+  virtual void reach_fault_point(std::string_view /*name*/) {}
 };
 
 // A one-shot callback that is cancelled when the Timer is destroyed or assigned to.

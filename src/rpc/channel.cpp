@@ -16,7 +16,7 @@ Status check_frame_size(const Frame& frame) {
 Error decode_error(const std::string& body) {
   pb::ErrorReply reply;
   if (!reply.ParseFromString(body)) return {ErrorCode::kInvalidArgument, "malformed error reply"};
-  return {static_cast<ErrorCode>(reply.code()), reply.message()};
+  return {static_cast<ErrorCode>(reply.code()), reply.message(), reply.is_progressing()};
 }
 
 }  // namespace
@@ -92,6 +92,7 @@ Frame Channel::encode_error(uint64_t call_id, const Error& error) {
   pb::ErrorReply reply;
   reply.set_code(static_cast<uint32_t>(error.code));
   reply.set_message(error.message);
+  reply.set_is_progressing(error.is_progressing);
   return {FrameKind::kError, 0, call_id, reply.SerializeAsString()};
 }
 

@@ -181,4 +181,20 @@ void Node::cancel_timer(TimerId id) {
   if (simulator_.events_.extract(key).empty()) deferred_events_.extract(key);
 }
 
+uint64_t Node::get_size_limit(const SizeLimit& limit) {
+  auto& limits = simulator_.size_limits_;
+  if (const auto entry = limits.find(limit.name); entry != limits.end()) return entry->second;
+  uint64_t value = limit.value;
+  if (simulator_.random_.draw_boolean(simulator_.shrink_probability_)) {
+    value = std::min(value, simulator_.random_.draw_integer(limit.minimum, 4 * limit.minimum));
+    spdlog::info("the limit {} is {}", limit.name, value);
+  }
+  limits.emplace(limit.name, value);
+  return value;
+}
+
+void Node::reach_fault_point(std::string_view name) {
+  if (simulator_.fault_point_observer_) simulator_.fault_point_observer_(*this, name);
+}
+
 }  // namespace leasefs::simulation

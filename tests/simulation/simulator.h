@@ -8,6 +8,7 @@
 #include <spdlog/fwd.h>
 
 #include <functional>
+#include <map>
 #include <stdexcept>
 
 #include "common/async.h"
@@ -40,6 +41,16 @@ class Simulator {
   // Makes `runner` invoke the callback of each event, for example to time it. May be empty.
   void set_event_runner(std::function<void(Callback&)> runner) {
     event_runner_ = std::move(runner);
+  }
+
+  // Sets what Runtime::get_size_limit() returns for the limit `name`.
+  void set_size_limit(std::string name, uint64_t value) { size_limits_[std::move(name)] = value; }
+  // From its first use on, each other limit is close to its minimum with this probability.
+  void set_shrink_probability(double probability) { shrink_probability_ = probability; }
+  // `observer` runs inside Runtime::reach_fault_point(), so it may only schedule a fault.
+  using FaultPointObserver = std::function<void(Node& node, std::string_view name)>;
+  void set_fault_point_observer(FaultPointObserver observer) {
+    fault_point_observer_ = std::move(observer);
   }
 
   void run_for(Duration duration);
@@ -94,6 +105,9 @@ class Simulator {
   uint64_t trace_hash_ = 0;
   Node* current_node_ = nullptr;
   std::function<void(Callback&)> event_runner_;
+  std::map<std::string, uint64_t, std::less<>> size_limits_;
+  double shrink_probability_ = 0;
+  FaultPointObserver fault_point_observer_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::shared_ptr<spdlog::logger> previous_logger_;
 };
@@ -122,6 +136,8 @@ class Node : public Runtime {
   TimerId schedule_timer(Duration delay, Callback callback,
                          TimerPriority priority = TimerPriority::kNormal) override;
   void cancel_timer(TimerId id) override;
+  uint64_t get_size_limit(const SizeLimit& limit) override;
+  void reach_fault_point(std::string_view name) override;
 
  private:
   friend class Simulator;

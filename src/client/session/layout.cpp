@@ -208,6 +208,7 @@ Task<Status> Layout::finish_release(LayoutRelease release) {
 Task<Status> Layout::prepare_retry(ServerId server_id, Error error, std::string ticket,
                                    Backoff& backoff) {
   if (!status_) co_return status_;
+  if (error.is_progressing) backoff.restart_timeout();
   if (backoff.has_timed_out() || error.code == ErrorCode::kInvalidArgument ||
       error.code == ErrorCode::kLimitExceeded) {
     co_return make_error(backoff.has_timed_out() ? ErrorCode::kTimeout : ErrorCode::kIo,

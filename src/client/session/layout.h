@@ -44,6 +44,7 @@ class Layout {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] DataServerPool& get_pool() const { return pool_; }
   [[nodiscard]] FileView& get_view() const { return view_; }
+  [[nodiscard]] Duration get_operation_timeout() const { return operation_timeout_; }
   [[nodiscard]] Backoff create_backoff() const {
     return {runtime_, kFirstRetryDelay, kMaxRetryDelay, operation_timeout_};
   }

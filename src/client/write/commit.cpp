@@ -103,7 +103,8 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
 
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close) {
   Backoff backoff = layout.create_backoff();
-  while (!backoff.has_timed_out()) {
+  // The calls have their own timeouts, which progress extends, so only the delays count here.
+  for (Duration total_delay = 0s; total_delay < layout.get_operation_timeout();) {
     DurabilityProof proof = collect_proof(*layout.get_placement(), transaction);
     if (!proof.unconfirmed.empty()) {
       CO_RETURN_IF_ERROR(
@@ -121,6 +122,7 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
       discard_acknowledgements(transaction, server_id);
     }
     const Duration delay = backoff.get_next_delay();
+    total_delay += delay;
     if (layout.get_epoch() == epoch) co_await sleep_for(layout.get_runtime(), delay);
   }
   co_return make_error(ErrorCode::kTimeout,

@@ -1,6 +1,7 @@
 #include "simulation/cluster/fault_injector.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "data/copy/peer.pb.h"
 
@@ -34,6 +35,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
     unreliable_machines_.push_back(&draw_data_machine());
   }
   cluster.get_network().add_send_observer(std::bind_front(&FaultInjector::check_trigger, this));
+  cluster.get_simulator().set_fault_point_observer(
+      std::bind_front(&FaultInjector::check_fault_point, this));
 #define FAULT(name)             \
   Fault {                       \
     #name, &FaultInjector::name \
@@ -82,11 +85,15 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
   }
 }
 
+FaultInjector::~FaultInjector() {
+  cluster_.get_simulator().set_fault_point_observer({});
+}
+
 Task<> FaultInjector::inject_faults(Duration duration) {
   const LocalTime deadline = node_.get_time() + duration;
   while (node_.get_time() < deadline) {
     co_await sleep_for(node_, random_.draw_duration(options_.gap));
-    if (random_.draw_boolean()) co_await wait_for_random_frame();
+    if (random_.draw_boolean()) co_await wait_for_random_trigger();
     if (options_.is_tolerable) {
       co_await run_fault(random_.draw_element(faults_));
     } else {
@@ -101,13 +108,26 @@ void FaultInjector::check_trigger(const FrameEvent& event) {
       cluster_.get_monitor().get_call(event).method != trigger_->method || random_.draw_boolean()) {
     return;
   }
-  preferred_nodes_ = {&event.source, &event.destination};
+  fire_trigger({&event.source, &event.destination});
+}
+
+// The probability falls with the square root of a point's frequency, which favors the rare ones.
+void FaultInjector::check_fault_point(const Node& node, std::string_view name) {
+  const uint64_t count = ++fault_point_counts_[std::string(name)];
+  if (!trigger_ || trigger_->method || !random_.draw_boolean(1 / std::sqrt(count))) return;
+  cluster_.get_report().increment_counter(fmt::format("fault point {}", name));
+  fire_trigger({&node});
+}
+
+void FaultInjector::fire_trigger(std::vector<const Node*> nodes) {
+  preferred_nodes_ = std::move(nodes);
   std::exchange(trigger_, std::nullopt)->has_fired.set_value(true);
 }
 
 // Most windows in which a fault does harm last for microseconds, around one message.
-Task<> FaultInjector::wait_for_random_frame() {
-  trigger_ = Trigger{random_.draw_element(kTriggerMethods), Promise<bool>(node_)};
+Task<> FaultInjector::wait_for_random_trigger() {
+  trigger_ = Trigger{std::nullopt, Promise<bool>(node_)};
+  if (random_.draw_boolean(0.7)) trigger_->method = random_.draw_element(kTriggerMethods);
   Future<bool> has_fired = trigger_->has_fired.get_future();
   co_await has_fired.wait_until_ready(node_, 500ms);
   trigger_.reset();
@@ -144,6 +164,9 @@ Task<> FaultInjector::sleep_for_fault_duration() {
 }
 
 Machine& FaultInjector::draw_metadata_machine() {
+  for (const auto& machine : cluster_.get_metadata_machines()) {
+    if (std::erase(preferred_nodes_, &machine->get_node()) > 0) return *machine;
+  }
   Machine* active = cluster_.find_active_server();
   if (active != nullptr && random_.draw_boolean(0.85)) return *active;
   return *random_.draw_element(cluster_.get_metadata_machines());

@@ -20,6 +20,8 @@ class FaultInjector {
   // Must outlive the use of the cluster's network.
   // Enables a random subset of the faults, so that runs differ in kind and not only in order.
   FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options);
+  FaultInjector(const FaultInjector&) = delete;
+  ~FaultInjector();
 
   // Injects faults for `duration`, and returns once each of them has been undone.
   Task<> inject_faults(Duration duration);
@@ -30,14 +32,17 @@ class FaultInjector {
     Task<> (FaultInjector::*inject)();
   };
 
-  // Waits until a frame of `method` is sent, and prefers its two ends as the next fault's target.
+  // Waits until a frame of `method` is sent or, without a method, until a fault point is reached.
+  // The nodes involved are preferred as the next fault's target.
   struct Trigger {
-    uint16_t method;
+    std::optional<uint16_t> method;
     Promise<bool> has_fired;
   };
 
   void check_trigger(const FrameEvent& event);
-  Task<> wait_for_random_frame();
+  void check_fault_point(const Node& node, std::string_view name);
+  void fire_trigger(std::vector<const Node*> nodes);
+  Task<> wait_for_random_trigger();
   template <typename T>
   T& draw_machine(const std::vector<std::unique_ptr<T>>& machines);
   DataMachine& draw_unreliable_machine();
@@ -99,6 +104,7 @@ class FaultInjector {
   Node& node_;
   std::vector<DataMachine*> unreliable_machines_;
   std::optional<Trigger> trigger_;
+  std::map<std::string, uint64_t> fault_point_counts_;
   std::vector<const Node*> preferred_nodes_;
   std::vector<Fault> faults_;
   TaskScope scope_;

@@ -18,7 +18,9 @@ struct RunKind {
   bool has_large_files;
 };
 
-ClusterOptions draw_cluster_options(Random& random, RunKind kind) {
+ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
+  Random& random = simulator.get_random();
+  simulator.set_shrink_probability(random.draw_value({0.0, 0.5, 1.0}));
   ClusterOptions options;
   auto& metadata = options.metadata;
   metadata.mirror_count = random.draw_value({2, 2, 2, 3});
@@ -87,7 +89,7 @@ class RandomRun {
       : simulator_(seed),
         random_(simulator_.get_random()),
         kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03)},
-        cluster_(simulator_, draw_cluster_options(random_, kind_)),
+        cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_)) {}
 

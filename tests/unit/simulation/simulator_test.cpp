@@ -29,6 +29,20 @@ TEST(NodeTest, TimersAreNeverEarlyAndDriftIsBounded) {
   EXPECT_LE(*elapsed_times.rbegin() - *elapsed_times.begin(), get_max_drift(100s));
 }
 
+TEST(NodeTest, SizeLimitIsEqualOnAllNodesAndNeverBelowItsMinimum) {
+  Simulator simulator(1);
+  Node& first = simulator.add_node("first");
+  Node& second = simulator.add_node("second");
+  EXPECT_EQ(first.get_size_limit({"unchanged", 1000, 10}), 1000);
+  simulator.set_size_limit("explicit", 77);
+  simulator.set_shrink_probability(1);
+  const uint64_t value = first.get_size_limit({"shrunk", 1000, 10});
+  EXPECT_THAT(value, testing::AllOf(testing::Ge(10), testing::Le(40)));
+  EXPECT_EQ(second.get_size_limit({"shrunk", 1000, 10}), value);
+  EXPECT_EQ(second.get_size_limit({"unchanged", 1000, 10}), 1000);
+  EXPECT_EQ(second.get_size_limit({"explicit", 1000, 10}), 77);
+}
+
 TEST(NodeTest, PauseDefersAndCrashDropsCallbacks) {
   Simulator simulator(1);
   Node& node = simulator.add_node("node");
