@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -19,7 +20,9 @@
 namespace leasefs::data {
 namespace {
 
-// Reads, writes and syncs use the ring. Other calls block, on threads.
+constexpr size_t kTransferThreadCount = 32;
+
+// Reads, writes and syncs use the ring, if the kernel permits one. Other calls block, on threads.
 struct DiskWorkers {
   RealRuntime& runtime;
   std::unique_ptr<IoRing> ring;
@@ -27,6 +30,20 @@ struct DiskWorkers {
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
+  asio::thread_pool transfer_threads{ring ? 0 : kTransferThreadCount};
+
+  void submit_operation(std::unique_ptr<IoRing::Operation> operation) {
+    if (ring) return ring->submit_operation(std::move(operation));
+    asio::post(transfer_threads, [this, operation = std::move(operation)]() mutable {
+      while (operation) {
+        const ssize_t size = TEMP_FAILURE_RETRY(operation->run_system_call());
+        const int result = size < 0 ? -errno : static_cast<int>(size);
+        runtime.run_locked([&] {
+          if (operation->handle_completion(result)) operation.reset();
+        });
+      }
+    });
+  }
 
   template <typename Function, typename T = std::invoke_result_t<Function>>
   Future<T> run_blocking(asio::thread_pool& pool, Function function) {
@@ -111,6 +128,10 @@ class WriteOperation final : public FileOperation<void> {
     io_uring_prep_writev(&entry, get_file().get_write_descriptor(), remaining_.data(),
                          std::min<size_t>(remaining_.size(), IOV_MAX), offset_);
   }
+  ssize_t run_system_call() override {
+    return pwritev(get_file().get_write_descriptor(), remaining_.data(),
+                   std::min<size_t>(remaining_.size(), IOV_MAX), offset_);
+  }
 
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "write");
@@ -140,6 +161,10 @@ class ReadOperation final : public FileOperation<Buffer> {
     io_uring_prep_read(&entry, get_file().buffered, buffer_.data() + read_size_,
                        buffer_.size() - read_size_, offset_ + read_size_);
   }
+  ssize_t run_system_call() override {
+    return pread(get_file().buffered, buffer_.data() + read_size_, buffer_.size() - read_size_,
+                 offset_ + read_size_);
+  }
 
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "read");
@@ -162,6 +187,7 @@ class SyncOperation final : public FileOperation<void> {
   void prepare_entry(io_uring_sqe& entry) override {
     io_uring_prep_fsync(&entry, get_file().get_write_descriptor(), IORING_FSYNC_DATASYNC);
   }
+  ssize_t run_system_call() override { return fdatasync(get_file().get_write_descriptor()); }
   bool handle_completion(int result) override {
     return result < 0 ? fail_with(-result, "sync") : complete_with({});
   }
@@ -175,6 +201,10 @@ class PrefetchOperation final : public FileOperation<void> {
 
   void prepare_entry(io_uring_sqe& entry) override {
     io_uring_prep_fadvise(&entry, get_file().buffered, offset_, length_, POSIX_FADV_WILLNEED);
+  }
+  ssize_t run_system_call() override {
+    errno = posix_fadvise(get_file().buffered, offset_, length_, POSIX_FADV_WILLNEED);
+    return errno == 0 ? 0 : -1;
   }
   bool handle_completion(int result) override {
     return result < 0 ? fail_with(-result, "prefetch") : complete_with({});
@@ -223,7 +253,7 @@ class RealFile final : public DiskFile {
   template <typename Operation, typename T, typename... Arguments>
   Future<Result<T>> submit_operation(Arguments&&... arguments) {
     Promise<Result<T>> promise(workers_.runtime);
-    workers_.ring->submit_operation(
+    workers_.submit_operation(
         std::make_unique<Operation>(file_, promise, std::forward<Arguments>(arguments)...));
     return promise.get_future();
   }
@@ -242,6 +272,7 @@ class RealDisk final : public Disk {
         directory_file_(*workers_, directory_) {}
   ~RealDisk() override {
     workers_->metadata_threads.join();
+    workers_->transfer_threads.join();
     workers_->ring.reset();
     workers_->reclaim_thread.join();
   }
@@ -292,7 +323,9 @@ class RealDisk final : public Disk {
     RETURN_IF_ERROR(check_call(file->buffered, "open", name));
     if (options_.use_direct_writes) {
       file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
-      RETURN_IF_ERROR(check_call(file->direct, "open with O_DIRECT", name));
+      // EINVAL: the file system has no direct I/O, as tmpfs before Linux 6.6.
+      if (file->direct < 0 && errno != EINVAL)
+        return make_system_error(errno, "cannot open " + name);
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
     posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
@@ -340,10 +373,11 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   // A directory that was just created, copied or restored may exist only in the page cache.
   RETURN_IF_ERROR(check_call(syncfs(directory->buffered), "sync", directory->name));
 
-  ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create(runtime));
+  auto ring = IoRing::create(runtime);
+  if (!ring) spdlog::info("{}; disk I/O runs on threads", ring.error().message);
   return std::make_unique<RealDisk>(
-      std::make_shared<DiskWorkers>(runtime, std::move(ring), is_in_memory), std::move(directory),
-      options);
+      std::make_shared<DiskWorkers>(runtime, std::move(ring).value_or(nullptr), is_in_memory),
+      std::move(directory), options);
 }
 
 }  // namespace leasefs::data

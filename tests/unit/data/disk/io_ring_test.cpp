@@ -14,6 +14,7 @@ class NullOperation final : public IoRing::Operation {
     ++submitted_count_;
     io_uring_prep_nop(&entry);
   }
+  ssize_t run_system_call() override { return 0; }
   bool handle_completion(int /*result*/) override {
     on_completion_();
     return true;
