@@ -13,7 +13,8 @@ umask 022
 # Installs the program, libraries, headers, manual and example configuration below the prefix $1.
 install_products() {
   cmake --install "$build_directory" --prefix "$1" --strip >/dev/null
-  install -D -m 644 -t "$1/share/doc/leasefs" "$packaging_directory"/../{CHANGELOG.md,docs/*.md}
+  mkdir -p "$1/share/doc/leasefs"
+  cp -r --no-preserve=mode "$packaging_directory"/../{*.md,docs,journal} "$1/share/doc/leasefs"
   install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*.toml
 }
 

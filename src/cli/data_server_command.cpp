@@ -8,6 +8,7 @@ namespace leasefs::cli {
 namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 4;
+constexpr uint64_t kMinCapacity = kMiB;
 
 class DataServerCommand {
  public:
@@ -33,6 +34,11 @@ class DataServerCommand {
 
   Status run_server() {
     RETURN_IF_ERROR(settings_.load_values());
+    if (options_.capacity_bytes > 0 && options_.capacity_bytes < kMinCapacity) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "capacity is {} bytes, below {}; add a unit, as in \"500GiB\"",
+                        options_.capacity_bytes, format_size(kMinCapacity));
+    }
     RETURN_IF_ERROR(rpc::check_addresses("metadata_servers", options_.metadata_addresses));
     if (!options_.advertised_address.empty()) {
       RETURN_IF_ERROR(rpc::check_addresses("advertised_address", {options_.advertised_address}));

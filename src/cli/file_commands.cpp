@@ -162,7 +162,7 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
   std::vector<Usage> totals(1);  // By depth, of the entries that were visited and not yet summed.
   std::set<FileId> linked_files;
   Json rows = Json::array();
-  const auto add_entry = [&](const std::string& path, const pb::Attributes& entry) {
+  const auto add_entry = [&](const std::string& path, const pb::Attributes& entry) -> Status {
     const size_t depth =
         path == root ? 0 : 1 + std::count(path.begin() + root.size() + 1, path.end(), '/');
     totals.resize(depth + 2);
@@ -171,7 +171,11 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
         (entry.link_count() == 1 || linked_files.insert(entry.file_id()).second)) {
       usage = {entry.size(), 1};
     }
-    totals[depth].byte_count += usage.byte_count;
+    if (__builtin_add_overflow(totals[depth].byte_count, usage.byte_count,
+                               &totals[depth].byte_count)) {
+      return make_error(ErrorCode::kLimitExceeded, "the file sizes up to {} sum to 16 EiB or more",
+                        path);
+    }
     totals[depth].file_count += usage.file_count;
     if (S_ISDIR(entry.mode()) && depth <= options.depth) {
       rows.push_back(

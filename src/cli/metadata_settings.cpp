@@ -8,6 +8,17 @@ namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 8;
 constexpr uint64_t kMaxSnapshotEntryCount = 1'000'000;
+// Shorter intervals expire on healthy nodes, during a failover or between two heartbeats.
+constexpr Duration kMinLease = 1s;
+constexpr Duration kMinFailureTimeout = 500ms;
+constexpr Duration kMaxTimeout = 1h;
+
+Status check_timeout(std::string_view key, Duration value, Duration minimum) {
+  if (value >= minimum && value <= kMaxTimeout) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} is {} s; it must be between {} s and {} s",
+                    key, convert_to_seconds(value), convert_to_seconds(minimum),
+                    convert_to_seconds(kMaxTimeout));
+}
 
 }  // namespace
 
@@ -30,6 +41,8 @@ void MetadataSettings::add_to(Settings& settings) {
 
 Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const {
   RETURN_IF_ERROR(rpc::check_addresses("etcd_endpoints", etcd_endpoints));
+  RETURN_IF_ERROR(check_timeout("lease", options.lease, kMinLease));
+  RETURN_IF_ERROR(check_timeout("failure_timeout", options.failure_timeout, kMinFailureTimeout));
   RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, metadata::kMaxMirrorCount));
   RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,

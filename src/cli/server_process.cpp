@@ -74,7 +74,9 @@ Status ServerProcess::expose_metrics(const std::string& address) {
   // Its destructor would delay the exit by up to 2 s. It does not keep the registry alive.
   [[clang::no_destroy]] static std::optional<prometheus::Exposer> exposer;
   try {
-    exposer.emplace(address);
+    // A connection occupies a thread until its request arrives, so an idle one is closed soon.
+    exposer.emplace(std::vector<std::string>{"listening_ports", address, "num_threads", "4",
+                                             "request_timeout_ms", "500"});
   } catch (const std::runtime_error&) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot listen on metrics_address {}: it is in use, or not a local IP:PORT",

@@ -86,6 +86,7 @@ void ConfigFile::read_value(std::string_view key, Duration& target) {
 void ConfigFile::read_value(std::string_view key, std::filesystem::path& target) {
   state_->read_key(key, target, [&](const toml::node& node) -> Result<std::filesystem::path> {
     ASSIGN_OR_RETURN(const std::string text, get_string(node));
+    if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
     return std::filesystem::absolute(state_->path).parent_path() / text;
   });
 }

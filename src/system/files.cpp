@@ -84,6 +84,8 @@ Result<std::string> get_file_identity(const fs::path& path) {
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &attributes) != 0) {
     return make_system_error(errno, path.string());
   }
+  // Without a creation time, a copy that gets the same inode looks like a rolled-back disk.
+  if ((attributes.stx_mask & STATX_BTIME) == 0) attributes.stx_btime = {};
   return fmt::format("inode {} created {}.{:09}\n", attributes.stx_ino, attributes.stx_btime.tv_sec,
                      attributes.stx_btime.tv_nsec);
 }
