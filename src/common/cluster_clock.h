@@ -13,7 +13,7 @@ namespace leasefs {
 using ClusterTime = int64_t;
 
 // The rates of any two nodes' monotonic clocks differ by at most this much.
-inline constexpr int64_t kMaxDriftPpm = 100;
+inline constexpr int64_t kMaxDriftPpm = 1000;
 
 // Returns how far two clocks can diverge during `elapsed`.
 constexpr Duration get_max_drift(Duration elapsed) {
@@ -25,20 +25,31 @@ struct TimeInterval {
   ClusterTime latest = 0;
 };
 
-// Keeps the tightest bounds for each of the most recent terms.
+// Keeps the tightest bounds for each of the most recent terms. Between samples they widen by
+// kMaxDriftPpm at first, and by less once the rate of the term's clock has been measured.
 class ClusterClock {
  public:
   // Records that the clock of `term` showed `time` at an instant between `sent` and `received`.
-  void add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received);
+  // Returns zero, or, if the sample contradicts the earlier ones, the least distance by which the
+  // term's clock is ahead of their interval (negative: behind). Only the new sample is kept then.
+  Duration add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received);
   // Returns an interval that contains the time of `term` at `now`, or nullopt for an unknown term.
   [[nodiscard]] std::optional<TimeInterval> get_interval(uint64_t term, LocalTime now) const;
 
  private:
-  struct Bounds {
+  struct Reading {
     TimeInterval interval;
     LocalTime time;
+  };
+  struct Bounds {
+    Reading current;
+    Reading baseline;  // An earlier one, from which the rate is measured.
+    // The mean rate of the term's clock exceeds that of the local one by a value in this range.
+    int64_t min_rate_ppm = -kMaxDriftPpm;
+    int64_t max_rate_ppm = kMaxDriftPpm;
 
     [[nodiscard]] TimeInterval extrapolate_to(LocalTime now) const;
+    void measure_rate();
   };
 
   std::map<uint64_t, Bounds> terms_;

@@ -28,6 +28,9 @@ constexpr Duration kMaxReconnectDelay = 1s;
 constexpr Duration kMaxWakeupDelay = 500us;
 constexpr Duration kTightTransitTime = 15us;
 constexpr int kMaxProbesInRow = 3;
+// Readings of one machine's clock on different cores may disagree slightly. Such an error fails no
+// transaction; it is smaller than the ones that a probe's own round trip hides.
+constexpr Duration kClockErrorTolerance = 10us;
 
 }  // namespace
 
@@ -36,7 +39,8 @@ MetadataLink::MetadataLink(Runtime& runtime, Network& network, Options options)
       network_(network),
       options_(std::move(options)),
       established_(runtime),
-      link_changed_(runtime) {
+      link_changed_(runtime),
+      probe_answered_(runtime) {
   scope_.spawn(maintain_channel());
 }
 
@@ -57,6 +61,23 @@ ChannelPointer MetadataLink::get_channel() const {
 void MetadataLink::request_probe(Duration max_age) {
   if (!channel_ || !channel_->is_open() || probed_channel_ == channel_) return;
   if (runtime_.get_time() - last_probe_time_ >= max_age) scope_.spawn(run_probe());
+}
+
+uint64_t MetadataLink::request_sample() {
+  const uint64_t probe_number = required_probe_number_ = started_probe_number_ + 1;
+  request_probe(0ns);
+  return probe_number;
+}
+
+Task<Status> MetadataLink::wait_for_sample(uint64_t probe_number, Duration timeout) {
+  const LocalTime deadline = runtime_.get_time() + timeout;
+  while (answered_probe_number_ < probe_number) {
+    if (!co_await probe_answered_.wait(std::max(deadline - runtime_.get_time(), 0ns))) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "timeout: no metadata server answers a clock probe");
+    }
+  }
+  co_return {};
 }
 
 void MetadataLink::reconnect() {
@@ -212,18 +233,33 @@ Task<> MetadataLink::run_probe() {
   const Status status = co_await probe_clock(channel);
   if (probed_channel_ == channel) probed_channel_ = nullptr;
   if (!status && channel == channel_) reconnect();
+  if (started_probe_number_ < required_probe_number_) request_probe(0ns);
+}
+
+void MetadataLink::add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received) {
+  last_sample_time_ = received;
+  const Duration error = clock_.add_sample(term, time, sent, received);
+  if (std::chrono::abs(error) <= kClockErrorTolerance) return;
+  ++clock_violation_count_;
+  last_clock_error_ = error;
+  spdlog::warn(
+      "the metadata server's monotonic clock has moved by {:+.6f} s against this machine's: one of "
+      "them has stopped, as in a paused virtual machine, or has changed its rate",
+      convert_to_seconds(error));
 }
 
 Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
   for (int probe_count = 1;; ++probe_count) {
+    const uint64_t probe_number = ++started_probe_number_;
     const auto departure_time = channel->measure_next_departure();
     CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Probe>({}, kNoTimeout));
     const Duration residence(response.reply.residence_ns());
     const LocalTime received = channel->get_last_arrival_time();
     const LocalTime sent =
         std::min(*departure_time + residence - get_max_drift(residence), received);
-    clock_.add_sample(response.reply.term(), response.reply.time(), sent, received);
-    last_sample_time_ = received;
+    add_sample(response.reply.term(), response.reply.time(), sent, received);
+    answered_probe_number_ = std::max(answered_probe_number_, probe_number);
+    probe_answered_.notify_all();
     client_count_ = response.reply.client_count();
     const Duration transit = received - sent;
     const bool was_server_asleep = 2 * residence > transit && residence < kMaxWakeupDelay;

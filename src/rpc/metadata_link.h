@@ -51,6 +51,13 @@ class MetadataLink {
   [[nodiscard]] uint32_t get_client_count() const { return client_count_; }
   // Starts a clock probe unless one is running or the last one started less than `max_age` ago.
   void request_probe(Duration max_age);
+  // Starts a probe as soon as none is running. Returns the argument for wait_for_sample().
+  uint64_t request_sample();
+  // Returns once the clock has a sample that was taken after the request. Fails after `timeout`.
+  Task<Status> wait_for_sample(uint64_t probe_number, Duration timeout);
+  // The number of samples that have contradicted the clock's interval, and the error of the last.
+  [[nodiscard]] uint64_t get_clock_violation_count() const { return clock_violation_count_; }
+  [[nodiscard]] Duration get_last_clock_error() const { return last_clock_error_; }
   // Closes the channel, so that on_connect runs again on a new one.
   void reconnect();
 
@@ -78,6 +85,7 @@ class MetadataLink {
   Task<> locate_server(std::string address);
   Task<Status> probe_clock(ChannelPointer channel);
   Task<> run_probe();
+  void add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received);
 
   Runtime& runtime_;
   Network& network_;
@@ -92,10 +100,17 @@ class MetadataLink {
   LocalTime last_probe_time_;
   LocalTime last_sample_time_;
   ChannelPointer probed_channel_;  // Set while a probe is running.
+  // Probes are numbered from 1, in the order of their starts.
+  uint64_t started_probe_number_ = 0;
+  uint64_t answered_probe_number_ = 0;
+  uint64_t required_probe_number_ = 0;
+  uint64_t clock_violation_count_ = 0;
+  Duration last_clock_error_{};
   std::set<std::string> searched_addresses_;
   LocalTime search_end_time_;
   Condition established_;
   Condition link_changed_;
+  Condition probe_answered_;
   TaskScope search_scope_;
   TaskScope scope_;
 };
