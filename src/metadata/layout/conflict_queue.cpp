@@ -34,7 +34,10 @@ std::vector<LayoutId> find_rival_ids(const File& file, const AccessRequest& acce
   }
   std::vector<LayoutId> layout_ids;
   if (access.tolerated_iomode == pb::IOMODE_READ) {
-    layout_ids.assign(file.shared_writer_ids.begin(), file.shared_writer_ids.end());
+    for (auto writer = file.shared_writers.lower_bound({access.range.offset + 1, 0});
+         writer != file.shared_writers.end(); ++writer) {
+      layout_ids.push_back(writer->second);
+    }
   }
   for (auto segment = find_exclusive_segment(file, access.range.offset);
        segment != file.exclusive_segments.end() && segment->offset < access.range.end; ++segment) {
@@ -60,7 +63,7 @@ void visit_obstacles(const State& state, const File& file, const AccessRequest& 
   visit_nearest(position, file.exclusive_segments.end());
   visit_nearest(std::reverse_iterator(position), file.exclusive_segments.rend());
   if (access.tolerated_iomode == pb::IOMODE_WRITE) return;
-  for (LayoutId layout_id : file.shared_writer_ids) {
+  for (const auto& [shared_end, layout_id] : file.shared_writers) {
     if (layout_id == access.exempt_layout_id) continue;
     for (const auto& [range, iomode] : state.layouts.at(layout_id).segments.get_segments()) {
       if (iomode == pb::IOMODE_WRITE) visit(range);
@@ -84,17 +87,19 @@ AccessRequest AccessRequest::for_grant(FileId file_id, ByteRange range, pb::Iomo
           .exempt_layout_id = layout_id};
 }
 
-AccessRequest AccessRequest::for_resize(const File& file, uint64_t size, LayoutId layout_id) {
-  if (size > file.size) {
-    // An appender and an only writer rely on the size that came with their grant.
-    AccessRequest access = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
-    access.needs_fence = false;
-    return access;
-  }
+AccessRequest AccessRequest::for_growth(const File& file, uint64_t size, LayoutId layout_id) {
+  // An appender and an only writer rely on the size that came with their grant.
+  AccessRequest access = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
+  access.needs_fence = false;
+  return access;
+}
+
+AccessRequest AccessRequest::for_truncate(const File& file, uint64_t size, LayoutId layout_id) {
   return {.file_id = file.id,
-          .range = {size, kMaxFileSize},
+          .range = {std::min(size, kMaxFileSize - 1), kMaxFileSize},
           .iomode = pb::IOMODE_EXCLUSIVE,
           .tolerated_iomode = pb::IOMODE_READ,
+          .recalls_only_writer = size > file.size,
           .exempt_layout_id = layout_id};
 }
 

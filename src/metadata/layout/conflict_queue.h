@@ -20,8 +20,11 @@ struct AccessRequest {
 
   static AccessRequest for_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
                                  LayoutId layout_id);
-  // `size` must differ from the file's.
-  static AccessRequest for_resize(const File& file, uint64_t size, LayoutId layout_id);
+  // For a request that only raises the size. `size` must exceed the file's.
+  static AccessRequest for_growth(const File& file, uint64_t size, LayoutId layout_id);
+  // Makes other layouts commit, and return their writable segments beyond `size`. So a later
+  // truncate to the same size recalls only the layouts that have been granted that range since.
+  static AccessRequest for_truncate(const File& file, uint64_t size, LayoutId layout_id);
   static AccessRequest for_recall(FileId file_id, ByteRange range, ClientId client_id);
 
   // Two access requests conflict only if one of them is restrictive.

@@ -94,13 +94,15 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                         check_existing_file(term_.state, caller.credentials, request, path));
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
-    if (grant.iomode == pb::IOMODE_WRITE && conflict_queue_.has_exclusive_user(*file)) {
+    // If all ranks of a job open with `truncate`, each would recall the grant of the one before it.
+    const bool is_shared_truncate = request.truncate() && file->open_transaction_count > 0;
+    if (grant.iomode == pb::IOMODE_WRITE &&
+        (is_shared_truncate || conflict_queue_.has_exclusive_user(*file))) {
       grant.iomode = pb::IOMODE_READ;
     }
     const AccessRequest access =
-        request.truncate() && file->size > 0
-            ? AccessRequest::for_resize(*file, 0, 0)
-            : AccessRequest::for_grant(file->id, kWholeFile, grant.iomode, 0);
+        request.truncate() ? AccessRequest::for_truncate(*file, 0, 0)
+                           : AccessRequest::for_grant(file->id, kWholeFile, grant.iomode, 0);
     if (!co_await claim.try_acquire(access)) continue;
 
     if (grant.iomode == pb::IOMODE_WRITE) {

@@ -107,9 +107,11 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
-      if (size != file->size && !co_await claim.try_acquire(
-                                    AccessRequest::for_resize(*file, size, request.layout_id()))) {
-        continue;
+      if (!request.grow_only() || size > file->size) {
+        const auto describe_access =
+            request.grow_only() ? AccessRequest::for_growth : AccessRequest::for_truncate;
+        if (!co_await claim.try_acquire(describe_access(*file, size, request.layout_id())))
+          continue;
       }
       add_size_change(record, term_, *file, size);
     }

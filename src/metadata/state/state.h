@@ -89,8 +89,9 @@ struct File {
   std::vector<Stripe> stripes;
 
   absl::btree_set<LayoutId> layout_ids;
-  absl::btree_set<LayoutId> writer_ids;         // Layouts with a writable segment.
-  absl::btree_set<LayoutId> shared_writer_ids;  // Layouts with an IOMODE_WRITE segment.
+  absl::btree_set<LayoutId> writer_ids;  // Layouts with a writable segment.
+  // Layouts with an IOMODE_WRITE segment, ordered by the end of their last one.
+  absl::btree_set<std::pair<uint64_t, LayoutId>> shared_writers;
   absl::btree_set<ExclusiveSegment> exclusive_segments;
   absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;

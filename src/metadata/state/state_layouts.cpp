@@ -93,13 +93,14 @@ void RecordApplier::release_segments(File& file, const Layout& layout, ByteRange
 
 void RecordApplier::set_segments(File& file, Layout& layout, SegmentSet segments) {
   for (const auto& [range, iomode] : layout.segments.get_segments()) {
+    if (iomode == pb::IOMODE_WRITE) file.shared_writers.erase({range.end, layout.id});
     if (iomode != pb::IOMODE_EXCLUSIVE) continue;
     file.exclusive_segments.erase({range.end, range.offset, layout.id});
   }
   layout.segments = std::move(segments);
-  bool is_shared_writer = false;
+  uint64_t shared_end = 0;
   for (const auto& [range, iomode] : layout.segments.get_segments()) {
-    is_shared_writer |= iomode == pb::IOMODE_WRITE;
+    if (iomode == pb::IOMODE_WRITE) shared_end = range.end;
     if (iomode != pb::IOMODE_EXCLUSIVE) continue;
     file.exclusive_segments.insert({range.end, range.offset, layout.id});
   }
@@ -107,7 +108,7 @@ void RecordApplier::set_segments(File& file, Layout& layout, SegmentSet segments
   layout.has_been_writable |= is_writer;
   if (!is_writer && file.only_writer_id == layout.id) file.only_writer_id = 0;
   set_membership(file.writer_ids, layout.id, is_writer);
-  set_membership(file.shared_writer_ids, layout.id, is_shared_writer);
+  if (shared_end > 0) file.shared_writers.emplace(shared_end, layout.id);
   set_membership(state_.written_file_ids, file.id, !file.writer_ids.empty());
 }
 

@@ -39,10 +39,8 @@ char get_byte(const Mutation& mutation, uint64_t offset) {
 // Returns true if `second` must take effect after `first`.
 bool is_ordered_before(const Mutation& first, const Mutation& second) {
   if (first.call.start == second.call.start) return first.piece_index < second.piece_index;
-  // A truncate that does not shrink the committed size ignores other handles' uncommitted writes.
   const bool needs_commit =
-      has_data(second) ? first.is_relaxed && first.call.session_id != second.call.session_id
-                       : first.call.handle_id != second.call.handle_id;
+      has_data(second) && first.is_relaxed && first.call.session_id != second.call.session_id;
   return (has_data(first) && needs_commit ? first.commit_time : first.call.end) < second.call.start;
 }
 
