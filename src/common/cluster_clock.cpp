@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxTermCount = 8;
 constexpr int64_t kMillion = 1'000'000;
-// Rates up to this are allowed for, whatever the measured mean is.
+// If the mean rate may be within this, every momentary rate within it is allowed for.
 constexpr int64_t kOrdinaryDriftPpm = 100;
 // How far the momentary rate may be from the measured mean.
 constexpr int64_t kRateVariationPpm = 50;
@@ -25,10 +25,14 @@ int64_t get_width(TimeInterval interval) {
 
 TimeInterval ClusterClock::Bounds::extrapolate_to(LocalTime now) const {
   const Duration elapsed = now - current.time;
-  const int64_t slow_drift = compute_drift(
-      elapsed, std::clamp(min_rate_ppm - kRateVariationPpm, -kMaxDriftPpm, -kOrdinaryDriftPpm) - 1);
-  const int64_t fast_drift = compute_drift(
-      elapsed, std::clamp(max_rate_ppm + kRateVariationPpm, kOrdinaryDriftPpm, kMaxDriftPpm) + 1);
+  int64_t lowest = std::max(min_rate_ppm - kRateVariationPpm, -kMaxDriftPpm);
+  int64_t highest = std::min(max_rate_ppm + kRateVariationPpm, kMaxDriftPpm);
+  if (min_rate_ppm <= kOrdinaryDriftPpm && max_rate_ppm >= -kOrdinaryDriftPpm) {
+    lowest = std::min(lowest, -kOrdinaryDriftPpm);
+    highest = std::max(highest, kOrdinaryDriftPpm);
+  }
+  const int64_t slow_drift = compute_drift(elapsed, lowest - 1);
+  const int64_t fast_drift = compute_drift(elapsed, highest + 1);
   return {current.interval.earliest + elapsed.count() + std::min(slow_drift, fast_drift) - 1,
           current.interval.latest + elapsed.count() + std::max(slow_drift, fast_drift) + 1};
 }
