@@ -170,14 +170,18 @@ TEST_F(RecallTest, RequestOnReplacedChannelNeverTakesEffect) {
       get_segments(second_.refresh_layout(second_layout_)).overlaps(kWholeFile, pb::IOMODE_WRITE));
 }
 
-TEST_F(RecallTest, ShrinkingRecallsWritersAndGrowingOnlyTheOnlyWriter) {
+TEST_F(RecallTest, TruncateRecallsWritersBeyondTheNewSizeOnce) {
   const pb::Layout layout = first_.open_file("/file");
   get_value(first_.call<pb::LayoutCommit>(make_commit_request(layout, 1, 1000)));
   get_value(operator_->finish_call(start_resize(1000)));
-  EXPECT_THAT(first_.recalls, IsEmpty());
+  EXPECT_EQ(first_.recalls.size(), 1);
+  EXPECT_FALSE(
+      get_segments(first_.refresh_layout(layout)).overlaps({1000, kMaxFileSize}, pb::IOMODE_WRITE));
+  get_value(operator_->finish_call(start_resize(1000)));
+  EXPECT_EQ(first_.recalls.size(), 1);
   get_value(operator_->finish_call(start_resize(2000)));
   EXPECT_FALSE(first_.refresh_layout(layout).is_only_writer());
-  EXPECT_TRUE(get_segments(first_.refresh_layout(layout)).covers(kWholeFile, pb::IOMODE_WRITE));
+  EXPECT_TRUE(get_segments(first_.refresh_layout(layout)).covers({0, 1000}, pb::IOMODE_WRITE));
 
   get_value(operator_->finish_call(start_resize(10)));
   const pb::Layout truncated = first_.refresh_layout(layout);
