@@ -1,6 +1,7 @@
 #include "data/service/client_service.h"
 
 #include "data/index/index_limits.h"
+#include "data/service/lost_holes.h"
 #include "protocol/placement.h"
 
 namespace leasefs::data {
@@ -245,6 +246,10 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   ReplicaStore::View view = co_await store->get_view();
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   DiskReadPlan plan = plan_read(*view.index, request);
+  pb::Read::Reply reply;
+  if (!request.lost_ranges().empty()) {
+    reply.set_first_lost_offset(find_first_lost_offset(*view.index, request));
+  }
   view.index = nullptr;
   LogRegions regions = find_scattered_regions(plan);
   const bool is_scattered = !regions.empty();
@@ -256,7 +261,6 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   server_.metrics.read_bytes.Increment(byte_count);
   server_.metrics.read_seconds.Observe(convert_to_seconds(server_.runtime.get_time() - start_time));
-  pb::Read::Reply reply;
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
