@@ -88,6 +88,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_end_offset(transaction.written_range.end);
   request.set_known_epoch(epoch);
   request.set_close(close);
+  transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());
   for (const auto& [stripe, writes] : transaction.stripes) {
     request.add_stripes(stripe);
     request.add_batch_counts(writes.sealed_count);
