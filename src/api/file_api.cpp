@@ -21,6 +21,12 @@ T run_task(leasefs_file* file, Task<T> task) {
   return file->client->context.run_task(std::move(task));
 }
 
+// For tasks that change the file.
+template <typename T>
+T run_modification(leasefs_file* file, Task<T> task) {
+  return file->client->context.run_task(std::move(task), file->client);
+}
+
 int check_flags(int flags) {
   if ((flags & ~kSupportedFlags) != 0) {
     return report_error(EINVAL, fmt::format("unsupported flags {:#o}", flags & ~kSupportedFlags));
@@ -111,7 +117,8 @@ int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t m
   const leasefs_open_options chosen = options == nullptr ? leasefs_open_options{} : *options;
   auto opened = client->context.run_task(
       client->session->open(make_open_request(path, flags, mode, chosen),
-                            {.relaxed_ordering = chosen.relaxed_ordering != 0}));
+                            {.relaxed_ordering = chosen.relaxed_ordering != 0}),
+      (flags & (O_CREAT | O_TRUNC)) != 0 ? client : nullptr);
   if (!opened) return report_error(opened.error());
   *file = new leasefs_file{client, std::move(*opened), client->next_lock_owner++};
   ++client->open_file_count;
@@ -144,7 +151,8 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
     converted.push_back({piece.offset, {static_cast<const char*>(piece.data), piece.size}});
   }
-  RETURN_IF_NEGATIVE(report_outcome(file->client->context.write_pieces(*file->file, converted)));
+  RETURN_IF_NEGATIVE(
+      report_outcome(file->client->context.write_pieces(*file->file, converted, file->client)));
   return total_size;
 }
 
@@ -152,7 +160,8 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const leasefs_write_piece piece{0, data, size};
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
-  const auto appended = run_task(file, file->file->append({static_cast<const char*>(data), size}));
+  const auto appended =
+      run_modification(file, file->file->append({static_cast<const char*>(data), size}));
   if (!appended) return report_error(appended.error());
   if (offset != nullptr) *offset = *appended;
   return total_size;
@@ -176,12 +185,12 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
 
 int leasefs_ftruncate(leasefs_file* file, uint64_t size) {
   RETURN_IF_NEGATIVE(check_call(file));
-  return report_outcome(run_task(file, file->file->truncate(size, false)));
+  return report_outcome(run_modification(file, file->file->truncate(size, false)));
 }
 
 int leasefs_extend_file(leasefs_file* file, uint64_t size) {
   RETURN_IF_NEGATIVE(check_call(file));
-  return report_outcome(run_task(file, file->file->truncate(size, true)));
+  return report_outcome(run_modification(file, file->file->truncate(size, true)));
 }
 
 int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes) {

@@ -68,6 +68,17 @@ pb::Location make_location(const char* path, bool follow_symlink) {
 
 }  // namespace leasefs::api
 
+leasefs::Status leasefs_client::check_attempt(bool is_resend) {
+  // A resend uses the lease of the first transmission, and must learn its outcome.
+  if (is_resend || session->get_lock_loss_count() == 0) return {};
+  const auto lost_locks = session->list_lost_locks();
+  if (lost_locks.empty()) return {};
+  return leasefs::make_error(
+      leasefs::ErrorCode::kDataLost,
+      "the client has not released a lock on file {} that ended with its lease",
+      lost_locks.begin()->first);
+}
+
 const char* leasefs_get_error_message() {
   return leasefs::api::last_error_message.c_str();
 }

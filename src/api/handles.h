@@ -7,12 +7,17 @@
 #include <atomic>
 
 #include "client/session/context.h"
+#include "common/precondition.h"
 
-struct leasefs_client {
+// It is the Precondition of its own calls that change files or names.
+struct leasefs_client final : leasefs::Precondition {
   explicit leasefs_client(leasefs::client::ClientConfig config) : context(std::move(config)) {}
   leasefs_client(const leasefs_client&) = delete;
   leasefs_client& operator=(const leasefs_client&) = delete;
-  ~leasefs_client() { context.release(session); }
+  ~leasefs_client() override { context.release(session); }
+
+  // Fails while the client has not released a lock that ended with its lease.
+  leasefs::Status check_attempt(bool is_resend) override;
 
   leasefs::client::Context context;
   std::unique_ptr<leasefs::client::Session> session;

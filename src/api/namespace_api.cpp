@@ -12,7 +12,7 @@ namespace {
 
 template <typename Request>
 auto send_request(leasefs_client* client, Request request) {
-  return client->context.run_task(client->session->call(std::move(request)));
+  return client->context.run_task(client->session->call(std::move(request)), client);
 }
 
 // Sends `request` for `path`. Returns 0 and fills `reply` if that is not null, or reports the

@@ -56,6 +56,7 @@ void Semaphore::set_capacity(uint64_t capacity) {
 }
 
 void Semaphore::release(uint64_t count) {
+  ++release_count_;
   used_count_ -= count;
   while (!queue_.empty() && has_room(queue_.begin()->second.count)) {
     Request request = std::move(queue_.extract(queue_.begin()).mapped());

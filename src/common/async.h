@@ -168,6 +168,7 @@ class Semaphore {
   Task<Permit> acquire(uint64_t count = 1, uint64_t group = 0);
   [[nodiscard]] bool can_acquire(uint64_t count) const { return queue_.empty() && has_room(count); }
   [[nodiscard]] uint64_t get_used_count() const { return used_count_; }
+  [[nodiscard]] uint64_t get_release_count() const { return release_count_; }
   [[nodiscard]] size_t get_waiter_count() const { return queue_.size(); }
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   void set_capacity(uint64_t capacity);
@@ -186,6 +187,7 @@ class Semaphore {
   Runtime& runtime_;
   uint64_t capacity_;
   uint64_t used_count_ = 0;
+  uint64_t release_count_ = 0;
   uint64_t next_sequence_ = 0;
   std::multimap<uint64_t, Request> queue_;  // By sequence number, which a group shares.
   std::map<uint64_t, uint64_t> group_sequences_;

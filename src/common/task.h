@@ -10,6 +10,8 @@
 
 namespace leasefs {
 
+class Precondition;
+
 namespace internal {
 
 template <typename T>
@@ -44,6 +46,7 @@ class [[nodiscard]] Task {
     void unhandled_exception() { std::terminate(); }
 
     std::coroutine_handle<> continuation;
+    Precondition* precondition = nullptr;
   };
 
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
@@ -55,9 +58,20 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  // The tasks that this one awaits inherit `precondition`; those that it spawns do not.
+  void set_precondition(Precondition* precondition) {
+    handle_.promise().precondition = precondition;
+  }
+
   [[nodiscard]] bool await_ready() const noexcept { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) noexcept {
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> continuation) noexcept {
     handle_.promise().continuation = continuation;
+    if constexpr (requires { continuation.promise().precondition; }) {
+      if (handle_.promise().precondition == nullptr) {
+        handle_.promise().precondition = continuation.promise().precondition;
+      }
+    }
     return handle_;
   }
   T await_resume() { return handle_.promise().take_value(); }

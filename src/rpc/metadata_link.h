@@ -5,6 +5,7 @@
 
 #include "common/backoff.h"
 #include "common/cluster_clock.h"
+#include "common/precondition.h"
 #include "rpc/channel.h"
 
 namespace leasefs::rpc {
@@ -27,12 +28,15 @@ class MetadataLink {
   ~MetadataLink();
 
   // Sends `request` until it gets an outcome: again after kRetryLater, and again on each new
-  // channel. After `timeout`, fails with kTimeout and the last cause in the message.
+  // channel. After `timeout`, fails with kTimeout and the last cause in the message. Checks
+  // `precondition` before each transmission.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout) {
+  Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout,
+                                       Precondition* precondition = nullptr) {
     Attempts attempts = start_attempts(timeout);
-    while (true) {
+    for (bool is_resend = false;; is_resend = true) {
       CO_ASSIGN_OR_RETURN(ChannelPointer channel, co_await wait_for_channel(attempts));
+      CO_RETURN_IF_ERROR(check_precondition(precondition, is_resend));
       auto response = co_await channel->call<M>(request, get_remaining_time(attempts));
       if (response) co_return std::move(response->reply);
       CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, channel, std::move(response.error())));

@@ -87,11 +87,12 @@ Context::~Context() {
   runtime_.stop();
 }
 
-Status Context::write_pieces(File& file, std::span<const WritePiece> pieces) {
+Status Context::write_pieces(File& file, std::span<const WritePiece> pieces,
+                             Precondition* precondition) {
   // Sleeping overshoots by about this much.
   constexpr Duration kMaxPollingDelay = 80us;
   LocalTime return_time;
-  Status status = run_task(file.write(pieces, &return_time));
+  Status status = run_task(file.write(pieces, &return_time), precondition);
   for (Duration delay; (delay = return_time - runtime_.get_time()) > 0s;) {
     if (delay > kMaxPollingDelay) {
       std::this_thread::sleep_for(delay - kMaxPollingDelay / 2);

@@ -35,12 +35,14 @@ class Context {
 
   // Blocks the calling thread until `task` completes.
   template <typename T>
-  T run_task(Task<T> task) {
+  T run_task(Task<T> task, Precondition* precondition = nullptr) {
+    task.set_precondition(precondition);
     return runtime_.run_task(std::move(task));
   }
   // Like run_task(file.write(pieces)), but spends the ordering wait on the calling thread, which
   // saves the two wake-ups of a timer.
-  Status write_pieces(File& file, std::span<const WritePiece> pieces);
+  Status write_pieces(File& file, std::span<const WritePiece> pieces,
+                      Precondition* precondition = nullptr);
   // Resets a smart pointer to an object of the runtime.
   template <typename Pointer>
   void release(Pointer& pointer) {

@@ -1,11 +1,18 @@
 #include "client/session/held_locks.h"
 
 namespace leasefs::client {
+namespace {
+
+ByteRange get_locked_range(const pb::FileLock& lock) {
+  return lock.is_flock() ? kWholeFile : decode_range(lock.range());
+}
+
+}  // namespace
 
 void HeldLocks::apply_lock(FileId file_id, const pb::FileLock& lock) {
   if (lock.is_closing()) return;
   const Key key{file_id, lock.owner(), lock.is_flock()};
-  const ByteRange range = lock.is_flock() ? kWholeFile : decode_range(lock.range());
+  const ByteRange range = get_locked_range(lock);
   SegmentSet& ranges = locked_ranges_[key];
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
     ranges.lower_iomode(range, pb::IOMODE_NONE);
@@ -21,9 +28,33 @@ bool HeldLocks::has_locks(FileId file_id, const pb::FileLock& lock) const {
 
 std::set<FileId> HeldLocks::clear_locks() {
   std::set<FileId> file_ids;
-  for (const auto& [key, ranges] : locked_ranges_) file_ids.insert(std::get<0>(key));
-  locked_ranges_.clear();
+  if (!locked_ranges_.empty()) ++loss_count_;
+  for (const auto& [key, ranges] : std::exchange(locked_ranges_, {})) {
+    file_ids.insert(std::get<0>(key));
+    LostLock& lost_lock = lost_locks_[key];
+    lost_lock.loss_count = loss_count_;
+    for (const auto& segment : ranges.get_segments()) {
+      lost_lock.ranges.raise_iomode(segment.range, pb::IOMODE_READ);
+    }
+  }
   return file_ids;
+}
+
+void HeldLocks::release_lost_locks(FileId file_id, const pb::FileLock& unlock) {
+  const auto position = lost_locks_.find({file_id, unlock.owner(), unlock.is_flock()});
+  if (unlock.is_closing() || position == lost_locks_.end()) return;
+  SegmentSet& ranges = position->second.ranges;
+  ranges.lower_iomode(get_locked_range(unlock), pb::IOMODE_NONE);
+  if (ranges.get_segments().empty()) lost_locks_.erase(position);
+}
+
+std::map<FileId, uint64_t> HeldLocks::list_lost_locks() const {
+  std::map<FileId, uint64_t> loss_counts;
+  for (const auto& [key, lost_lock] : lost_locks_) {
+    uint64_t& count = loss_counts[std::get<0>(key)];
+    count = std::max(count, lost_lock.loss_count);
+  }
+  return loss_counts;
 }
 
 }  // namespace leasefs::client

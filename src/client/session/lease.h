@@ -44,7 +44,10 @@ class Lease {
     if constexpr (requires { request.mutable_context(); }) {
       fill_context(*request.mutable_context(), request_id);
     }
-    auto reply = co_await link_.call<M>(std::move(request), options_.operation_timeout);
+    Precondition* precondition = nullptr;
+    if (needs_precondition<M>(request)) precondition = co_await get_precondition();
+    auto reply =
+        co_await link_.call<M>(std::move(request), options_.operation_timeout, precondition);
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();
     co_return reply;
   }
@@ -57,6 +60,18 @@ class Lease {
   Task<Status> disconnect();
 
  private:
+  // True for the requests by which an application opens, locks or changes something.
+  template <typename M>
+  static bool needs_precondition(const typename M::Request& request) {
+    if constexpr (std::is_same_v<M, pb::SetLock>) {
+      return request.lock().type() != pb::LOCK_TYPE_UNLOCKED;
+    }
+    return std::is_same_v<M, pb::Open> || std::is_same_v<M, pb::MakeNode> ||
+           std::is_same_v<M, pb::Link> || std::is_same_v<M, pb::Remove> ||
+           std::is_same_v<M, pb::Rename> || std::is_same_v<M, pb::SetAttributes> ||
+           std::is_same_v<M, pb::SetExtendedAttribute>;
+  }
+
   void fill_context(pb::RequestContext& context, uint64_t request_id) const;
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();

@@ -165,6 +165,10 @@ class OpenFile final : public File {
                         std::function<bool()> is_interrupted) override {
     pb::SetLock::Request request = make_lock_request<pb::SetLock>(std::move(lock));
     if (request.lock().type() == pb::LOCK_TYPE_UNLOCKED) {
+      // At the end, because the lease can end during the release.
+      const absl::Cleanup on_exit = [this, unlock = request.lock()] {
+        session_.get_locks().release_lost_locks(get_file_id(), unlock);
+      };
       if (!session_.get_locks().has_locks(get_file_id(), request.lock())) co_return check_locks();
       const Status committed = co_await commit_handle(handle_);
       CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));

@@ -17,7 +17,17 @@ class ConnectedSession final : public Session {
   }
 
   [[nodiscard]] ClientId get_client_id() const override { return state_.get_client_id(); }
-  [[nodiscard]] Duration get_lease_duration() const override { return state_.get_lease_duration(); }
+  [[nodiscard]] uint64_t get_lock_loss_count() override {
+    return state_.get_locks().get_loss_count();
+  }
+  [[nodiscard]] std::map<FileId, uint64_t> list_lost_locks() override {
+    return state_.get_locks().list_lost_locks();
+  }
+  [[nodiscard]] uint64_t count_transfers() override {
+    DataServerPool& pool = state_.get_pool();
+    return pool.get_read_permits().get_release_count() +
+           pool.get_replication_permits().get_release_count();
+  }
   Task<Status> disconnect() override { return state_.disconnect(); }
   Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -121,7 +122,13 @@ class Session {
   virtual ~Session() = default;
 
   [[nodiscard]] virtual ClientId get_client_id() const = 0;
-  [[nodiscard]] virtual Duration get_lease_duration() const = 0;
+  // Increases whenever locks end with a lease.
+  [[nodiscard]] virtual uint64_t get_lock_loss_count() = 0;
+  // Returns the files with such locks that their owners have not released, each with
+  // get_lock_loss_count() after its latest loss.
+  [[nodiscard]] virtual std::map<FileId, uint64_t> list_lost_locks() = 0;
+  // Increases with each read from a data server and each batch that ends.
+  [[nodiscard]] virtual uint64_t count_transfers() = 0;
   virtual Task<Status> disconnect() = 0;
   // Connects to every data server that is up, so that the first I/O does not have to.
   virtual Task<> connect_to_data_servers() = 0;

@@ -1,6 +1,7 @@
 #include "client/write/writer.h"
 
 #include "client/write/commit.h"
+#include "common/precondition.h"
 
 namespace leasefs::client {
 namespace {
@@ -100,6 +101,9 @@ bool Writer::must_append_yield() const {
 Task<Status> Writer::run_call(WriteCall& call) {
   while (!call.is_complete()) {
     if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
+    if (call.piece_index == 0 && call.piece_offset == 0) {
+      CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
+    }
     if (WritePiece* piece = call.appended_piece) {
       piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
       if (piece->offset != call.append_options.required_offset.value_or(piece->offset)) {
