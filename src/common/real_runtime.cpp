@@ -18,6 +18,7 @@ constexpr Duration kMinCoalescedDelay = 20ms;
 constexpr Duration kMaxTimerSlack = 10ms;
 // Due timers run for at most this long at a time, so that frames are sent and received in between.
 constexpr Duration kMaxTimerSectionDuration = 10ms;
+constexpr size_t kBackgroundThreadCount = 4;
 
 using TimerQueue = absl::btree_map<Runtime::TimerId, Callback>;
 
@@ -86,6 +87,7 @@ class RealRuntime::Implementation {
     });
     for (asio::io_context& context : io_contexts_) context.stop();
     for (asio::io_context& context : reserved_io_contexts_) context.stop();
+    background_context_.stop();
     for (std::thread& thread : threads_) thread.join();
     threads_.clear();
     lock_.stop();
@@ -94,6 +96,15 @@ class RealRuntime::Implementation {
   uint64_t generate_random() { return random_(); }
   void post(Callback callback) { ready_.push_back(std::move(callback)); }
   void post_parallel(ParallelJob job) { jobs_.push_back(std::move(job)); }
+
+  // The threads start with the first job, so clients have none.
+  void post_background(ParallelJob job) {
+    if (is_stopping_) return;
+    for (; background_thread_count_ < kBackgroundThreadCount; ++background_thread_count_) {
+      start_io_thread(background_context_, "leasefs-worker");
+    }
+    run_job(background_context_, std::move(job));
+  }
 
   TimerId schedule_timer(Duration delay, Callback callback, TimerPriority priority) {
     const TimerId id{compute_expiry_time(delay), next_timer_number_++};
@@ -139,8 +150,8 @@ class RealRuntime::Implementation {
   }
 
  private:
-  void start_io_thread(asio::io_context& context) {
-    threads_.push_back(start_background_thread("leasefs-io", [&context] {
+  void start_io_thread(asio::io_context& context, const char* name = "leasefs-io") {
+    threads_.push_back(start_background_thread(name, [&context] {
       const auto work_guard = asio::make_work_guard(context);
       context.run();
     }));
@@ -164,11 +175,14 @@ class RealRuntime::Implementation {
       sleepers_.back()->job = std::move(job);
       return wake_thread(*sleepers_.back());
     }
-    lock_.defer([this, job = std::move(job)]() mutable {
-      asio::post(select_io_context(), [this, job = std::move(job)]() mutable {
-        std::exchange(job.work, nullptr)();
-        lock_.submit(std::move(job.on_done));
-      });
+    lock_.defer(
+        [this, job = std::move(job)]() mutable { run_job(select_io_context(), std::move(job)); });
+  }
+
+  void run_job(asio::io_context& context, ParallelJob job) {
+    asio::post(context, [this, job = std::move(job)]() mutable {
+      std::exchange(job.work, nullptr)();
+      lock_.submit(std::move(job.on_done));
     });
   }
 
@@ -234,6 +248,7 @@ class RealRuntime::Implementation {
   uint64_t next_timer_number_ = 0;
   LocalTime armed_time_ = LocalTime::max();
   bool is_stopping_ = false;
+  size_t background_thread_count_ = 0;
   std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
   std::list<BlockedThread*> sleepers_;
   TaskScope blocked_tasks_;
@@ -242,6 +257,7 @@ class RealRuntime::Implementation {
   const int timer_descriptor_;
   std::deque<asio::io_context> io_contexts_;
   std::deque<asio::io_context> reserved_io_contexts_;
+  asio::io_context background_context_;
   std::atomic<size_t> next_context_index_ = 0;
   std::vector<std::thread> threads_;
 };
@@ -275,6 +291,10 @@ void RealRuntime::post_from_any_thread(Callback callback) {
 
 void RealRuntime::post_parallel(Callback work, Callback on_done) {
   implementation_->post_parallel({std::move(work), std::move(on_done)});
+}
+
+void RealRuntime::post_background(Callback work, Callback on_done) {
+  implementation_->post_background({std::move(work), std::move(on_done)});
 }
 
 Runtime::TimerId RealRuntime::schedule_timer(Duration delay, Callback callback,

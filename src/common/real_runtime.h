@@ -29,6 +29,7 @@ class RealRuntime final : public Runtime {
   void post(Callback callback) override;
   void post_from_any_thread(Callback callback) override;
   void post_parallel(Callback work, Callback on_done) override;
+  void post_background(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback, TimerPriority priority) override;
   void cancel_timer(TimerId id) override;
   // Runs `callback` soon, if possible after the mutex is released. It must not use the runtime.

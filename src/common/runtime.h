@@ -44,6 +44,8 @@ class Runtime {
   virtual void post_from_any_thread(Callback callback) = 0;
   // Runs `work` in parallel with other callbacks, then posts `on_done`. See run_in_parallel().
   virtual void post_parallel(Callback work, Callback on_done) = 0;
+  // Like post_parallel(), on a thread that serves no connection. See run_in_background().
+  virtual void post_background(Callback work, Callback on_done) = 0;
   // Prefer Timer. Cancelling a timer that has fired has no effect.
   virtual TimerId schedule_timer(Duration delay, Callback callback,
                                  TimerPriority priority = TimerPriority::kNormal) = 0;

@@ -166,6 +166,15 @@ void Node::post_parallel(Callback work, Callback on_done) {
                        });
 }
 
+void Node::post_background(Callback work, Callback on_done) {
+  post_parallel(
+      [this, work = std::move(work)]() mutable {
+        ++simulator_.background_event_count_;
+        std::exchange(work, nullptr)();
+      },
+      std::move(on_done));
+}
+
 Runtime::TimerId Node::schedule_timer(Duration delay, Callback callback,
                                       TimerPriority /*priority*/) {
   // Converts to true time, rounding up so that the timer is never early on this node's clock.

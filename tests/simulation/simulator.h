@@ -35,6 +35,9 @@ class Simulator {
   // The node whose callback is running; null outside callbacks and in those of schedule_event().
   [[nodiscard]] const Node* get_current_node() const { return current_node_; }
 
+  // The number of events so far that have run the work of Runtime::post_background().
+  [[nodiscard]] uint64_t get_background_event_count() const { return background_event_count_; }
+
   // Runs `callback` after `delay`, regardless of pauses and crashes.
   void schedule_event(Duration delay, Callback callback);
 
@@ -101,6 +104,7 @@ class Simulator {
   EventQueue events_;
   uint64_t next_sequence_ = 0;
   uint64_t event_count_ = 0;
+  uint64_t background_event_count_ = 0;
   uint64_t event_count_at_last_advance_ = 0;
   uint64_t trace_hash_ = 0;
   Node* current_node_ = nullptr;
@@ -133,6 +137,7 @@ class Node : public Runtime {
   void post(Callback callback) override;
   void post_from_any_thread(Callback callback) override { post(std::move(callback)); }
   void post_parallel(Callback work, Callback on_done) override;
+  void post_background(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback,
                          TimerPriority priority = TimerPriority::kNormal) override;
   void cancel_timer(TimerId id) override;

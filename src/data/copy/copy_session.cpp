@@ -150,34 +150,48 @@ Task<Status> CopySession::store_batch(pb::Batch batch, Buffer payload) {
 }
 
 Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentIndex& staged) {
-  const ExtentIndex local = co_await collect_local_extents(staged);
+  Storage& storage = target_.server.storage;
+  // The computations own their indexes, so `staged` is moved out and back.
+  auto kept = std::make_shared<ExtentIndex>(std::exchange(staged, {}));
+  std::shared_ptr<const ExtentIndex> local = co_await collect_local_extents(kept);
   const auto index = std::make_shared<ExtentIndex>();
-  Status status = co_await assemble_index(local, *index);
-  if (status && std::ranges::any_of(*index, &StoredExtent::is_lost)) {
+  Status status = co_await assemble_index(*local, *index);
+  const uint64_t local_extent_count = local->get_extent_count();
+  storage.release_extents(local_extent_count, std::move(local));
+  if (status && index->has_lost_extents()) {
     target_.replica.require_copy_round();
-    replace_lost_extents(co_await target_.store.capture_image(), *index);
+    const ReplicaImage image = co_await target_.store.capture_image();
+    co_await storage.process_extents(index->get_extent_count() + image.count_extents(),
+                                     [image, index] { replace_lost_extents(image, *index); });
   }
   if (status) status = co_await target_.store.install_image(std::move(summary), index);
   if (status) {
-    staged = {};
-  } else {
-    for (const StoredExtent& extent : *index) {
-      if (!extent.is_lost()) staged.insert(extent);
-    }
+    storage.release_extents(local_extent_count, std::move(kept));
+    co_return status;
   }
+  co_await storage.process_extents(index->get_extent_count(), [index, kept] {
+    for (const StoredExtent& extent : *index) {
+      if (!extent.is_lost()) kept->insert(extent);
+    }
+  });
+  staged = std::move(*kept);
   co_return status;
 }
 
-Task<ExtentIndex> CopySession::collect_local_extents(const ExtentIndex& staged) {
-  const auto local = std::make_shared<ExtentIndex>(staged);
+Task<std::shared_ptr<const ExtentIndex>> CopySession::collect_local_extents(
+    std::shared_ptr<const ExtentIndex> staged) {
+  const auto local = std::make_shared<ExtentIndex>();
   ReplicaImage image = co_await target_.store.capture_image();
-  co_await run_in_parallel(target_.server.runtime, [local, image = std::move(image)] {
-    for (const StoredExtent& extent : *image.index) local->insert(extent);
-    for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-      for (const StoredExtent& extent : batch->get_stored_extents()) local->insert(extent);
-    }
-  });
-  co_return std::move(*local);
+  const uint64_t extent_count = staged->get_extent_count() + image.count_extents();
+  co_await target_.server.storage.process_extents(
+      extent_count, [local, staged, image = std::move(image)] {
+        *local = *staged;
+        for (const StoredExtent& extent : *image.index) local->insert(extent);
+        for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+          for (const StoredExtent& extent : batch->get_stored_extents()) local->insert(extent);
+        }
+      });
+  co_return local;
 }
 
 Task<Status> CopySession::assemble_index(const ExtentIndex& local, ExtentIndex& index) {

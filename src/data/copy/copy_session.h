@@ -48,7 +48,8 @@ class CopySession {
   Task<Status> transfer_batches(const BatchTransfer& transfer);
   Task<Status> store_batch(pb::Batch batch, Buffer payload);
   // Returns every stored extent that might be visible at a later version.
-  Task<ExtentIndex> collect_local_extents(const ExtentIndex& staged);
+  Task<std::shared_ptr<const ExtentIndex>> collect_local_extents(
+      std::shared_ptr<const ExtentIndex> staged);
   // Adds the fetched extents to `fetched`, and those that the peer cannot supply as lost extents.
   Task<Status> fetch_extents(const StoredExtents& extents, ExtentIndex& fetched);
   // Moves the unavailable parts of `extents` to `fetched`. The response has the bytes of the rest.

@@ -14,8 +14,8 @@ constexpr size_t kPageSize = 65536;
 
 // Moves the parts of `missing` that `batches` hold to `present`. A replica that has missed a commit
 // record may have the only intact copy of its bytes.
-void match_batches(const std::vector<BatchPointer>& batches, StoredExtents& present,
-                   StoredExtents& missing) {
+void move_matching_parts(const std::vector<BatchPointer>& batches, StoredExtents& present,
+                         StoredExtents& missing) {
   ExtentIndex needed;
   for (const StoredExtent& extent : missing) needed.insert(extent);
   StoredExtents matches;
@@ -28,6 +28,18 @@ void match_batches(const std::vector<BatchPointer>& batches, StoredExtents& pres
   for (const auto& extent : std::exchange(missing, {}))
     found.match_extent(extent, present, missing);
   std::ranges::sort(present, {}, &StoredExtent::offset);
+}
+
+Task<> match_batches(Storage& storage, std::vector<BatchPointer> batches, StoredExtents& present,
+                     StoredExtents& missing) {
+  uint64_t extent_count = present.size() + missing.size();
+  for (const BatchPointer& batch : batches) extent_count += batch->extents.size();
+  const auto lists = std::make_shared<std::pair<StoredExtents, StoredExtents>>(std::move(present),
+                                                                               std::move(missing));
+  co_await storage.process_extents(extent_count, [lists, batches = std::move(batches)] {
+    move_matching_parts(batches, lists->first, lists->second);
+  });
+  std::tie(present, missing) = std::move(*lists);
 }
 
 }  // namespace
@@ -177,10 +189,10 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   StoredExtents missing;
   for (const StoredExtent& extent : requested)
     session->index->match_extent(extent, present, missing);
-  if (!missing.empty()) match_batches(session->batches, present, missing);
+  const StorePointer store = session->store;
+  if (!missing.empty()) co_await match_batches(server_.storage, session->batches, present, missing);
   pb::FetchExtents::Reply reply;
   if (missing.empty()) {
-    const StorePointer store = session->store;
     DiskReadPlan plan;
     plan.add_extents(present);
     CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));

@@ -2,10 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/background.h"
+
 namespace leasefs::data {
 namespace {
 
 constexpr uint64_t kMinParallelBytes = 128 * kKiB;
+constexpr uint64_t kMinBackgroundBytes = 16 * kMiB;
+// Indexing or encoding one extent takes about as long as a checksum over this many bytes.
+constexpr uint64_t kWorkBytesPerExtent = 512;
+constexpr uint64_t kMinBackgroundReleaseExtentCount = 1'000'000;
 constexpr uint64_t kMaxReserveBytes = 256 * kMiB;
 constexpr uint64_t kCapacityPerReserveByte = 32;
 
@@ -54,9 +60,20 @@ Task<Status> Storage::remove_file(std::string name) {
 Task<> Storage::run_computation(uint64_t byte_count, Callback work) {
   if (byte_count < kMinParallelBytes) {
     work();
-  } else {
+  } else if (byte_count < kMinBackgroundBytes) {
     co_await run_in_parallel(runtime_, std::move(work));
+  } else {
+    co_await run_in_background(runtime_, std::move(work));
   }
+}
+
+Task<> Storage::process_extents(uint64_t extent_count, Callback work) {
+  return run_computation(extent_count * kWorkBytesPerExtent, std::move(work));
+}
+
+void Storage::release_extents(uint64_t extent_count, std::shared_ptr<const void> object) {
+  if (extent_count < kMinBackgroundReleaseExtentCount) return;
+  runtime_.post_background([object = std::move(object)]() mutable { object = nullptr; }, [] {});
 }
 
 Task<> Storage::refresh_space() {

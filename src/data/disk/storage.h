@@ -38,8 +38,13 @@ class Storage {
   Future<Status> sync_directory();
   // Succeeds if the file does not exist.
   Task<Status> remove_file(std::string name);
-  // Runs `work` inline if `byte_count` is too small to repay a thread switch, else in parallel.
+  // Runs `work` inline if `byte_count` is too small to repay a thread switch, in the background if
+  // it exceeds a transfer, and else in parallel. `work` must own everything that it uses.
   Task<> run_computation(uint64_t byte_count, Callback work);
+  // Like run_computation(), for `work` that indexes, encodes or visits `extent_count` extents.
+  Task<> process_extents(uint64_t extent_count, Callback work);
+  // Drops a reference to `object`, in the background if freeing its extents may take long.
+  void release_extents(uint64_t extent_count, std::shared_ptr<const void> object);
 
   // Reads the disk's free space. Between calls it is estimated from record_resize().
   Task<> refresh_space();

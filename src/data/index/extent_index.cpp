@@ -5,6 +5,13 @@
 #include "common/checksum.h"
 
 namespace leasefs::data {
+namespace {
+
+bool is_lost_payload(const PayloadPointer& payload) {
+  return payload && payload->position == StoredPayload::kLostPosition;
+}
+
+}  // namespace
 
 StoredExtent StoredExtent::get_slice(ByteRange range) const {
   const ByteRange overlap = get_range().intersect(range);
@@ -31,6 +38,7 @@ uint32_t PayloadTable::add_reference(const PayloadPointer& payload) {
       free_numbers_.pop_back();
     }
     slots_[entry->second].payload = payload;
+    if (is_lost_payload(payload)) ++lost_count_;
   }
   ++slots_[entry->second].reference_count;
   return entry->second;
@@ -39,6 +47,7 @@ uint32_t PayloadTable::add_reference(const PayloadPointer& payload) {
 void PayloadTable::remove_reference(uint32_t number) {
   Slot& slot = slots_[number];
   if (--slot.reference_count > 0) return;
+  if (is_lost_payload(slot.payload)) --lost_count_;
   numbers_.erase(slot.payload.get());
   slot.payload = nullptr;
   free_numbers_.push_back(number);

@@ -51,6 +51,7 @@ class PayloadTable {
   [[nodiscard]] const PayloadPointer& get_payload(uint32_t number) const {
     return slots_[number].payload;
   }
+  [[nodiscard]] bool has_lost_payload() const { return lost_count_ > 0; }
 
  private:
   struct Slot {
@@ -61,6 +62,7 @@ class PayloadTable {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_numbers_;
   absl::flat_hash_map<const StoredPayload*, uint32_t> numbers_;
+  size_t lost_count_ = 0;
 };
 
 // A set of disjoint extents. Iteration is in offset order.
@@ -120,6 +122,7 @@ class ExtentIndex {
   [[nodiscard]] static Iterator end() { return {}; }
   [[nodiscard]] size_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t get_visible_bytes() const { return visible_bytes_; }
+  [[nodiscard]] bool has_lost_extents() const { return payloads_.has_lost_payload(); }
   // One past the last visible byte.
   [[nodiscard]] uint64_t get_end_offset() const;
   // Depends only on the rank of each visible byte, not on how the bytes are divided or stored.

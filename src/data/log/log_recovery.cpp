@@ -8,6 +8,8 @@
 namespace leasefs::data {
 namespace {
 
+constexpr uint64_t kMinSnapshotBytesPerExtent = 6;
+
 Task<Result<OpenedFile>> open_log(Storage& storage, ReplicaKey key) {
   return storage.await_operation(
       storage.get_disk().open_file(key.get_log_name(), Disk::OpenMode::kCreateIfMissing));
@@ -27,7 +29,7 @@ Task<bool> load_snapshot(Storage& storage, LogScanner& scanner, const ScannedLog
         read_status = tl::unexpected(bytes.error());
       }
       auto image = std::make_shared<Result<ReplicaImage>>();
-      co_await storage.run_computation(entry.payload_size(),
+      co_await storage.process_extents(entry.payload_size() / kMinSnapshotBytesPerExtent,
                                        [image, bytes, end_position = group.header.position] {
                                          *image = bytes.and_then([&](const Buffer& payload) {
                                            return decode_snapshot(payload.get_view(), end_position);
@@ -59,7 +61,7 @@ void replay_records(const pb::StripeRecords& message, RecoveredReplica& replica)
 
 // Adds all batches before any record, because a batch that corruption destroyed may have been
 // fetched again after its commit record.
-void replay_groups(const std::vector<Group>& groups, RecoveredReplica& replica) {
+void apply_groups(const std::vector<Group>& groups, RecoveredReplica& replica) {
   std::vector<const pb::StripeRecords*> record_entries;
   for (const Group& group : groups) {
     if (group.header.position < replica.replay_cost.position) continue;
@@ -76,17 +78,35 @@ void replay_groups(const std::vector<Group>& groups, RecoveredReplica& replica) 
   for (const pb::StripeRecords* records : record_entries) replay_records(*records, replica);
 }
 
+Task<> replay_groups(Storage& storage, std::vector<Group> groups, RecoveredReplica& replica) {
+  uint64_t item_count = 0;
+  for (const Group& group : groups) {
+    for (const pb::LogEntry& entry : group.descriptor.entries()) {
+      item_count += 1 + entry.batch().lengths_size();
+    }
+  }
+  // The open log stays on this thread.
+  const auto result = std::make_shared<RecoveredReplica>(
+      RecoveredReplica{.state = std::move(replica.state), .replay_cost = replica.replay_cost});
+  co_await storage.process_extents(item_count, [result, groups = std::move(groups)]() mutable {
+    apply_groups(std::exchange(groups, {}), *result);
+  });
+  replica.state = std::move(result->state);
+  replica.index_changes = std::move(result->index_changes);
+  replica.replay_cost = result->replay_cost;
+}
+
 // Returns ScannedLog::has_torn_groups.
 Task<Result<bool>> replay_log(Storage& storage, LogScanner& scanner, RecoveredReplica& replica) {
   LogHeader header = replica.log.header;
   Status snapshot_read_status;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const ScannedLog log, co_await scanner.scan_groups(header));
+    CO_ASSIGN_OR_RETURN(ScannedLog log, co_await scanner.scan_groups(header));
     replica.corrupt_region_count = log.corrupt_region_count;
     const bool has_snapshot =
         co_await load_snapshot(storage, scanner, log, replica, snapshot_read_status);
     if (has_snapshot || header.replay_position == kFirstGroupPosition) {
-      replay_groups(log.groups, replica);
+      co_await replay_groups(storage, std::move(log.groups), replica);
       // Only a snapshot makes copied data visible, and its read error may be transient.
       const bool is_proved_complete = log.end_position == header.sealed_size &&
                                       replica.state.get_version() >= header.sealed_version;

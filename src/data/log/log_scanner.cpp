@@ -1,6 +1,6 @@
 #include "data/log/log_scanner.h"
 
-#include "common/checksum.h"
+#include "data/log/payload_reader.h"
 
 namespace leasefs::data {
 namespace {
@@ -123,9 +123,12 @@ Task<Status> LogScanner::remove_torn_tail(ScannedLog& log, uint64_t durable_size
     if (has_error(blocks, ErrorCode::kCorrupt)) break;
     if (!blocks) co_return tl::unexpected(blocks.error());
     // A failed sync marks pages as clean, so no later sync would write them to the medium.
-    const Buffer aligned_blocks = Buffer::copy_from(blocks->get_view());
+    const auto aligned_blocks = std::make_shared<Buffer>();
+    co_await storage_.run_computation(blocks->size(), [aligned_blocks, source = *blocks] {
+      *aligned_blocks = Buffer::copy_from(source.get_view());
+    });
     CO_RETURN_IF_ERROR(co_await storage_.await_operation(
-        file_.file->write(group->header.position, {aligned_blocks})));
+        file_.file->write(group->header.position, {*aligned_blocks})));
     log.end_position = group_end;
   }
   log.has_torn_groups = group != log.groups.end();
@@ -147,7 +150,7 @@ Task<Result<Buffer>> LogScanner::read_payload(const Group& group, int entry_inde
   const uint64_t position = group.payload_positions[entry_index];
   CO_ASSIGN_OR_RETURN(Buffer payload, co_await read_bytes(position, entry.payload_size(), 0));
   if (payload.size() != entry.payload_size() ||
-      !verify_chunk_checksums(payload.get_view(), get_chunk_checksums(entry))) {
+      !co_await verify_payload(storage_, payload, get_chunk_checksums(entry))) {
     co_return make_error(ErrorCode::kCorrupt, "checksum mismatch in the payload at position {}",
                          position);
   }

@@ -152,6 +152,12 @@ void ReplicaState::set_summary(RecordSummary summary) {
   absl::erase_if(batches_, [this](const auto& entry) { return is_finished(entry.first); });
 }
 
+uint64_t ReplicaState::count_uncommitted_extents() const {
+  uint64_t extent_count = 0;
+  for (const auto& [id, batch] : batches_) extent_count += batch->extents.size();
+  return extent_count;
+}
+
 bool ReplicaState::is_finished(BatchId id) const {
   return id.transaction <= summary_.get_finished_transaction(id.layout_id);
 }

@@ -72,6 +72,7 @@ class ReplicaState {
   [[nodiscard]] const absl::btree_map<BatchId, BatchPointer>& get_uncommitted_batches() const {
     return batches_;
   }
+  [[nodiscard]] uint64_t count_uncommitted_extents() const;
 
  private:
   bool commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes);
@@ -86,6 +87,10 @@ class ReplicaState {
 struct ReplicaImage {
   ReplicaState state;
   std::shared_ptr<const ExtentIndex> index;
+
+  [[nodiscard]] uint64_t count_extents() const {
+    return index->get_extent_count() + state.count_uncommitted_extents();
+  }
 };
 
 }  // namespace leasefs::data

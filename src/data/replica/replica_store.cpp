@@ -16,8 +16,6 @@ constexpr Duration kRecordFlushDelay = 1s;
 // reads at least half as much as the last snapshot has. That bounds the space of all snapshots.
 constexpr uint64_t kMinEntriesPerSnapshot = 64;
 
-// Indexing or encoding one extent takes about as long as a checksum over this many bytes.
-constexpr uint64_t kWorkBytesPerExtent = 512;
 // The peak, while the index is built from batches or a snapshot.
 constexpr uint64_t kMemoryBytesPerExtent = 64;
 constexpr uint64_t kMemoryBytesPerEntry = 256;
@@ -31,12 +29,15 @@ uint64_t count_extents(const std::vector<IndexChange>& changes) {
   return extent_count;
 }
 
-uint64_t count_extents(const ReplicaState& state) {
-  uint64_t extent_count = 0;
-  for (const auto& [id, batch] : state.get_uncommitted_batches()) {
-    extent_count += batch->extents.size();
+// Appends the parts of `extent` that lie in `chunks` to `parts`.
+void find_parts_in_chunks(const absl::btree_set<uint64_t>& chunks, const StoredExtent& extent,
+                          StoredExtents& parts) {
+  const uint64_t start = extent.payload->position + extent.payload_offset;
+  for (auto chunk = chunks.lower_bound(start - extent.payload_offset % kChecksumChunkSize);
+       chunk != chunks.end() && *chunk < start + extent.length; ++chunk) {
+    parts.push_back(extent.get_slice({extent.offset + (std::max(*chunk, start) - start),
+                                      extent.offset + (*chunk + kChecksumChunkSize - start)}));
   }
-  return extent_count;
 }
 
 pb::LogEntry make_entry(const std::vector<uint32_t>& chunk_checksums) {
@@ -56,7 +57,7 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
       index_(std::move(recovered.index)),
       index_changes_(std::move(recovered.index_changes)),
       extent_count_(index_->get_extent_count() + count_extents(index_changes_) +
-                    count_extents(state_)),
+                    state_.count_uncommitted_extents()),
       durable_version_(state_.get_version()),
       appended_version_(durable_version_),
       replay_cost_(recovered.replay_cost),
@@ -68,10 +69,13 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
   register_lost_extents();
 }
 
+ReplicaStore::~ReplicaStore() {
+  const uint64_t extent_count = index_->get_extent_count();
+  storage_.release_extents(extent_count, std::move(index_));
+}
+
 void ReplicaStore::register_lost_extents() {
-  if (std::ranges::any_of(*index_, &StoredExtent::is_lost)) {
-    corrupt_chunks_.insert(StoredPayload::kLostPosition);
-  }
+  if (index_->has_lost_extents()) corrupt_chunks_.insert(StoredPayload::kLostPosition);
 }
 
 Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> extents,
@@ -180,8 +184,8 @@ Task<> ReplicaStore::update_index() {
   // Every index is created non-const, and one that is not shared can change in place.
   auto index =
       is_shared ? std::make_shared<ExtentIndex>() : const_pointer_cast<ExtentIndex>(index_);
-  co_await storage_.run_computation(
-      extent_count * kWorkBytesPerExtent,
+  co_await storage_.process_extents(
+      extent_count,
       [source = index_, index, changes = std::exchange(index_changes_, {})]() mutable {
         if (index != source) *index = *source;
         apply_index_changes(changes, *index);
@@ -203,8 +207,8 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
   ReplicaImage image{.state = state_};
   co_await update_index();
   image.index = index_;
-  extent_count_ =
-      index_->get_extent_count() + count_extents(index_changes_) + count_extents(state_);
+  extent_count_ = index_->get_extent_count() + count_extents(index_changes_) +
+                  state_.count_uncommitted_extents();
   co_return image;
 }
 
@@ -226,13 +230,12 @@ Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan) {
 Task<Status> ReplicaStore::append_snapshot(ReplicaImage image, uint64_t replay_position) {
   const uint64_t entry_count = replay_cost_.entry_count;
   const auto encoded = std::make_shared<Result<ChecksummedData>>();
-  const uint64_t extent_count = image.index->get_extent_count() + count_extents(image.state);
-  co_await storage_.run_computation(
-      extent_count * kWorkBytesPerExtent, [encoded, image = std::move(image)] {
-        *encoded = encode_snapshot(image).map([](const Buffer& bytes) {
-          return ChecksummedData{{bytes}, compute_chunk_checksums({bytes})};
-        });
-      });
+  const uint64_t extent_count = image.count_extents();
+  co_await storage_.process_extents(extent_count, [encoded, image = std::move(image)] {
+    *encoded = encode_snapshot(image).map([](const Buffer& bytes) {
+      return ChecksummedData{{bytes}, compute_chunk_checksums({bytes})};
+    });
+  });
   CO_ASSIGN_OR_RETURN(const ChecksummedData data, std::move(*encoded));
   pb::LogEntry entry = make_entry(data.chunk_checksums);
   replay_position = std::max(replay_position, kFirstGroupPosition);
@@ -270,7 +273,7 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
     index_changes_.clear();
     register_lost_extents();
     ++change_count_;
-    extent_count_ = index_->get_extent_count() + count_extents(state_);
+    extent_count_ = index_->get_extent_count() + state_.count_uncommitted_extents();
   }
   advance_durable_version(version);
   on_change_();
@@ -296,33 +299,34 @@ void ReplicaStore::close() {
 }
 
 void ReplicaStore::find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const {
-  const uint64_t start = extent.payload->position + extent.payload_offset;
-  for (auto chunk = corrupt_chunks_.lower_bound(start - extent.payload_offset % kChecksumChunkSize);
-       chunk != corrupt_chunks_.end() && *chunk < start + extent.length; ++chunk) {
-    parts.push_back(extent.get_slice({extent.offset + (std::max(*chunk, start) - start),
-                                      extent.offset + (*chunk + kChecksumChunkSize - start)}));
-  }
+  find_parts_in_chunks(corrupt_chunks_, extent, parts);
 }
 
 Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
   const auto suspects = corrupt_chunks_;
   if (suspects.empty()) co_return StoredExtents();
   const ReplicaImage image = co_await capture_image();
-  StoredExtents visible;
-  for (const StoredExtent& extent : *image.index) find_corrupt_parts(extent, visible);
-  StoredExtents needed = visible;
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    for (const auto& extent : batch->get_stored_extents()) find_corrupt_parts(extent, needed);
-  }
-  // One byte of each part is enough to have its chunk verified.
-  for (StoredExtent& part : needed) part.length = 1;
-  DiskReadPlan plan;
-  plan.add_extents(needed);
-  const auto outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(plan));
+  const auto visible = std::make_shared<StoredExtents>();
+  const auto plan = std::make_shared<DiskReadPlan>();
+  co_await storage_.process_extents(
+      image.count_extents(), [image, chunks = corrupt_chunks_, visible, plan] {
+        for (const StoredExtent& extent : *image.index)
+          find_parts_in_chunks(chunks, extent, *visible);
+        StoredExtents needed = *visible;
+        for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+          for (const auto& extent : batch->get_stored_extents()) {
+            find_parts_in_chunks(chunks, extent, needed);
+          }
+        }
+        // One byte of each part is enough to have its chunk verified.
+        for (StoredExtent& part : needed) part.length = 1;
+        plan->add_extents(needed);
+      });
+  const auto outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(*plan));
   for (const uint64_t chunk : suspects) corrupt_chunks_.erase(chunk);
   corrupt_chunks_.insert(outcome.corrupt_chunks.begin(), outcome.corrupt_chunks.end());
   StoredExtents corrupt;
-  for (const StoredExtent& extent : visible) find_corrupt_parts(extent, corrupt);
+  for (const StoredExtent& extent : *visible) find_corrupt_parts(extent, corrupt);
   co_return corrupt;
 }
 

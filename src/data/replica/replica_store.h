@@ -21,6 +21,7 @@ class ReplicaStore {
   ReplicaStore(
       Storage& storage, RecoveredReplica recovered, std::function<void()> on_change = [] {},
       Semaphore::Permit permit = {});
+  ~ReplicaStore();
 
   // `batch` must be valid, with `extents` as its decoded form, and match `payload`.
   Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
