@@ -33,6 +33,7 @@ constexpr std::pair<ErrorCode, int> kErrnoValues[] = {
     {ErrorCode::kNotSupported, EOPNOTSUPP},
     {ErrorCode::kStaleFile, ESTALE},
     {ErrorCode::kDeadlock, EDEADLK},
+    {ErrorCode::kTextBusy, ETXTBSY},
     {ErrorCode::kTimeout, ETIMEDOUT},
     {ErrorCode::kUnauthenticated, EACCES},
 };

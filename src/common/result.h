@@ -37,6 +37,7 @@ enum class ErrorCode : uint32_t {
   kDeadlock = 21,
   kDataLost = 22,
   kCorrupt = 23,
+  kTextBusy = 30,
   // Transport errors. The peer may or may not have executed the request.
   kDisconnected = 40,
   kTimeout = 41,

@@ -40,6 +40,9 @@ class ConnectedSession final : public Session {
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
     return call_for_attributes<pb::Stat>(std::move(request));
   }
+  Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
+    return state_.call<pb::Stat>(std::move(request));
+  }
   Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) override {
     return state_.call<pb::MakeNode>(std::move(request));
   }

@@ -139,6 +139,8 @@ class Session {
                                                    OpenOptions options = {}) = 0;
   // Sizes in replies include this Session's uncommitted writes.
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
+  // The size in this reply does not.
+  virtual Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) = 0;
   virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
   virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;
   virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;
