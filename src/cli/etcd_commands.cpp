@@ -7,6 +7,9 @@
 namespace leasefs::cli {
 namespace {
 
+constexpr uint64_t kMinQuota = 32 * kMiB;
+constexpr uint64_t kMaxQuota = 64 * kGiB;
+
 // The relocatable tarball brings its own etcd.
 std::string find_etcd_program() {
   std::filesystem::path prefix = system::get_program_path().parent_path().parent_path();
@@ -26,6 +29,7 @@ class EtcdCommand {
     settings_.add_setting("data_dir", options_.directory, "Directory for the data", kRequired);
     settings_.add_setting("key_file", key_file_, "The cluster's server key", kRequired);
     settings_.add_setting("program", options_.program, "The etcd program, version 3.4");
+    settings_.add_size_setting("quota", options_.quota_bytes, "Limit on the size of the database");
   }
 
   Status initialize_directory() {
@@ -36,6 +40,7 @@ class EtcdCommand {
 
   Status run_member() {
     RETURN_IF_ERROR(settings_.load_values());
+    RETURN_IF_ERROR(check_range("quota", options_.quota_bytes, kMinQuota, kMaxQuota));
     ASSIGN_OR_RETURN(options_.server_key, cluster::load_server_key(key_file_));
     for (const std::string& text : members_) {
       ASSIGN_OR_RETURN(options_.members.emplace_back(), etcd::parse_member_address(text));

@@ -1,6 +1,7 @@
 // `leasefs metadata-server`.
 #include "cli/metadata_settings.h"
 #include "etcd/store/store.h"
+#include "system/forked_computation.h"
 
 namespace leasefs::cli {
 namespace {
@@ -18,7 +19,10 @@ class MetadataServerCommand {
     ASSIGN_OR_RETURN(etcd::Credentials credentials, etcd::issue_credentials(process->get_key()));
     etcd::Client client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
+    store.start_quota_monitor();
     options.ticket_key = process->get_ticket_key();
+    options.journal.start_capture =
+        std::bind_front(system::compute_in_child_process, std::ref(process->get_runtime()));
     return process->run_server<metadata::MetadataServer>([&] {
       return metadata::MetadataServer::start(process->get_runtime(), process->get_network(), store,
                                              process->get_metrics(), options);

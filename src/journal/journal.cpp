@@ -34,6 +34,7 @@ class Journal::Implementation {
     scope_.spawn(run_roles());
   }
 
+  [[nodiscard]] const Store& get_store() const { return store_; }
   Leader& get_leader() {
     LEASEFS_CHECK(leader_.has_value());
     return *leader_;
@@ -97,7 +98,7 @@ class Journal::Implementation {
   void save_snapshot_if_due() {
     const LogPosition& position = replayer_.get_position();
     if (replayer_.is_between_records() && snapshotter_.is_due_on_standby(position)) {
-      snapshotter_.start_saving(position, state_machine_.serialize_state());
+      snapshotter_.start_saving(position, snapshotter_.capture_state(state_machine_));
     }
   }
 
@@ -154,6 +155,10 @@ bool Journal::has_leader_lease() const {
 
 uint64_t Journal::get_pending_bytes() const {
   return implementation_->get_leader().get_pending_bytes();
+}
+
+StoreUsage Journal::get_store_usage() const {
+  return implementation_->get_store().get_usage();
 }
 
 }  // namespace leasefs::journal

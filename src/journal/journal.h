@@ -5,6 +5,7 @@
 // `leader_lease` plus drift appends the first entry of the next term at the next index.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "journal/store.h"
@@ -17,7 +18,7 @@ class StateMachine {
 
   // Applies a record that a leader appended. Not called for this node's own records.
   virtual Status apply_record(std::string_view record) = 0;
-  // Called on standbys too.
+  // Called on standbys too, and through JournalOptions::start_capture.
   virtual std::string serialize_state() = 0;
   // Replaces the whole state. Empty `bytes` stand for the initial state.
   virtual Status restore_state(std::string_view bytes) = 0;
@@ -39,6 +40,9 @@ struct JournalOptions {
   // previous snapshot was large.
   uint64_t snapshot_entry_count = 20'000;
   uint64_t snapshot_bytes = 32 * kMiB;
+  // Runs its argument on a copy of this process's memory as of the call, without blocking the
+  // runtime. If it is empty, the state is serialized inline.
+  std::function<Future<Result<std::string>>(const std::function<std::string()>&)> start_capture;
 };
 
 class Journal {
@@ -65,6 +69,7 @@ class Journal {
   [[nodiscard]] bool has_leader_lease() const;
   // The size of the records that are not stored yet, for overload control.
   [[nodiscard]] uint64_t get_pending_bytes() const;
+  [[nodiscard]] StoreUsage get_store_usage() const;
 
  private:
   class Implementation;

@@ -42,7 +42,7 @@ Task<Error> Leader::run_term() {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
     if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
     if (!captured_state_ && snapshotter_.is_due_on_leader(position_)) {
-      captured_state_ = {appended_record_count_, state_machine_.serialize_state()};
+      captured_state_ = {appended_record_count_, snapshotter_.capture_state(state_machine_)};
     }
     if (Status status = co_await append_entry(build_entry()); !status) co_return status.error();
     if (captured_state_ && captured_state_->record_count == stored_record_count_) {

@@ -40,7 +40,7 @@ class Leader {
   // The state after `record_count` records, which must be stored before the snapshot is.
   struct CapturedState {
     uint64_t record_count;
-    std::string bytes;
+    Future<Result<std::string>> bytes;
   };
 
   Entry build_entry();

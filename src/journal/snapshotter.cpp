@@ -2,18 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/background.h"
+
 namespace leasefs::journal {
 namespace {
 
-constexpr double kLeaderGrowthLimit = 4;
-// Applying an entry costs about as much as loading this much of a snapshot.
+constexpr double kLeaderGrowthLimit = 3;
+// Applying an entry costs about as much as loading this much of a snapshot, and etcd needs about as
+// much space for its keys.
 constexpr uint64_t kEntryCostBytes = 256;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kSaveRetryDelay = 5s;
 
 }  // namespace
 
-// Standbys have different limits between 1 and 1.5, so that they seldom block at the same time.
+// Standbys have different limits between 1 and 1.5, so that they seldom start at the same time.
 Snapshotter::Snapshotter(Runtime& runtime, Store& store, const JournalOptions& options)
     : runtime_(runtime),
       store_(store),
@@ -30,35 +33,57 @@ bool Snapshotter::is_due_on_leader(const LogPosition& position) {
   return !is_saving_ && growth >= kLeaderGrowthLimit;
 }
 
-void Snapshotter::start_saving(const LogPosition& position, std::string state) {
-  scope_.spawn(save_snapshot(encode_snapshot(position, std::move(state))));
+Future<Result<std::string>> Snapshotter::capture_state(StateMachine& state_machine) {
+  const auto serialize_state = [&state_machine] { return state_machine.serialize_state(); };
+  if (options_.start_capture) return options_.start_capture(serialize_state);
+  const Promise<Result<std::string>> promise(runtime_);
+  promise.set_value(serialize_state());
+  return promise.get_future();
 }
 
-// The limits grow with the snapshot, so that the work per entry is constant.
+void Snapshotter::start_saving(const LogPosition& position, Future<Result<std::string>> state) {
+  scope_.spawn(save_snapshot(position, std::move(state)));
+}
+
+// The limits grow with the snapshot, so that the work per entry is constant, as far as the capacity
+// of the Store allows.
 double Snapshotter::measure_growth(const LogPosition& position) const {
   if (latest_.index > position.snapshot.index) return 0;
-  uint64_t size = position.snapshot.size;
-  return std::max(
-      static_cast<double>(position.index - position.snapshot.index) /
-          std::max(options_.snapshot_entry_count, size / kEntryCostBytes),
-      static_cast<double>(position.bytes_since_snapshot) / std::max(options_.snapshot_bytes, size));
+  const uint64_t size = position.snapshot.size;
+  const uint64_t max_bytes = store_.get_usage().get_interval_limit();
+  const uint64_t entry_limit = std::min(
+      std::max(options_.snapshot_entry_count, size / kEntryCostBytes), max_bytes / kEntryCostBytes);
+  const uint64_t byte_limit = std::min(std::max(options_.snapshot_bytes, size), max_bytes);
+  return std::max(static_cast<double>(position.index - position.snapshot.index) / entry_limit,
+                  static_cast<double>(position.bytes_since_snapshot) / byte_limit);
 }
 
 void Snapshotter::record_snapshot(const SnapshotInfo& info) {
   if (info.index > latest_.index) latest_ = info;
 }
 
-Task<> Snapshotter::save_snapshot(Snapshot snapshot) {
+Task<> Snapshotter::save_snapshot(LogPosition position, Future<Result<std::string>> state) {
   is_saving_ = true;
-  SnapshotInfo info{snapshot.index, snapshot.bytes.size()};
-  if (Status status = co_await store_.save_snapshot(std::move(snapshot))) {
-    spdlog::info("saved journal snapshot {} ({})", info.index, format_size(info.size));
-    record_snapshot(info);
-  } else {
-    spdlog::info("journal snapshot {} was not saved: {}", info.index, status.error().message);
+  if (const Status status = co_await store_state(position, std::move(state)); !status) {
+    spdlog::log(
+        has_error(status, ErrorCode::kRetryLater) ? spdlog::level::info : spdlog::level::warn,
+        "journal snapshot {} was not saved: {}", position.index, status.error().message);
     co_await sleep_for(runtime_, kSaveRetryDelay);
   }
   is_saving_ = false;
+}
+
+Task<Status> Snapshotter::store_state(LogPosition position, Future<Result<std::string>> state) {
+  const auto snapshot = std::make_shared<Snapshot>();
+  CO_ASSIGN_OR_RETURN(snapshot->bytes, co_await state);
+  co_await run_in_background(runtime_, [snapshot, position] {
+    *snapshot = encode_snapshot(position, std::move(snapshot->bytes));
+  });
+  const SnapshotInfo info{snapshot->index, snapshot->bytes.size()};
+  CO_RETURN_IF_ERROR(co_await store_.save_snapshot(std::move(*snapshot)));
+  spdlog::info("saved journal snapshot {} ({})", info.index, format_size(info.size));
+  record_snapshot(info);
+  co_return {};
 }
 
 Task<> Snapshotter::poll_store() {

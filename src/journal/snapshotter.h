@@ -1,7 +1,7 @@
 // Decides when this node takes a snapshot, and saves it in the background.
 //
-// Serializing a large state blocks a node for longer than the leader lease, so standbys take the
-// snapshots. The leader does only when they are long overdue.
+// A snapshot costs processor time and memory, so standbys take them. The leader does only when they
+// are long overdue.
 #pragma once
 
 #include "journal/format.h"
@@ -17,8 +17,9 @@ class Snapshotter {
   // Also polls the Store for the snapshots of standbys.
   bool is_due_on_leader(const LogPosition& position);
 
+  Future<Result<std::string>> capture_state(StateMachine& state_machine);
   // `state` is the result of exactly the stored entries up to `position`.
-  void start_saving(const LogPosition& position, std::string state);
+  void start_saving(const LogPosition& position, Future<Result<std::string>> state);
 
   // The latest snapshot that this node has saved or seen while polling.
   [[nodiscard]] const SnapshotInfo& get_latest() const { return latest_; }
@@ -27,7 +28,8 @@ class Snapshotter {
   // Returns the growth of the log since its snapshot; at 1, the next one is due.
   [[nodiscard]] double measure_growth(const LogPosition& position) const;
   void record_snapshot(const SnapshotInfo& info);
-  Task<> save_snapshot(Snapshot snapshot);
+  Task<> save_snapshot(LogPosition position, Future<Result<std::string>> state);
+  Task<Status> store_state(LogPosition position, Future<Result<std::string>> state);
   Task<> poll_store();
 
   Runtime& runtime_;

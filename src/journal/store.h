@@ -1,6 +1,7 @@
 // The replicated storage under the journal: etcd in production, a model in the simulator.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,22 @@ struct Snapshot {
 struct SnapshotInfo {
   uint64_t index = 0;
   uint64_t size = 0;
+};
+
+// The largest quota that etcd recommends.
+inline constexpr uint64_t kMaxStoreCapacity = 8 * kGiB;
+
+struct StoreUsage {
+  uint64_t capacity_bytes = kMaxStoreCapacity;
+  uint64_t used_bytes = 0;
+
+  // At its peak, a Store holds two snapshots and the entries of two intervals between snapshots,
+  // and a backup, which is limited to 2 GiB, holds one of each. An interval may be three times
+  // overdue. These limits keep a Store below half of its capacity.
+  [[nodiscard]] uint64_t get_state_limit() const {
+    return std::min(capacity_bytes, kMaxStoreCapacity) / 8;
+  }
+  [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 4; }
 };
 
 // A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or
@@ -42,6 +59,8 @@ class Store {
     CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot());
     co_return SnapshotInfo{snapshot.index, snapshot.bytes.size()};
   }
+  // A recent measurement.
+  [[nodiscard]] virtual StoreUsage get_usage() const { return {}; }
 };
 
 }  // namespace leasefs::journal

@@ -3,10 +3,10 @@
 import random
 import re
 import time
-import urllib.request
 
 from cluster.workloads import MIB, Checkpoint, ExpectedFiles
 from support.cluster import get_server_status
+from support.metrics import fetch_metrics
 from support.processes import wait_until
 
 
@@ -16,17 +16,6 @@ def assert_drained(files, node):
     files.cluster.wipe_disk(node)
     assert files.cluster.get_status()["degraded_stripe_count"] == 0
     files.verify_without_each_server()
-
-
-def fetch_metrics(cluster, node):
-    """Returns the sum over the labels of each metric."""
-    url = f"http://{cluster.read_node_config(node)['metrics_address']}/metrics"
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    totals = {}
-    for name, value in re.findall(r"^(\w+)(?:{.*})? (\S+)$", opener.open(url).read().decode(),
-                                  re.MULTILINE):
-        totals[name] = totals.get(name, 0) + float(value)
-    return totals
 
 
 def test_drain_during_a_checkpoint(start_cluster):

@@ -115,7 +115,7 @@ class MemberStarter {
         "--pre-vote",
         "--strict-reconfig-check=false",  // It refuses changes for 5 s after a peer connects.
         "--snapshot-count=5000",          // Bounds the Raft entries that stay in memory.
-        fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+        fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
         "--logger=zap",
         "--log-level=warn"};
     for (const std::string prefix : {"--", "--peer-"}) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "journal/store.h"
 #include "rpc/keys.h"
 
 namespace leasefs::etcd {
@@ -27,6 +28,7 @@ struct MemberOptions {
   std::filesystem::path directory;
   rpc::Key server_key;
   std::string program = "etcd";
+  uint64_t quota_bytes = journal::kMaxStoreCapacity;
 };
 
 // Declares that `directory` may vote as it is: it belongs to a new cluster, or it was moved on

@@ -26,6 +26,7 @@ Client::Client(RealRuntime& runtime, std::vector<std::string> addresses,
                const Credentials& credentials)
     : runtime_(runtime),
       addresses_(std::move(addresses)),
+      credentials_(credentials),
       transport_(runtime, addresses_, credentials) {
   LEASEFS_CHECK(!addresses_.empty());
   runtime_.run_locked([this] { scope_.spawn(track_leader()); });

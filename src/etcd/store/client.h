@@ -11,6 +11,14 @@ inline constexpr const char* kMethodPath = nullptr;
 template <>
 inline constexpr const char* kMethodPath<api::Transaction> = "/etcdserverpb.KV/Txn";
 template <>
+inline constexpr const char* kMethodPath<api::GetRange> = "/etcdserverpb.KV/Range";
+template <>
+inline constexpr const char* kMethodPath<api::EraseRange> = "/etcdserverpb.KV/DeleteRange";
+template <>
+inline constexpr const char* kMethodPath<api::Defragment> = "/etcdserverpb.Maintenance/Defragment";
+template <>
+inline constexpr const char* kMethodPath<api::Alarm> = "/etcdserverpb.Maintenance/Alarm";
+template <>
 inline constexpr const char* kMethodPath<api::Compact> = "/etcdserverpb.KV/Compact";
 template <>
 inline constexpr const char* kMethodPath<api::GetStatus> = "/etcdserverpb.Maintenance/Status";
@@ -40,7 +48,22 @@ class Client {
     co_return parse_reply<M>(co_await call_any_member(kMethodPath<M>, request.SerializeAsString()));
   }
 
+  // Sends `request` once, to the member at `member_index` in get_addresses().
+  template <typename M>
+  Future<Result<typename M::Reply>> call_member(size_t member_index,
+                                                const typename M::Request& request,
+                                                Duration timeout) {
+    const Promise<Result<typename M::Reply>> promise(runtime_);
+    transport_.start_call(member_index, kMethodPath<M>, request.SerializeAsString(), timeout,
+                          [promise](Result<std::string> bytes) {
+                            promise.set_value(parse_reply<M>(std::move(bytes)));
+                          });
+    return promise.get_future();
+  }
+
   [[nodiscard]] RealRuntime& get_runtime() const { return runtime_; }
+  [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
+  [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
 
  private:
   template <typename M>
@@ -56,6 +79,7 @@ class Client {
 
   RealRuntime& runtime_;
   std::vector<std::string> addresses_;
+  Credentials credentials_;
   size_t preferred_index_ = 0;
   Transport transport_;
   TaskScope scope_;

@@ -1,12 +1,11 @@
 #include "etcd/store/store.h"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "common/checksum.h"
-#include "etcd/store/manifest.pb.h"
+#include "etcd/store/keys.h"
+#include "etcd/store/snapshot_transfer.h"
 #include "etcd/store/transaction.h"
 
 namespace leasefs::etcd {
@@ -14,36 +13,10 @@ namespace {
 
 using journal::Snapshot;
 
-constexpr const char* kFirstKey = "leasefs/";
-constexpr const char* kHeadKey = "leasefs/head";
-constexpr const char* kManifestKey = "leasefs/manifest";
-constexpr const char* kUploadKey = "leasefs/upload";  // Sorts after all other keys.
-
-// Small enough that an append which queues behind a chunk is not delayed noticeably.
-constexpr size_t kChunkSize = 512 * kKiB;
 // etcd limits a range by its key count only, so the count follows the size of recent entries.
 constexpr uint64_t kPageSize = 4 * kMiB;
 constexpr uint64_t kMaxPageEntryCount = 256;
 constexpr Duration kPollInterval = 40ms;
-
-std::string format_number(uint64_t number) {
-  return fmt::format("{:020}", number);
-}
-
-std::string get_entry_key(uint64_t index) {
-  return "leasefs/entry/" + format_number(index);
-}
-
-std::string get_chunk_key(uint64_t snapshot_index, uint64_t chunk_number) {
-  return fmt::format("leasefs/chunk/{}/{}", format_number(snapshot_index),
-                     format_number(chunk_number));
-}
-
-Result<Manifest> parse_manifest(const api::KeyValue& pair) {
-  Manifest manifest;
-  if (manifest.ParseFromString(pair.value())) return manifest;
-  return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", kManifestKey);
-}
 
 template <typename T>
 Task<> fulfil_promise(Task<T> task, Promise<T> promise) {
@@ -78,109 +51,6 @@ Task<Result<std::vector<std::string>>> read_page(Client& client, uint64_t first_
   co_return entries;
 }
 
-// Takes over the upload key and deletes the chunks of abandoned saves. The condition makes it take
-// effect at most once. Returns the manifest that the upload will replace.
-Task<Result<Manifest>> start_upload(Client& client, uint64_t index, std::string upload_id) {
-  CO_ASSIGN_OR_RETURN(TransactionOutcome current,
-                      co_await run_transaction(
-                          client, {.on_success = {make_get(kManifestKey), make_get(kUploadKey)}}));
-  CO_ASSIGN_OR_RETURN(Manifest previous, parse_manifest(current.get_first_pair(0)));
-  if (previous.index() >= index) co_return previous;
-  CO_RETURN_IF_ERROR(co_await run_transaction(
-      client, {.conditions = {has_revision(kUploadKey, current.get_first_pair(1).mod_revision())},
-               .on_success = {make_put(kUploadKey, upload_id),
-                              make_erase(get_chunk_key(previous.index() + 1, 0),
-                                         get_chunk_key(UINT64_MAX, 0))}}));
-  co_return previous;
-}
-
-Task<Result<Manifest>> upload_chunks(Client& client, const Snapshot& snapshot,
-                                     std::string upload_id) {
-  Manifest manifest;
-  manifest.set_index(snapshot.index);
-  manifest.set_size(snapshot.bytes.size());
-  for (size_t offset = 0; offset < snapshot.bytes.size(); offset += kChunkSize) {
-    std::string chunk = snapshot.bytes.substr(offset, kChunkSize);
-    manifest.set_checksum(compute_crc32c(chunk, manifest.checksum()));
-    Transaction write{
-        .conditions = {has_value(kUploadKey, upload_id)},
-        .on_success = {make_put(get_chunk_key(snapshot.index, manifest.chunk_count()), chunk)}};
-    CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, write));
-    if (!outcome.has_succeeded) break;  // The upload key never returns, so the commit fails too.
-    manifest.set_chunk_count(manifest.chunk_count() + 1);
-  }
-  co_return manifest;
-}
-
-// Deleted keys and old revisions count towards etcd's quota until they are compacted.
-Task<> compact_revisions(Client& client, int64_t revision) {
-  api::Compact::Request request;
-  request.set_revision(revision);
-  if (auto reply = co_await client.call<api::Compact>(request); !reply) {
-    spdlog::warn("etcd compaction is left to the next snapshot: {}", reply.error().message);
-  }
-}
-
-Task<Status> write_snapshot(Client& client, Snapshot snapshot) {
-  std::string upload_id = format_number(client.get_runtime().generate_random());
-  CO_ASSIGN_OR_RETURN(Manifest previous, co_await start_upload(client, snapshot.index, upload_id));
-  if (previous.index() >= snapshot.index) co_return {};
-  CO_ASSIGN_OR_RETURN(Manifest manifest, co_await upload_chunks(client, snapshot, upload_id));
-
-  Transaction commit{
-      .conditions = {has_value(kUploadKey, upload_id)},
-      .on_success = {make_put(kManifestKey, manifest.SerializeAsString()), make_put(kUploadKey, ""),
-                     make_erase(get_chunk_key(0, 0), get_chunk_key(snapshot.index, 0)),
-                     make_erase(get_entry_key(0), get_entry_key(previous.index() + 1))},
-      .on_failure = {make_get(kManifestKey)}};
-  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, commit));
-  if (!outcome.has_succeeded) {
-    CO_ASSIGN_OR_RETURN(Manifest stored, parse_manifest(outcome.get_first_pair(0)));
-    if (stored.index() < snapshot.index) {
-      co_return make_error(ErrorCode::kRetryLater, "a concurrent save displaced snapshot {}",
-                           snapshot.index);
-    }
-  }
-  co_await compact_revisions(client, outcome.revision);
-  co_return {};
-}
-
-// Returns nullopt if a later snapshot replaces the one that `manifest_pair` describes.
-Task<Result<std::optional<Snapshot>>> download_chunks(Client& client, api::KeyValue manifest_pair) {
-  constexpr uint64_t kPageChunkCount = kPageSize / kChunkSize;
-  CO_ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(manifest_pair));
-  Snapshot snapshot{.index = manifest.index()};
-  uint32_t checksum = 0;
-  for (uint64_t number = 0; number < manifest.chunk_count(); number += kPageChunkCount) {
-    Transaction read{
-        .conditions = {has_revision(kManifestKey, manifest_pair.mod_revision())},
-        .on_success = {make_get(get_chunk_key(snapshot.index, number),
-                                get_chunk_key(snapshot.index, number + kPageChunkCount))}};
-    CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, read));
-    if (!outcome.has_succeeded) co_return std::nullopt;
-    if (outcome.pairs[0].empty()) break;
-    for (const api::KeyValue& chunk : outcome.pairs[0]) {
-      checksum = compute_crc32c(chunk.value(), checksum);
-      snapshot.bytes += chunk.value();
-    }
-  }
-  if (checksum != manifest.checksum()) {
-    co_return make_error(ErrorCode::kCorrupt, "the chunks of snapshot {} fail their checksum",
-                         snapshot.index);
-  }
-  co_return snapshot;
-}
-
-Task<Result<Snapshot>> read_snapshot(Client& client) {
-  while (true) {
-    CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
-                        co_await run_transaction(client, {.on_success = {make_get(kManifestKey)}}));
-    CO_ASSIGN_OR_RETURN(std::optional<Snapshot> snapshot,
-                        co_await download_chunks(client, outcome.get_first_pair(0)));
-    if (snapshot) co_return std::move(*snapshot);
-  }
-}
-
 }  // namespace
 
 Store::~Store() {
@@ -204,11 +74,11 @@ Future<Result<std::vector<std::string>>> Store::read_entries(uint64_t first_inde
 }
 
 Future<Status> Store::save_snapshot(Snapshot snapshot) {
-  return start_task(write_snapshot(client_, std::move(snapshot)));
+  return start_task(upload_snapshot(client_, std::move(snapshot)));
 }
 
 Future<Result<Snapshot>> Store::load_snapshot() {
-  return start_task(read_snapshot(client_));
+  return start_task(download_snapshot(client_));
 }
 
 Task<Result<journal::SnapshotInfo>> Store::describe_snapshot() {
@@ -230,16 +100,19 @@ Task<Result<uint64_t>> Store::read_last_index() {
 
 // The upload key stays, with a new revision, so that a duplicate of the request has no effect.
 Task<Status> Store::erase_all() {
-  const std::string erase_id = format_number(runtime_.generate_random());
   CO_ASSIGN_OR_RETURN(TransactionOutcome current,
                       co_await run_transaction(client_, {.on_success = {make_get(kUploadKey)}}));
   Transaction erase{
       .conditions = {has_revision(kUploadKey, current.get_first_pair(0).mod_revision())},
-      .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, erase_id)},
-      .on_failure = {make_get(kUploadKey)}};
+      .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, "")},
+      .on_failure = {make_get(kHeadKey), make_get(kManifestKey)}};
   CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client_, erase));
-  if (outcome.has_succeeded || outcome.get_first_pair(0).value() == erase_id) co_return {};
+  if (outcome.has_succeeded || (outcome.pairs[0].empty() && outcome.pairs[1].empty())) co_return {};
   co_return make_error(ErrorCode::kRetryLater, "a concurrent write prevented erasing the journal");
+}
+
+void Store::start_quota_monitor() {
+  runtime_.run_locked([this] { scope_.spawn(quota_monitor_.run()); });
 }
 
 Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index, Duration wait) {

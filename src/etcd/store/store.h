@@ -1,13 +1,8 @@
-// The journal's Store in etcd. Numbers in keys and values are zero-padded decimals.
-//
-//   leasefs/head                  the index of the last entry
-//   leasefs/entry/INDEX           one entry
-//   leasefs/manifest              the Manifest of the latest snapshot
-//   leasefs/chunk/INDEX/NUMBER    one chunk of the snapshot at INDEX
-//   leasefs/upload                a random id of the only save that may write chunks
+// The journal's Store in etcd. keys.h describes what it stores.
 #pragma once
 
 #include "etcd/store/client.h"
+#include "etcd/store/quota_monitor.h"
 #include "journal/store.h"
 
 namespace leasefs::etcd {
@@ -21,10 +16,17 @@ class Store final : public journal::Store {
   Future<Result<bool>> append_entry(uint64_t index, std::string entry) override;
   Future<Result<std::vector<std::string>>> read_entries(uint64_t first_index,
                                                         Duration wait) override;
-  // Fails with kRetryLater if a concurrent save displaces this one.
+  // Waits for a save that is making progress, and fails with kRetryLater if that one succeeds.
   Future<Status> save_snapshot(journal::Snapshot snapshot) override;
   Future<Result<journal::Snapshot>> load_snapshot() override;
   Task<Result<journal::SnapshotInfo>> describe_snapshot() override;
+  [[nodiscard]] journal::StoreUsage get_usage() const override {
+    return quota_monitor_.get_usage();
+  }
+
+  // From now on, get_usage() is current, and etcd's space alarm is cleared when it occurs. Call it
+  // outside the runtime's callbacks.
+  void start_quota_monitor();
 
   // Returns 0 for an empty journal.
   Task<Result<uint64_t>> read_last_index();
@@ -40,6 +42,7 @@ class Store final : public journal::Store {
   RealRuntime& runtime_;
   uint64_t page_entry_count_ = 1;
   LocalTime next_poll_time_;
+  QuotaMonitor quota_monitor_{client_};
   TaskScope scope_;
 };
 

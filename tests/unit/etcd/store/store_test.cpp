@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "etcd/store/keys.h"
 #include "etcd/store/transaction.h"
 #include "unit/etcd/etcd_fixture.h"
 
@@ -93,6 +94,40 @@ TEST_F(StoreTest, InterruptedSaveIsInvisibleAndItsChunksAreDeleted) {
   EXPECT_EQ(load_snapshot()->bytes, "first");
   ASSERT_TRUE(save_snapshot({2, "second"}));
   EXPECT_EQ(list_chunks().size(), 1);
+}
+
+TEST_F(StoreTest, SaveWaitsForARunningOneInsteadOfDisplacingIt) {
+  const Snapshot first{1, generate_bytes(24 * kMiB, 1)};
+  std::optional<Future<Status>> first_save;
+  runtime.run_locked([&] { first_save = store->save_snapshot(first); });
+  while (run_operation(make_get(get_chunk_key(1, 0))).pairs[0].empty()) {
+    std::this_thread::sleep_for(1ms);
+  }
+  Store other_store(*client);
+  const Status status = run_once([&] { return other_store.save_snapshot({2, "second"}); });
+  EXPECT_TRUE(run_once([&] { return std::move(*first_save); }));
+  // The second save succeeds if the first had already ended.
+  EXPECT_TRUE(status || has_error(status, ErrorCode::kRetryLater));
+  EXPECT_TRUE(load_snapshot()->bytes == (status ? "second" : first.bytes));
+}
+
+// Each request that deletes a key makes one revision.
+TEST_F(StoreTest, LongIntervalIsTrimmedInSeveralSteps) {
+  constexpr uint64_t kEntryCount = 5000;
+  for (uint64_t first_index = 1; first_index <= kEntryCount; first_index += 100) {
+    Transaction fill{.on_success = {make_put(kHeadKey, format_number(first_index + 99))}};
+    for (uint64_t index = first_index; index < first_index + 100; ++index) {
+      fill.on_success.push_back(make_put(get_entry_key(index), "entry"));
+    }
+    ASSERT_TRUE(run_until_answered([&] { return run_transaction(*client, fill); }));
+  }
+  ASSERT_TRUE(save_snapshot({kEntryCount - 1, "first"}));
+  ASSERT_TRUE(save_snapshot({kEntryCount, "second"}));
+  const TransactionOutcome manifest = run_operation(make_get(kManifestKey));
+  EXPECT_GE(manifest.revision - manifest.get_first_pair(0).mod_revision(), kEntryCount / 1024);
+  EXPECT_EQ(run_operation(make_get(get_entry_key(0), get_entry_key(UINT64_MAX))).pairs[0].size(),
+            1);
+  EXPECT_THAT(*read_entries(kEntryCount), ElementsAre("entry"));
 }
 
 TEST_F(StoreTest, DamagedOrMissingChunkIsDetected) {

@@ -1,0 +1,13 @@
+// Stores and loads a snapshot as a sequence of chunks. See keys.h.
+#pragma once
+
+#include "etcd/store/client.h"
+#include "journal/store.h"
+
+namespace leasefs::etcd {
+
+// See Store::save_snapshot().
+Task<Status> upload_snapshot(Client& client, journal::Snapshot snapshot);
+Task<Result<journal::Snapshot>> download_snapshot(Client& client);
+
+}  // namespace leasefs::etcd
