@@ -20,9 +20,11 @@ struct StripeRead {
   uint64_t first_lost_offset = kMaxFileSize;  // See lost_bytes.h.
 };
 
-// Collects few requests of at most 1 MiB each.
+// Collects few requests of at most kMaxRequestSize each.
 class ReadPlan {
  public:
+  static constexpr uint64_t kMaxRequestSize = kMiB;
+
   ReadPlan(Striping striping, uint64_t file_size) : striping_(striping), file_size_(file_size) {}
 
   // Adds the part of the `length` bytes at `offset` that lies below the file size. Either every

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <utility>
+
 #include "common/result.h"
 #include "protocol/range_set.h"
 #include "protocol/types.pb.h"
@@ -26,6 +28,10 @@ class FileView {
   void merge_view(pb::FileView& view) {
     if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
     view_.Swap(&view);
+    absl::erase_if(observed_versions_, [&](const auto& entry) {
+      return std::cmp_less(entry.first, view_.stripe_versions_size()) &&
+             entry.second <= view_.stripe_versions(static_cast<int>(entry.first));
+    });
     lost_ranges_ = RangeSet::decode_ranges(view_.lost_ranges());
     ++generation_;
   }
@@ -55,6 +61,8 @@ class FileView {
                     observed == observed_versions_.end() ? 0 : observed->second);
   }
 
+  // True if a read has returned a version of some stripe that this view does not include.
+  [[nodiscard]] bool has_observed_later_version() const { return !observed_versions_.empty(); }
   // Records that a read has returned `version` of `stripe`.
   void observe_version(uint32_t stripe, uint64_t version) {
     if (version <= get_min_version(stripe).value_or(version)) return;

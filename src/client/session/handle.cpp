@@ -1,5 +1,6 @@
 #include "client/session/handle.h"
 
+#include "client/read/atomic_read.h"
 #include "client/read/reader.h"
 
 namespace leasefs::client {
@@ -93,14 +94,18 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   if (!is_writable_) {
-    if (pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize) {
-      co_return co_await read_ahead_.read(pieces.front());
-    }
+    if (!layout_.use_view_lease()) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   } else if (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
              !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset)) {
     CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
   }
-  co_return co_await read_pieces(layout_, budgets_.read_window, pieces);
+  const bool uses_read_ahead = !is_writable_ && pieces.size() == 1 &&
+                               pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
+  const auto read_once = [&] {
+    return uses_read_ahead ? read_ahead_.read(pieces.front())
+                           : read_pieces(layout_, budgets_.read_window, pieces);
+  };
+  co_return co_await read_atomically(layout_, pieces, read_once);
 }
 
 Task<Status> Handle::sync() {
@@ -143,6 +148,7 @@ Task<> Handle::complete_recall(LayoutRelease release) {
 
 Task<Status> Handle::release_rights(LayoutRelease release) {
   layout_.begin_release(release);
+  if (release.includes_only_writer) writer_.expose_stamps();
   if (!release.range.is_empty()) {
     CO_RETURN_IF_ERROR(co_await writer_.commit(Writer::CommitMode::kUrgent));
   }

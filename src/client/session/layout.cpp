@@ -62,6 +62,7 @@ bool Layout::needs_view(const pb::Layout& state, const SegmentSet& segments) con
 
 void Layout::apply_state(pb::Layout& state) {
   if (state.has_view()) view_.merge_view(*state.mutable_view());
+  lease_->get_clock().raise_stamp_floor(state.time());
   if (!status_) return;
   const LayoutVersion version{state.term(), state.seqid()};
   if (version < barrier_) {
@@ -130,8 +131,31 @@ Task<> Layout::refresh_in_background() {
   }
 }
 
-Task<Status> Layout::refresh() {
+void Layout::accept_view_lease(const pb::Layout& state, Lease::ViewRequest request) {
+  const Duration duration(state.view_lease_ns());
+  if (duration <= 0s || lease_->is_void(request)) return;
+  view_lease_end_ = std::max(view_lease_end_, request.time + duration - get_max_drift(duration));
+  view_renewal_time_ = view_lease_end_ - duration / 2;
+}
+
+bool Layout::use_view_lease() {
+  const LocalTime now = runtime_.get_time();
+  if (now >= view_lease_end_) return false;
+  if (now >= view_renewal_time_) {
+    view_renewal_time_ = LocalTime::max();
+    request_refresh();
+  }
+  return true;
+}
+
+Task<> Layout::return_view_lease() {
+  view_lease_end_ = {};
+  while (view_hold_count_ > 0) co_await changed_.wait();
+}
+
+Task<Status> Layout::refresh(Duration hold_duration) {
   pb::LayoutGet::Request request;
+  request.set_view_hold_ns(hold_duration.count());
   request.set_known_epoch(get_epoch());
   CO_RETURN_IF_ERROR(co_await call<pb::LayoutGet>(std::move(request)));
   co_return status_;

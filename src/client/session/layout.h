@@ -30,6 +30,20 @@ enum class ServerFault { kFailed, kFull, kSuspected };
 // A Layout that has ended stays ended.
 class Layout {
  public:
+  // Delays the answer to REVOKEVIEW while it exists.
+  class [[nodiscard]] ViewHold {
+   public:
+    explicit ViewHold(Layout& layout) : layout_(layout) { ++layout_.view_hold_count_; }
+    ViewHold(const ViewHold&) = delete;
+    ViewHold& operator=(const ViewHold&) = delete;
+    ~ViewHold() {
+      if (--layout_.view_hold_count_ == 0) layout_.changed_.notify_all();
+    }
+
+   private:
+    Layout& layout_;
+  };
+
   Layout(Runtime& runtime, DataServerPool& pool, std::shared_ptr<Lease> lease, FileView& view,
          Duration operation_timeout, FileId file_id, LayoutId layout_id);
 
@@ -71,8 +85,17 @@ class Layout {
   // Fetches the state in the background, until its epoch is at least `epoch`. For a new epoch, an
   // idle layout first waits for a permit of Lease::get_refresh_permits().
   void request_refresh(uint64_t epoch = 0);
-  // Fetches the current state and view.
-  Task<Status> refresh();
+  // Fetches the current state and view. The metadata server then delays changes of the view for up
+  // to `hold_duration`, while a ViewHold exists.
+  Task<Status> refresh(Duration hold_duration = 0s);
+
+  // Adopts the view lease in `state`, the reply to `request`.
+  void accept_view_lease(const pb::Layout& state, Lease::ViewRequest request);
+  // Returns true if the view lease is valid, and renews it in the background once half is over.
+  bool use_view_lease();
+  // Ends the view lease at once, and returns when no ViewHold exists.
+  Task<> return_view_lease();
+
   // Fetches a view that includes the writes to `range` that have returned on other handles.
   Task<Status> synchronize_view(ByteRange range);
   // Sends one LAYOUTGET, or waits for a release that is in the way. The caller checks again, and
@@ -105,10 +128,14 @@ class Layout {
     if (!status_) co_return tl::unexpected(status_.error());
     request.set_layout_id(layout_id_);
     const uint64_t close_count = view_.get_close_count();
+    const Lease::ViewRequest view_request = lease_->start_view_request();
     auto reply = co_await lease_->call<M>(std::move(request));
     if (!reply && is_revocation(reply.error())) end(reply.error());
     if constexpr (requires { reply->layout(); }) {
-      if (reply && reply->layout().has_view()) view_.clear_unseen(close_count);
+      if (reply && reply->layout().has_view()) {
+        view_.clear_unseen(close_count);
+        accept_view_lease(reply->layout(), view_request);
+      }
       if (reply && reply->has_layout()) apply_state(*reply->mutable_layout());
     }
     co_return reply;
@@ -147,6 +174,10 @@ class Layout {
   ClusterTime ticket_expiry_ = 0;
   std::shared_ptr<const Placement> placement_;
   Status status_;
+
+  LocalTime view_lease_end_;
+  LocalTime view_renewal_time_;
+  size_t view_hold_count_ = 0;
 
   std::vector<LayoutRelease> releases_;
   size_t outstanding_get_count_ = 0;

@@ -35,6 +35,19 @@ class Lease {
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }
 
+  // A view lease is void if REVOKEVIEW has arrived since its request, which it may have overtaken.
+  struct ViewRequest {
+    LocalTime time;
+    uint64_t revocation_count = 0;
+  };
+  [[nodiscard]] ViewRequest start_view_request() const {
+    return {runtime_.get_time(), view_revocation_count_};
+  }
+  [[nodiscard]] bool is_void(ViewRequest request) const {
+    return request.revocation_count != view_revocation_count_;
+  }
+  void count_view_revocation() { ++view_revocation_count_; }
+
   // Fills in the request's context and sends it, with one request id, until it has an outcome.
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request) {
@@ -90,6 +103,7 @@ class Lease {
   Duration duration_{};
   uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
   bool is_expired_ = false;
+  uint64_t view_revocation_count_ = 0;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;
   rpc::MetadataLink link_;

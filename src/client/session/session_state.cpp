@@ -26,6 +26,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_view_revocation);
   lease_ = create_lease();
 }
 
@@ -113,9 +114,11 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   };
   std::shared_ptr<Lease> lease;
   Result<pb::Open::Reply> reply;
+  Lease::ViewRequest view_request;
   do {
     CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
     CO_ASSIGN_OR_RETURN(lease, get_lease());
+    view_request = lease->start_view_request();
     reply = co_await lease->call<pb::Open>(request);
   } while (has_error(reply, ErrorCode::kExpired) ||
            (has_error(reply, ErrorCode::kBadStateid) && is_repeatable(request)));
@@ -136,6 +139,7 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   if (!has_ended) {
     handles_.emplace(layout_id, handle.get());
     layout.get_view().clear_unseen(close_count);
+    layout.accept_view_lease(reply->layout(), view_request);
     layout.apply_state(*reply->mutable_layout());
     CO_RETURN_IF_ERROR(layout.get_status());
   }
@@ -250,6 +254,17 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
   }
   CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
   co_return pb::LayoutFlush::Reply();
+}
+
+Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
+    rpc::Call<pb::RevokeView> call) {
+  lease_->count_view_revocation();
+  std::vector<std::shared_ptr<Handle>> handles;
+  if (const auto file = find_file(call.request.file_id())) {
+    for (Handle* handle : file->handles) handles.push_back(handle->shared_from_this());
+  }
+  for (const auto& handle : handles) co_await handle->get_layout().return_view_lease();
+  co_return pb::RevokeView::Reply();
 }
 
 }  // namespace leasefs::client

@@ -64,6 +64,7 @@ class SessionState {
   Task<Result<rpc::Response<pb::LayoutRecall>>> serve_recall(rpc::Call<pb::LayoutRecall> call);
   Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
   Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
+  Task<Result<rpc::Response<pb::RevokeView>>> serve_view_revocation(rpc::Call<pb::RevokeView> call);
 
   Runtime& runtime_;
   rpc::Network& network_;

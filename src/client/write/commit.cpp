@@ -86,6 +86,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   pb::LayoutCommit::Request request;
   request.set_transaction(transaction.number);
   request.set_end_offset(transaction.written_range.end);
+  request.set_last_stamp(transaction.last_stamp);
   request.set_known_epoch(epoch);
   request.set_close(close);
   transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());

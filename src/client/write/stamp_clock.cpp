@@ -51,6 +51,16 @@ Task<> StampClock::wait_until_passed(Stamp stamp) {
   }
 }
 
+Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation_count,
+                                       Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await link_.wait_for_sample(probe_number, timeout));
+  if (get_violation_count() == violation_count) co_return Status();
+  co_return make_error(ErrorCode::kIo,
+                       "their order among other clients' writes is unknown, because the metadata "
+                       "server's clock moved by {:+.6f} s against this machine's",
+                       convert_to_seconds(link_.get_last_clock_error()));
+}
+
 void StampClock::account_for_wait(LocalTime now, Duration delay) {
   const Duration drift = get_max_drift(now - link_.get_last_sample_time());
   // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.

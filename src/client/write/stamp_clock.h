@@ -17,6 +17,9 @@ class StampClock {
 
   // From now on, no stamp is taken from the clock of a term below `term`.
   void advance_term(uint64_t term) { term_ = std::max(term_, term); }
+  // From now on, stamps exceed `time`, a reading of the metadata server. So an only writer outranks
+  // all earlier writes even if its own clock has stopped.
+  void raise_stamp_floor(ClusterTime time) { last_stamp_ = std::max(last_stamp_, time); }
   // True if `term` is the latest one heard of and its clock has certainly not reached `expiry`.
   [[nodiscard]] bool is_before(uint64_t term, ClusterTime expiry) const;
   // Reserves `count` consecutive stamps and returns the first, or nullopt if `term` is not the
@@ -26,6 +29,13 @@ class StampClock {
   // Returns the time after which every node's next stamp is above `stamp`; zero if that is so now.
   Duration get_ordering_delay(Stamp stamp);
   Task<> wait_until_passed(Stamp stamp);
+
+  // Increases with each probe that contradicts the clock. See journal/clock-violations.md.
+  [[nodiscard]] uint64_t get_violation_count() const { return link_.get_clock_violation_count(); }
+  // Starts a probe that tests the stamps taken so far. Returns its number for verify_stamps().
+  uint64_t start_verification() { return link_.request_sample(); }
+  // Waits for that probe. Fails with kIo if the violation count is no longer `violation_count`.
+  Task<Status> verify_stamps(uint64_t probe_number, uint64_t violation_count, Duration timeout);
 
  private:
   [[nodiscard]] std::optional<ClusterTime> get_latest_time(uint64_t term) const;

@@ -4,9 +4,11 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <optional>
 
 #include "client/write/batch_builder.h"
 #include "client/write/written_ranges.h"
+#include "common/cluster_clock.h"
 #include "protocol/segments.h"
 
 namespace leasefs::client {
@@ -40,7 +42,14 @@ struct Transaction {
   ByteRange written_range;  // The hull of its extents.
   WrittenRanges ranges;
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
-  size_t unacknowledged_count = 0;           // Of sealed batches.
+  ClusterTime last_stamp = 0;                // Set when its commit starts.
+  // StampClock::get_violation_count() at its first stamp that competes with other clients' stamps.
+  std::optional<uint64_t> clock_violation_count;
+  size_t unacknowledged_count = 0;  // Of sealed batches.
+
+  void depend_on_clock(uint64_t violation_count) {
+    clock_violation_count = std::min(violation_count, clock_violation_count.value_or(UINT64_MAX));
+  }
 };
 
 }  // namespace leasefs::client

@@ -23,7 +23,8 @@ struct Writer::WriteCall {
   LocalTime* return_time = nullptr;
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
   AppendOptions append_options;
-  std::optional<Stamp> first_stamp;  // Piece `i` has this stamp plus `i`.
+  std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
+  uint64_t clock_violation_count = 0;  // When the stamps were taken.
   ClusterTime merge_floor = 0;
   size_t piece_index = 0;
   size_t piece_offset = 0;
@@ -73,6 +74,10 @@ Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
 
 Task<Result<uint64_t>> Writer::append(std::string_view bytes, AppendOptions options) {
   const auto permit = co_await append_mutex_.acquire();
+  // After an eviction, others may have changed the size.
+  if (layout_.permits(kWholeFile, pb::IOMODE_WRITE) && !layout_.use_view_lease()) {
+    CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  }
   WritePiece piece{.bytes = bytes};
   WriteCall call{.pieces = {&piece, 1},
                  .range = kWholeFile,
@@ -143,10 +148,12 @@ bool Writer::try_admit_call(WriteCall& call) {
     call.first_stamp = layout_.take_stamps(call.pieces.size());
     if (!call.first_stamp) return false;
     last_stamp_ = call.get_last_stamp();
+    call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
     sole_version_.reset();
   }
+  if (!layout_.is_only_writer()) open_->depend_on_clock(call.clock_violation_count);
   return true;
 }
 
@@ -293,6 +300,12 @@ Task<> Writer::wait_for_last_stamp() {
   return layout_.get_lease()->get_clock().wait_until_passed(last_stamp_);
 }
 
+void Writer::expose_stamps() {
+  const uint64_t violation_count = layout_.get_lease()->get_clock().get_violation_count();
+  if (has_unsealed_writes() || admitted_call_count_ > 0) open_->depend_on_clock(violation_count);
+  if (committing_) committing_->depend_on_clock(violation_count);
+}
+
 Task<Status> Writer::commit(CommitMode mode) {
   const bool close = mode == CommitMode::kClose;
   const bool includes_open = has_unsealed_writes() || admitted_call_count_ > 0;
@@ -337,9 +350,8 @@ Task<Status> Writer::commit_open_transaction(bool close) {
   const Stamp last_stamp = last_stamp_;
   if (!close) pause.reset();
 
-  Status status = co_await sender_.wait_until_drained(*committing_);
+  Status status = co_await wait_until_committable(last_stamp, close);
   if (status) {
-    co_await layout_.get_lease()->get_clock().wait_until_passed(last_stamp);
     do {
       status = co_await commit_transaction(layout_, *committing_, close);
     } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
@@ -351,6 +363,25 @@ Task<Status> Writer::commit_open_transaction(bool close) {
   committing_.reset();
   if (close) layout_.mark_closed();
   co_return Status();
+}
+
+// Returns once the batches of `committing_` are durable, and its stamps have passed and are
+// verified.
+Task<Status> Writer::wait_until_committable(Stamp last_stamp, bool close) {
+  StampClock& clock = layout_.get_lease()->get_clock();
+  committing_->last_stamp = last_stamp.time;
+  const std::optional<uint64_t>& violation_count = committing_->clock_violation_count;
+  uint64_t probe_number = violation_count ? clock.start_verification() : 0;
+  CO_RETURN_IF_ERROR(co_await sender_.wait_until_drained(*committing_));
+  co_await clock.wait_until_passed(last_stamp);
+  if (!violation_count) co_return Status();
+  if (probe_number == 0) probe_number = clock.start_verification();
+  Status status;
+  do {
+    status = co_await clock.verify_stamps(probe_number, *violation_count,
+                                          layout_.get_operation_timeout());
+  } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
+  co_return status;
 }
 
 Task<Status> Writer::close_clean_layout() {

@@ -41,6 +41,9 @@ class Writer {
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
   Task<> wait_for_last_stamp();
+  // Must be called before the only-writer status is returned: the order of the uncommitted writes
+  // depends on the clock from then on.
+  void expose_stamps();
 
   // The hull of the writes that are not committed; those that are lost too.
   [[nodiscard]] ByteRange get_uncommitted_range() const;
@@ -65,6 +68,7 @@ class Writer {
   void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
   void send_partial_batches();
   Task<Status> commit_open_transaction(bool close);
+  Task<Status> wait_until_committable(Stamp last_stamp, bool close);
   Task<Status> close_clean_layout();
   Task<> commit_in_background();
   [[nodiscard]] bool is_busy() const;

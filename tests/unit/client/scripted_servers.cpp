@@ -198,7 +198,10 @@ pb::Layout ScriptedMetadataServer::encode_layout(LayoutId layout_id,
   ticket.set_epoch(layout.epoch());
   *ticket.mutable_segments() = layout.segments();
   layout.set_ticket(ticket.SerializeAsString());
-  if (known_epoch) *layout.mutable_view() = file_.view;
+  if (known_epoch) {
+    *layout.mutable_view() = file_.view;
+    layout.set_view_lease_ns(Duration(500ms).count());
+  }
   if (known_epoch && known_epoch != layout.epoch()) {
     *layout.mutable_placement() = encode_placement(file_.placement);
   }

@@ -219,12 +219,17 @@ TEST_F(ReadTest, OpenThatACloseOvertakesStillSeesItsWrites) {
   EXPECT_EQ(run_task(read_bytes({opened.get()}, bytes.size(), 10)).value(), "more");
 }
 
-TEST_F(ReadTest, FollowerSeesGrowthAfterSync) {
+TEST_F(ReadTest, ShortReadOfALaterVersionIsRepeatedAtTheNewSize) {
   store_bytes(bytes.size(), "more");
-  expect_bytes(bytes.size() - 4, 100);
-  ASSERT_THAT(run_task(reader->sync()), is_ok());
   bytes += "more";
   expect_bytes(bytes.size() - 8, 100);
+}
+
+TEST_F(ReadTest, FollowerSeesGrowthOnceItsViewLeaseHasEnded) {
+  store_bytes(bytes.size(), "more");
+  bytes += "more";
+  simulator.run_for(500ms);
+  expect_bytes(bytes.size() - 4, 100);
 }
 
 TEST_F(ReadTest, ReaderReopensAfterRevocation) {

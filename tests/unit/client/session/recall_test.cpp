@@ -206,12 +206,13 @@ TEST_F(RecallTest, OnlyWriterWaitsOutItsLastStampBeforeItReturnsTheStatus) {
   network.set_options({.delay = {50ms, 50ms}});
   const Handle writer = open_file(connect_session(), true);
   network.set_options({});
-  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
+  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kHold);
   EXPECT_TRUE(start_task(write_bytes(writer, 0, "data")).is_ready());
   ASSERT_THAT(run_task(metadata.send_recall(writer.layout_id, {})), is_ok());
   wait_for_returns(1);
   const ClusterTime return_time = metadata.get_cluster_time();
   EXPECT_FALSE(start_task(write_bytes(writer, 10, "more")).is_ready());
+  network.release_held_frames();
   ASSERT_THAT(run_task(writer->flush()), is_ok());
   EXPECT_GT(return_time, get_server(1).batches.begin()->second.extents[0].stamp);
 }

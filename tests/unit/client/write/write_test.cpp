@@ -207,9 +207,8 @@ TEST_F(WriteTest, BusyWriterKeepsItsClockTightWithFewProbes) {
 TEST_F(WriteTest, RelaxedWriteReturnsAtOnceAndItsCommitWaitsForTheStamp) {
   network.set_options({.delay = {50ms, 50ms}});
   const Handle handle = open_file(connect_session(), true, {.relaxed_ordering = true});
-  // Later probes are lost, so the clock interval stays wide while everything else is fast.
+  // The slow probe has left the clock interval wide, so the stamp is 50 ms ahead.
   network.set_options({});
-  intercept_frame<pb::Probe>(rpc::FrameKind::kRequest, simulation::FrameAction::kDrop);
   EXPECT_TRUE(start_task(write_bytes(handle, 0, "data")).is_ready());
   ASSERT_THAT(run_task(handle->flush()), is_ok());
   EXPECT_GT(metadata.get_cluster_time(), get_server(1).batches.begin()->second.extents[0].stamp);
