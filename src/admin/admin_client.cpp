@@ -42,10 +42,11 @@ Result<pb::GetStatus::Reply> AdminClient::get_status(bool list_clients) {
 }
 
 Result<pb::DescribeLayout::Reply> AdminClient::describe_layout(pb::Location location) {
-  pb::DescribeLayout::Request request;
-  *request.mutable_context()->mutable_credentials() = context_.get_config().session.credentials;
-  *request.mutable_location() = std::move(location);
-  return call<pb::DescribeLayout>(request);
+  return call_as_user<pb::DescribeLayout>(std::move(location));
+}
+
+Result<pb::AcceptLoss::Reply> AdminClient::accept_loss(pb::Location location) {
+  return call_as_user<pb::AcceptLoss>(std::move(location));
 }
 
 rpc::Channel& AdminClient::get_channel(const std::string& address) {

@@ -27,6 +27,7 @@ class AdminClient {
   // Orders the data servers by name, with "ds2" before "ds10".
   Result<pb::GetStatus::Reply> get_status(bool list_clients = false);
   Result<pb::DescribeLayout::Reply> describe_layout(pb::Location location);
+  Result<pb::AcceptLoss::Reply> accept_loss(pb::Location location);
 
   template <typename M>
   struct DataServerCall {
@@ -42,6 +43,14 @@ class AdminClient {
 
  private:
   static constexpr Duration kDataServerTimeout = 60s;
+
+  template <typename M>
+  Result<typename M::Reply> call_as_user(pb::Location location) {
+    typename M::Request request;
+    *request.mutable_context()->mutable_credentials() = context_.get_config().session.credentials;
+    *request.mutable_location() = std::move(location);
+    return call<M>(std::move(request));
+  }
 
   template <typename M>
   Task<std::vector<Result<rpc::Response<M>>>> exchange_calls(std::vector<DataServerCall<M>> calls) {

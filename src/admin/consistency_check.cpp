@@ -92,6 +92,7 @@ class ConsistencyChecker {
     ++report_.file_count;
     if (attributes.lost_transaction_count() > 0)
       report_.paths_with_lost_transactions.push_back(path);
+    if (attributes.is_incomplete()) report_.incomplete_paths.push_back(path);
     RETURN_IF_ERROR(check_file(attributes.file_id(), path));
     report_.replica_count += replica_counts_[attributes.file_id()];
     return {};

@@ -16,6 +16,7 @@ struct ConsistencyReport {
   uint64_t replica_count = 0;
   uint64_t changing_file_count = 0;  // Not judged, because they changed during every attempt.
   std::vector<std::string> paths_with_lost_transactions;
+  std::vector<std::string> incomplete_paths;
   std::vector<ConsistencyProblem> problems;
 };
 

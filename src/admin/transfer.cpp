@@ -147,6 +147,12 @@ Result<TransferResult> download_file(BlockingSession& session, const std::string
   request.set_read(true);
   ASSIGN_OR_RETURN(const auto file, session.open_file(remote_path, request));
   const pb::Attributes attributes = file->get_attributes();
+  if (attributes.is_incomplete()) {
+    return make_error(ErrorCode::kDataLost,
+                      "{} is incomplete, because writes to it were lost; to copy what remains, run "
+                      "`leasefs accept-loss` first",
+                      remote_path);
+  }
   if (fs::is_directory(local_path)) local_path = local_path / fs::path(remote_path).filename();
 
   const bool is_stream =

@@ -1,4 +1,4 @@
-// `leasefs put`, `get`, `ls`, `stat`, `du`, `rm`, `mkdir` and `mv`.
+// `leasefs put`, `get`, `ls`, `stat`, `du`, `rm`, `mkdir`, `mv` and `accept-loss`.
 #include <absl/time/time.h>
 #include <sys/stat.h>
 
@@ -147,7 +147,23 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   if (S_ISLNK(attributes.mode())) result["symlink_target"] = attributes.symlink_target();
   result["open_transaction_count"] = attributes.open_transaction_count();
   result["lost_transaction_count"] = attributes.lost_transaction_count();
+  result["is_incomplete"] = attributes.is_incomplete();
   cluster.print_result(result);
+  return {};
+}
+
+Status accept_loss(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(
+      const auto reply,
+      admin::add_error_subject(options.path,
+                               admin_client->accept_loss(client::make_location(options.path))));
+  Json ranges = Json::array();
+  for (const pb::Range& range : reply.lost_ranges()) {
+    ranges.push_back({{"offset", range.offset()}, {"end", range.end()}});
+  }
+  cluster.print_result(
+      {{"path", options.path}, {"was_incomplete", !ranges.empty()}, {"lost_ranges", ranges}});
   return {};
 }
 
@@ -263,6 +279,11 @@ void add_file_commands(CLI::App& app) {
   auto stat = add_client_command(
       app, "stat", "Show attributes, and open and lost write transactions", stat_path);
   stat.command.add_option("PATH", stat.options.path, "Any entry")->required();
+
+  auto accept = add_client_command(
+      app, "accept-loss", "Clear the mark of an incomplete file; its lost bytes then read as zeros",
+      accept_loss);
+  accept.command.add_option("PATH", accept.options.path, "File that you own")->required();
 
   auto du = add_client_command(app, "du", "Sum the file sizes of each directory", report_usage);
   du.command.add_option("PATH", du.options.path, "Directory")->capture_default_str();

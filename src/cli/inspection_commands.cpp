@@ -196,10 +196,12 @@ Status check_file_system(ClusterConnection& cluster, const InspectionOptions& op
                         {"replica_count", report.replica_count},
                         {"changing_file_count", report.changing_file_count},
                         {"lost_transaction_paths", report.paths_with_lost_transactions},
+                        {"incomplete_paths", report.incomplete_paths},
                         {"problem_count", problems.size()},
                         {"problems", problems}});
-  if (problems.empty()) return {};
-  return make_error(ErrorCode::kCorrupt, "fsck found {} problems", problems.size());
+  if (problems.empty() && report.incomplete_paths.empty()) return {};
+  return make_error(ErrorCode::kCorrupt, "fsck found {} problems and {} incomplete files",
+                    problems.size(), report.incomplete_paths.size());
 }
 
 }  // namespace

@@ -108,7 +108,10 @@ void ActiveService::add_handlers() {
   add_handler<pb::MakeNode>(kNewWork, names_, &NamespaceService::make_node);
   add_handler<pb::Link>(kNewWork, names_, &NamespaceService::link_inode);
   add_handler<pb::Remove>(kNewWork, names_, &NamespaceService::remove_name);
-  add_handler<pb::Rename>(kNewWork, names_, &NamespaceService::rename_entry);
+  add_handler<pb::Rename>(kNewWork, incomplete_files_, &IncompleteFileService::rename_if_complete);
+  add_handler<pb::MarkIncomplete>(kAnyPeer, incomplete_files_,
+                                  &IncompleteFileService::mark_incomplete);
+  add_handler<pb::AcceptLoss>(kAnyPeer, incomplete_files_, &IncompleteFileService::accept_loss);
   add_handler<pb::ReadDirectory>(kNewWork, names_, &NamespaceService::read_directory);
   add_handler<pb::StatFileSystem>(kAnyPeer, names_, &NamespaceService::stat_file_system);
   add_handler<pb::SetLock>(kNewWork, locks_, &LockService::set_lock);

@@ -7,6 +7,7 @@
 #include "metadata/layout/lock_service.h"
 #include "metadata/layout/sync_read_service.h"
 #include "metadata/namespace/attribute_service.h"
+#include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
 #include "metadata/servers/control_service.h"
@@ -68,6 +69,7 @@ class ActiveService {
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_};
   AttributeService attributes_{term_, sessions_, conflict_queue_};
+  IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_};
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
   CommitService commits_{term_, sessions_, servers_, encoder_};

@@ -16,6 +16,8 @@ Metrics::Metrics(prometheus::Registry& registry)
       clients(kFactory.add_gauge(registry, "clients", "Clients with a lease")),
       layouts(kFactory.add_gauge(registry, "layouts", "Layouts, one per open handle")),
       inodes(kFactory.add_gauge(registry, "inodes", "Inodes of all types")),
+      incomplete_files(kFactory.add_gauge(registry, "incomplete_files",
+                                          "Files with lost writes that no owner has accepted")),
       data_servers_up(kFactory.add_gauge(registry, "data_servers_up", "Data servers that are up")),
       data_servers_down(
           kFactory.add_gauge(registry, "data_servers_down", "Data servers that are down")),
@@ -53,8 +55,8 @@ prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_
 
 void Metrics::reset_gauges() {
   for (prometheus::Gauge* gauge :
-       {&is_active, &term, &in_grace, &clients, &layouts, &inodes, &data_servers_up,
-        &data_servers_down, &degraded_stripes, &syncing_replicas}) {
+       {&is_active, &term, &in_grace, &clients, &layouts, &inodes, &incomplete_files,
+        &data_servers_up, &data_servers_down, &degraded_stripes, &syncing_replicas}) {
     gauge->Set(0);
   }
 }

@@ -27,6 +27,7 @@ struct Metrics {
   prometheus::Gauge& clients;
   prometheus::Gauge& layouts;
   prometheus::Gauge& inodes;
+  prometheus::Gauge& incomplete_files;
   prometheus::Gauge& data_servers_up;
   prometheus::Gauge& data_servers_down;
   prometheus::Gauge& degraded_stripes;

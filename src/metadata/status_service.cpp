@@ -132,6 +132,7 @@ void StatusService::update_gauges() {
   set_gauge(metrics.clients, leases_.count_clients());
   set_gauge(metrics.layouts, term_.state.layouts.size());
   set_gauge(metrics.inodes, term_.state.inodes.size());
+  set_gauge(metrics.incomplete_files, term_.state.incomplete_file_ids.size());
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
   set_gauge(metrics.data_servers_down, servers_.count_servers(Health::kDown));
   set_gauge(metrics.degraded_stripes, placement_scan_.get_last_result().degraded_stripe_count);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/state/lost_ranges.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -158,6 +160,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
                                  const pb::LayoutCommit::Request& request) {
   stored::Record record;
   if (has_new_transaction(layout, request)) {
+    add_rewritten_ranges(record, term_.state.files.at(layout.file_id), request.rewritten_ranges());
     stored::Commit& commit = *record.add_mutations()->mutable_commit();
     commit.set_layout_id(layout.id);
     commit.set_transaction(request.transaction());
@@ -171,7 +174,8 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     removal.set_layout_id(layout.id);
     removal.set_is_abort(request.abort());
     if (request.abort()) {
-      report_lost_transactions(term_, {layout.id}, "the client gave up its writes");
+      report_lost_transactions(term_, {layout.id},
+                               "the client gave up its writes, or the program was killed");
     }
   }
   // A refresh of the view changes nothing, so it may be repeated and needs no outcome.

@@ -88,6 +88,9 @@ void Recalls::handle_effects(const Effects& effects) {
   }
   for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
     change_counts_.erase(removed.layout_id);
+    if (const auto* running = find_value(running_recalls_, removed.layout_id)) {
+      for (const auto& recall : *running) recall->is_aborted = removed.is_abort;
+    }
     finish_complied_recalls(removed.layout_id);
   }
   for (const Effects::NewEpoch& change : effects.new_epochs) announce_epoch(change);

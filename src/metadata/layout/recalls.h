@@ -24,6 +24,7 @@ struct Recall {
   ClusterTime deadline = 0;
   bool is_finished = false;
   bool has_revoked = false;
+  bool is_aborted = false;  // The layout ended without a commit of its last writes.
 };
 
 class Recalls {
@@ -38,6 +39,8 @@ class Recalls {
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
   // Repeats the callbacks of a client that has a new channel.
   void resend_callbacks(const Client& client);
+  // Makes the holders fetch the file's state and view, also if they have its epoch.
+  void announce_epoch(const Effects::NewEpoch& change);
 
   // Increases with each grant, return, recall and epoch change in this term.
   [[nodiscard]] uint64_t get_seqid(const Layout& layout, const File& file) const;
@@ -52,7 +55,6 @@ class Recalls {
   Task<> enforce_deadline(std::shared_ptr<Recall> recall);
   Task<> deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel);
   Task<> announce_change(std::vector<std::pair<ClientId, LayoutId>> holders, uint64_t epoch);
-  void announce_epoch(const Effects::NewEpoch& change);
 
   Term& term_;
   Sessions& sessions_;

@@ -1,5 +1,6 @@
 #include "metadata/namespace/attribute_service.h"
 
+#include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 
@@ -37,6 +38,10 @@ Status check_extended_access(const pb::Credentials& credentials, const Inode& in
 }
 
 Status check_extended_change(const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
+  if (request.name() == kIncompleteAttributeName) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "\"{}\" is read-only; `leasefs accept-loss` clears it", request.name());
+  }
   const bool exists = inode.extended_attributes.contains(request.name());
   if (exists && request.must_create()) {
     return make_error(ErrorCode::kExists, "inode {} has the attribute \"{}\"", inode.get_id(),
@@ -143,13 +148,19 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
   ASSIGN_OR_RETURN(const Inode* inode,
                    resolve_inode(term_.state, caller.credentials, request.location()));
   pb::GetExtendedAttributes::Reply reply;
+  const bool is_incomplete = term_.state.incomplete_file_ids.contains(inode->get_id());
   if (!request.has_name()) {
+    if (is_incomplete) reply.add_names(std::string(kIncompleteAttributeName));
     for (const auto& [name, value] : inode->extended_attributes) {
       if (is_superuser(caller.credentials) || !name.starts_with("trusted.")) reply.add_names(name);
     }
     return reply;
   }
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), R_OK));
+  if (is_incomplete && request.name() == kIncompleteAttributeName) {
+    reply.set_value(term_.state.find_file(inode->get_id())->lost_ranges.format_ranges());
+    return reply;
+  }
   const std::string* value = find_value(inode->extended_attributes, request.name());
   if (value == nullptr) return make_missing_attribute_error(*inode, request.name());
   reply.set_value(*value);

@@ -124,6 +124,7 @@ void add_size_change(stored::Record& record, const Term& term, const File& file,
   stored::SetSize& change = *record.add_mutations()->mutable_set_size();
   change.set_file_id(file.id);
   change.set_size(size);
+  if (size == 0) change.set_time(term.get_time());
   if (size < file.size) term.add_epoch_fence(record, file);
 }
 

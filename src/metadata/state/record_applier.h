@@ -77,6 +77,12 @@ class RecordApplier {
   Status set_replica_state(const stored::SetReplicaState& change);
   Status trim_records(const stored::TrimRecords& change);
 
+  // lost_ranges.cpp: the mark of incomplete files.
+  Status set_lost_ranges(const stored::SetLostRanges& change);
+  void replace_lost_ranges(File& file, RangeSet ranges);
+  // Call it before the size changes.
+  void truncate_lost_ranges(File& file, const stored::SetSize& change);
+
   State& state_;
   const stored::Record& record_;
   Effects effects_;

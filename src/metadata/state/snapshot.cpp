@@ -62,6 +62,7 @@ void encode_file(const File& file, stored::File& message) {
     append_stripe_records(stripe.records, *pending.mutable_records());
   }
   message.set_lost_transaction_count(file.lost_transaction_count);
+  message.set_truncate_time(file.truncate_time);
   encode_released_ranges(file.released, *message.mutable_released());
   message.set_released_expiry(file.released_expiry);
   encode_released_ranges(file.fenced, *message.mutable_fenced());

@@ -59,6 +59,7 @@ pb::FileView encode_view(const File& file) {
   auto& versions = *view.mutable_stripe_versions();
   versions.Reserve(static_cast<int>(file.stripes.size()));
   for (const Stripe& stripe : file.stripes) versions.AddAlreadyReserved(stripe.version);
+  file.lost_ranges.encode_ranges(*view.mutable_lost_ranges());
   return view;
 }
 
@@ -82,6 +83,7 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     attributes.set_change_count(file->change_count);
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
+    attributes.set_is_incomplete(!file->lost_ranges.is_empty());
   }
   return attributes;
 }
@@ -142,6 +144,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return flush_aborts(mutation.flush_aborts());
     case Kind::kSetSize:
       return set_size(mutation.set_size());
+    case Kind::kSetLostRanges:
+      return set_lost_ranges(mutation.set_lost_ranges());
     case Kind::kAdvanceEpoch:
       return advance_epoch(mutation.advance_epoch());
     case Kind::kSetPlacement:
@@ -157,7 +161,6 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return {};
     case Kind::kSetLock:
       return set_lock(mutation.set_lock());
-    case Kind::kSetLostRanges:
     case Kind::KIND_NOT_SET:
       break;
   }

@@ -15,6 +15,7 @@
 #include "metadata/layout/lock_table.h"
 #include "metadata/state/state.pb.h"
 #include "protocol/placement.h"
+#include "protocol/range_set.h"
 #include "protocol/segments.h"
 #include "protocol/stripe_record.h"
 
@@ -97,6 +98,8 @@ struct File {
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t lost_transaction_count = 0;
+  RangeSet lost_ranges;           // Not empty if the file is incomplete.
+  ClusterTime truncate_time = 0;  // Of the last truncate to 0.
   // From a backup, and without a stripe record since: data servers may hold a later state of it.
   bool is_restored = false;
 
@@ -157,6 +160,7 @@ struct State {
   std::map<FileId, Inode> inodes;
   std::map<FileId, File> files;
   absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
+  absl::btree_set<FileId> incomplete_file_ids;
   absl::node_hash_map<LayoutId, Layout> layouts;
   absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;
@@ -171,6 +175,7 @@ struct Effects {
     FileId file_id;
     ClientId client_id;
     bool was_writer;
+    bool is_abort;
   };
   struct ChangedStripe {
     FileId file_id;

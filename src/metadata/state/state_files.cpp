@@ -46,6 +46,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .change_count = message.view().change_count(),
             .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
+            .truncate_time = message.truncate_time(),
             .is_restored = message.is_restored(),
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
@@ -55,6 +56,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
+  replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
   state_.files.emplace(file_id, std::move(file));
   return {};
 }
@@ -132,6 +134,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
+  truncate_lost_ranges(*file, change);
   file->size = change.size();
   ++file->change_count;
   return {};

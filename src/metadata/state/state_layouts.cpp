@@ -72,7 +72,8 @@ Status RecordApplier::remove_layout(LayoutId layout_id, bool is_abort, bool have
   File& file = get_layout_file(*layout);
   if (is_abort && layout->has_been_writable) abort_transaction(file, layout_id);
   if (!have_tickets_expired) release_segments(file, *layout, kWholeFile);
-  effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer()});
+  effects_.removed_layouts.push_back(
+      {layout_id, file.id, layout->client_id, layout->is_writer(), is_abort});
   set_segments(file, *layout, {});
   if (layout->may_write) --file.open_transaction_count;
   file.layout_ids.erase(layout_id);

@@ -142,6 +142,8 @@ class Cluster {
 
   Simulator& get_simulator() { return simulator_; }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  // Of the clients that are added later.
+  client::SessionOptions& get_session_options() { return options_.session; }
   SimulatedNetwork& get_network() { return network_; }
   SimulatedStore& get_store() { return store_; }
   FrameMonitor& get_monitor() { return monitor_; }

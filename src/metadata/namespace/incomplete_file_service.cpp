@@ -1,0 +1,147 @@
+#include "metadata/namespace/incomplete_file_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/namespace/path_resolution.h"
+#include "metadata/namespace/permissions.h"
+#include "metadata/state/lost_ranges.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Thousands of clients may mark one file at once, and thousands of others hold layouts on it.
+constexpr Duration kMinAnnouncementInterval = 500ms;
+
+}  // namespace
+
+Result<pb::MarkIncomplete::Reply> IncompleteFileService::mark_incomplete(
+    const Caller& /*caller*/, const pb::MarkIncomplete::Request& request) {
+  ASSIGN_OR_RETURN(const pb::Ticket ticket,
+                   verify_ticket(request.ticket(), term_.options.ticket_key));
+  if (!SegmentSet::decode_segments(ticket.segments()).overlaps(kWholeFile, pb::IOMODE_WRITE)) {
+    return make_error(ErrorCode::kBadTicket, "the ticket of layout {} has no writable segment",
+                      ticket.layout_id());
+  }
+  if (std::cmp_greater(request.lost_ranges_size(), kMaxLostRangeCount)) {
+    return make_error(ErrorCode::kLimitExceeded, "lost_ranges has {} entries; the limit is {}",
+                      request.lost_ranges_size(), kMaxLostRangeCount);
+  }
+  pb::MarkIncomplete::Reply reply;
+  const File* file = term_.state.find_file(ticket.file_id());
+  if (file == nullptr) return reply;
+  if (request.last_stamp() >= file->truncate_time) {
+    RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
+    if (file->lost_ranges.is_empty() && !ranges.is_empty()) {
+      spdlog::warn("file {} is incomplete: client {} lost its writes to bytes {}", file->id,
+                   ticket.client_id(), ranges.format_ranges());
+    }
+    for (const ByteRange range : file->lost_ranges.get_ranges()) ranges.add_range(range);
+    change_lost_ranges(*file, std::move(ranges));
+  }
+  *reply.mutable_view() = encode_view(*file);
+  reply.set_epoch(file->placement.epoch);
+  return reply;
+}
+
+Result<pb::AcceptLoss::Reply> IncompleteFileService::accept_loss(
+    const Caller& caller, const pb::AcceptLoss::Request& request) {
+  if (!request.context().has_credentials()) {
+    return make_error(ErrorCode::kInvalidArgument, "ACCEPTLOSS has no credentials");
+  }
+  ASSIGN_OR_RETURN(const Inode* inode,
+                   resolve_inode(term_.state, caller.credentials, request.location()));
+  ASSIGN_OR_RETURN(const File* file, get_regular_file(term_.state, *inode));
+  if (!is_owner_or_superuser(caller.credentials, *inode)) {
+    return make_error(ErrorCode::kNotPermitted, "user {} does not own file {}",
+                      caller.credentials.user_id(), file->id);
+  }
+  pb::AcceptLoss::Reply reply;
+  if (file->lost_ranges.is_empty()) return reply;
+  spdlog::info("user {} accepts the loss of bytes {} of file {}", caller.credentials.user_id(),
+               file->lost_ranges.format_ranges(), file->id);
+  file->lost_ranges.encode_ranges(*reply.mutable_lost_ranges());
+  change_lost_ranges(*file, {});
+  return reply;
+}
+
+void IncompleteFileService::change_lost_ranges(const File& file, RangeSet ranges) {
+  stored::Record record;
+  add_lost_range_change(record, file, std::move(ranges));
+  if (record.mutations().empty()) return;
+  term_.write_record(std::move(record));
+  unannounced_file_ids_.insert(file.id);
+  if (scope_.get_task_count() == 0) scope_.spawn(announce_views());
+}
+
+Task<> IncompleteFileService::announce_views() {
+  while (!unannounced_file_ids_.empty()) {
+    for (const FileId file_id : std::exchange(unannounced_file_ids_, {})) {
+      recalls_.announce_epoch({file_id, /*affects_readers=*/true});
+    }
+    co_await sleep_for(term_.runtime, kMinAnnouncementInterval);
+  }
+}
+
+Task<Result<pb::Rename::Reply>> IncompleteFileService::rename_if_complete(
+    const Caller& caller, const pb::Rename::Request& request) {
+  if (!caller.outcome) {
+    CO_RETURN_IF_ERROR(co_await flush_source_files(caller, request));
+    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
+    for (const File* file : find_source_files(caller, request)) {
+      if (file->lost_ranges.is_empty()) continue;
+      co_return make_error(ErrorCode::kDataLost,
+                           "file {} is incomplete, because writes to it were lost; write it again, "
+                           "or run `leasefs accept-loss` on it",
+                           file->id);
+    }
+  }
+  co_return names_.rename_entry(caller, request);
+}
+
+// Returns those that are incomplete or being written. An error in the path is left to the rename.
+std::vector<const File*> IncompleteFileService::find_source_files(
+    const Caller& caller, const pb::Rename::Request& request) const {
+  const State& state = term_.state;
+  std::vector<const File*> files;
+  if (state.incomplete_file_ids.empty() && state.written_file_ids.empty()) return files;
+  const auto source = resolve_existing_path(state, caller.credentials, request.source(), false);
+  if (!source || source->directory == nullptr ||
+      !check_entry_removal(caller.credentials, *source->directory, *source->inode)) {
+    return files;
+  }
+  const auto add_file = [&](FileId file_id) {
+    if (state.incomplete_file_ids.contains(file_id) || state.written_file_ids.contains(file_id)) {
+      files.push_back(state.find_file(file_id));
+    }
+  };
+  add_file(source->inode->get_id());
+  for (size_t count = 0; const auto& [name, file_id] : source->inode->entries) {
+    if (++count > kMaxCheckedEntryCount) break;
+    add_file(file_id);
+  }
+  return files;
+}
+
+Task<Status> IncompleteFileService::flush_source_files(const Caller& caller,
+                                                       const pb::Rename::Request& request) {
+  std::vector<Recalls::RecallPointer> flushes;
+  for (const File* file : find_source_files(caller, request)) {
+    if (!file->lost_ranges.is_empty()) continue;
+    for (const LayoutId layout_id : file->writer_ids) {
+      const Layout& layout = term_.state.layouts.at(layout_id);
+      if (layout.client_id == caller.client_id) continue;
+      flushes.push_back(recalls_.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
+    }
+  }
+  co_await recalls_.wait_until_finished(flushes);
+  for (const Recalls::RecallPointer& flush : flushes) {
+    if (!flush->is_aborted) continue;
+    co_return make_error(ErrorCode::kDataLost,
+                         "layout {}, a writer of the source, ended without a commit during the "
+                         "rename, and may have lost writes",
+                         flush->layout_id);
+  }
+  co_return Status();
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,51 @@
+#include "metadata/state/lost_ranges.h"
+
+#include <algorithm>
+
+#include "metadata/state/record_applier.h"
+
+namespace leasefs::metadata {
+
+void add_lost_range_change(stored::Record& record, const File& file, RangeSet ranges) {
+  ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  if (ranges == file.lost_ranges) return;
+  stored::SetLostRanges& change = *record.add_mutations()->mutable_set_lost_ranges();
+  change.set_file_id(file.id);
+  ranges.encode_ranges(*change.mutable_ranges());
+  change.set_change_count(file.change_count + 1);
+}
+
+void add_rewritten_ranges(stored::Record& record, const File& file,
+                          const RangeSet::Messages& rewritten_ranges) {
+  if (file.lost_ranges.is_empty()) return;
+  RangeSet rewritten = RangeSet::decode_ranges(rewritten_ranges);
+  rewritten.remove_shortest_ranges(kMaxLostRangeCount);
+  RangeSet ranges = file.lost_ranges;
+  for (const ByteRange range : rewritten.get_ranges()) ranges.remove_range(range);
+  add_lost_range_change(record, file, std::move(ranges));
+}
+
+Status RecordApplier::set_lost_ranges(const stored::SetLostRanges& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  file->change_count = std::max(file->change_count, change.change_count());
+  replace_lost_ranges(*file, RangeSet::decode_ranges(change.ranges()));
+  return {};
+}
+
+void RecordApplier::replace_lost_ranges(File& file, RangeSet ranges) {
+  file.lost_ranges = std::move(ranges);
+  if (file.lost_ranges.is_empty()) {
+    state_.incomplete_file_ids.erase(file.id);
+  } else {
+    state_.incomplete_file_ids.insert(file.id);
+  }
+}
+
+void RecordApplier::truncate_lost_ranges(File& file, const stored::SetSize& change) {
+  // The record of a fallocate is like that of a truncate to the same or a higher size.
+  if (change.size() > 0 && change.size() >= file.size) return;
+  replace_lost_ranges(file, file.lost_ranges.intersect({0, change.size()}));
+  file.truncate_time = std::max(file.truncate_time, change.time());
+}
+
+}  // namespace leasefs::metadata
