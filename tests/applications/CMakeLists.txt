@@ -1,1 +1,7 @@
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
+
+pkg_check_modules(mpi QUIET IMPORTED_TARGET ompi-c)
+if(mpi_FOUND)
+  add_library(mpi_fault_injector MODULE mpi_fault_injector.c)
+  target_link_libraries(mpi_fault_injector PRIVATE PkgConfig::mpi)
+endif()

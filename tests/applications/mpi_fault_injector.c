@@ -1,0 +1,58 @@
+// Preloaded into mpi_checkpoint, through MPI's profiling interface. The job then never syncs, and
+// rank STOPPING_RANK sends SIGSTOP to process STOPPED_MOUNT_PID right after writing its field.
+#include <mpi.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdlib.h>
+
+enum { kMinFieldBytes = 64 * 1024 };  // Above the size of any header.
+
+static int read_variable(const char* name) {
+  const char* text = getenv(name);
+  if (text == NULL) abort();
+  return (int)strtol(text, NULL, 10);
+}
+
+// Returns `result`.
+static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
+  static bool has_stopped_mount = false;
+  int rank = 0;
+  int type_size = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  PMPI_Type_size(type, &type_size);
+  if (!has_stopped_mount && rank == read_variable("STOPPING_RANK") &&
+      (long)count * type_size >= kMinFieldBytes) {
+    has_stopped_mount = true;
+    kill(read_variable("STOPPED_MOUNT_PID"), SIGSTOP);
+  }
+  return result;
+}
+
+// NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
+int MPI_File_sync(MPI_File file) {
+  (void)file;
+  return MPI_SUCCESS;
+}
+
+int MPI_File_write_all(MPI_File file, const void* data, int count, MPI_Datatype type,
+                       MPI_Status* status) {
+  return stop_mount_after_field(PMPI_File_write_all(file, data, count, type, status), count, type);
+}
+
+int MPI_File_write(MPI_File file, const void* data, int count, MPI_Datatype type,
+                   MPI_Status* status) {
+  return stop_mount_after_field(PMPI_File_write(file, data, count, type, status), count, type);
+}
+
+int MPI_File_write_at(MPI_File file, MPI_Offset offset, const void* data, int count,
+                      MPI_Datatype type, MPI_Status* status) {
+  return stop_mount_after_field(PMPI_File_write_at(file, offset, data, count, type, status), count,
+                                type);
+}
+
+int MPI_File_write_at_all(MPI_File file, MPI_Offset offset, const void* data, int count,
+                          MPI_Datatype type, MPI_Status* status) {
+  return stop_mount_after_field(PMPI_File_write_at_all(file, offset, data, count, type, status),
+                                count, type);
+}
+// NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
