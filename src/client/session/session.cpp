@@ -34,11 +34,26 @@ class ConnectedSession final : public Session {
   Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                            OpenOptions options) override {
     if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
-    co_return co_await open_file(state_, std::move(request), options);
+    CO_ASSIGN_OR_RETURN(auto opened, co_await open_file(state_, std::move(request), options));
+    const auto file = state_.find_file(opened->get_file_id());
+    const bool has_waited = co_await wait_for_extending_commits(*file, file->view.get_size());
+    if (has_waited || file->view.get_unseen_end() > file->view.get_size()) {
+      co_await refresh_view(opened->get_file_id());
+    }
+    co_return opened;
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
-    return call_for_attributes<pb::Stat>(std::move(request));
+    for (bool has_waited = false;;) {
+      CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::Stat>(request));
+      const auto file = state_.find_file(reply.attributes().file_id());
+      if (file && !std::exchange(has_waited, true) &&
+          co_await wait_for_extending_commits(*file, reply.attributes().size())) {
+        continue;
+      }
+      include_own_writes(*reply.mutable_attributes());
+      co_return reply;
+    }
   }
   Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
     return state_.call<pb::Stat>(std::move(request));
@@ -94,6 +109,17 @@ class ConnectedSession final : public Session {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));
     include_own_writes(*reply.mutable_attributes());
     co_return reply;
+  }
+
+  // A commit whose reply is outstanding may have been applied and then truncated by another client,
+  // so its writes prove no size. Returns true if one that ends beyond `size` was running.
+  static Task<bool> wait_for_extending_commits(const SharedFile& file, uint64_t size) {
+    const bool is_running = std::ranges::any_of(file.handles, [&](Handle* handle) {
+      const Writer& writer = handle->get_writer();
+      return writer.is_commit_running() && writer.get_uncommitted_range().end > size;
+    });
+    if (is_running) co_await file.commit_writes({size, kMaxFileSize});
+    co_return is_running;
   }
 
   Task<> commit_writes(FileId file_id) {
