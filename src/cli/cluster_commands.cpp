@@ -3,7 +3,10 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/settings.h"
 #include "cluster/local_cluster.h"
+#include "metadata/metadata_server.h"
+#include "metadata/placement/placement_selection.h"
 
 namespace leasefs::cli {
 namespace {
@@ -58,9 +61,24 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
       "See data-server");
 }
 
+// Each server of a local cluster is a failure domain of its own.
+Status check_mirror_count(const cluster::ClusterShape& shape) {
+  uint64_t mirror_count = metadata::MetadataServerOptions().mirror_count;
+  if (const auto setting = shape.metadata_settings.find("mirrors");
+      setting != shape.metadata_settings.end()) {
+    ASSIGN_OR_RETURN(mirror_count, parse_size(std::get<std::string>(setting->second)));
+    RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, metadata::kMaxMirrorCount));
+  }
+  if (shape.data_server_count == 0 || shape.data_server_count >= mirror_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{0} mirrors need {0} data servers; use --data-servers {0} or --mirrors {1}",
+                    mirror_count, shape.data_server_count);
+}
+
 Status start_cluster(const ClusterOptions& options) {
-  RETURN_IF_ERROR(cluster::start_cluster(options.directory, options.shape));
   std::string config = (std::filesystem::absolute(options.directory) / "client.toml").string();
+  if (!std::filesystem::exists(config)) RETURN_IF_ERROR(check_mirror_count(options.shape));
+  RETURN_IF_ERROR(cluster::start_cluster(options.directory, options.shape));
   if (options.is_json) {
     print_result({{"config", config}}, /*is_json=*/true);
   } else {

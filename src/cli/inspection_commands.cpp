@@ -49,6 +49,7 @@ Status show_status(ClusterConnection& cluster, const InspectionOptions& options)
     Json& row = result["data_servers"].emplace_back(describe_server(server));
     row["address"] = server.address();
     row["failure_domain"] = server.failure_domain();
+    row["maintenance_s"] = convert_to_seconds(Duration(server.maintenance_remaining_ns()));
     row["problem"] = server.problem();
   }
   if (options.list_clients) result["clients"] = Json::array();

@@ -1,4 +1,4 @@
-// `leasefs recall`, `evict`, `drain`, `undrain`, `rebalance` and `scrub`.
+// `leasefs recall`, `evict`, `drain`, `undrain`, `remove`, `maintenance`, `rebalance` and `scrub`.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
@@ -22,6 +22,7 @@ struct OperatorOptions {
   uint64_t offset = 0;
   uint64_t length = 0;
   uint64_t rate = 0;
+  Duration duration{};
   bool should_wait = false;
 };
 
@@ -149,6 +150,26 @@ Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) 
   return {};
 }
 
+Status remove_server(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  pb::RemoveServer::Request request;
+  request.set_server_name(options.subject);
+  RETURN_IF_ERROR(admin_client->call<pb::RemoveServer>(request));
+  cluster.print_result({{"removed_server", options.subject}});
+  return {};
+}
+
+Status set_maintenance(ClusterConnection& cluster, const OperatorOptions& options) {
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  pb::SetMaintenance::Request request;
+  request.set_server_name(options.subject);
+  request.set_duration_ns(options.duration.count());
+  RETURN_IF_ERROR(admin_client->call<pb::SetMaintenance>(request));
+  cluster.print_result(
+      {{"name", options.subject}, {"maintenance_s", convert_to_seconds(options.duration)}});
+  return {};
+}
+
 Status rebalance_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   pb::Rebalance::Request request;
@@ -265,6 +286,16 @@ void add_operator_commands(CLI::App& app) {
   auto undrain = add_client_command(app, "undrain", "Let a data server receive replicas again",
                                     set_draining<false>);
   undrain.command.add_option("NODE", undrain.options.subject, "Data server")->required();
+
+  auto remove = add_client_command(app, "remove", "Forget a drained data server", remove_server);
+  remove.command.add_option("NODE", remove.options.subject, "Data server")->required();
+
+  auto maintenance = add_client_command(
+      app, "maintenance", "Postpone the repairs for an absent data server", set_maintenance);
+  maintenance.command.add_option("NODE", maintenance.options.subject, "Data server")->required();
+  add_duration_option(maintenance.command, "--duration", maintenance.options.duration,
+                      "Time from now in which its absence starts no repair; 0s ends it")
+      ->required();
 
   add_background_options(
       add_client_command(app, "rebalance", "Even out the usage of the data servers",

@@ -3,6 +3,7 @@
 
 #include <prometheus/registry.h>
 
+#include "cli/metrics_collector.h"
 #include "cli/settings.h"
 #include "common/host.h"
 #include "common/real_runtime.h"
@@ -37,7 +38,11 @@ class ServerProcess {
     Result<std::unique_ptr<Server>> server;
     runtime_.run_locked([&] { server = start(); });
     if (!server) return tl::unexpected(server.error());
+    if constexpr (requires { (*server)->update_gauges(); }) {
+      metrics_->set_update([&] { runtime_.run_locked([&] { (*server)->update_gauges(); }); });
+    }
     wait_for_termination_signal();
+    metrics_->set_update({});
     if (shut_down) shut_down(**server);
     runtime_.run_locked([&] {
       scope_.cancel_all();
@@ -51,7 +56,7 @@ class ServerProcess {
 
   RealRuntime& get_runtime() { return runtime_; }
   rpc::Network& get_network() { return *network_; }
-  prometheus::Registry& get_metrics() { return *metrics_; }
+  prometheus::Registry& get_metrics() { return metrics_->get_registry(); }
   [[nodiscard]] const rpc::Key& get_key() const { return key_; }
   [[nodiscard]] TicketKey get_ticket_key() const { return rpc::derive_secret(key_, "ticket"); }
 
@@ -61,7 +66,7 @@ class ServerProcess {
   Status expose_metrics(const std::string& address);
 
   rpc::Key key_;
-  std::shared_ptr<prometheus::Registry> metrics_ = std::make_shared<prometheus::Registry>();
+  std::shared_ptr<MetricsCollector> metrics_ = std::make_shared<MetricsCollector>();
   RealRuntime runtime_;
   std::unique_ptr<rpc::Network> network_;
   Status status_;

@@ -22,7 +22,12 @@ struct MetricFactory {
   }
   prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name,
                                const std::string& help) const {
-    return prometheus::BuildGauge().Name(prefix + name).Help(help).Register(registry).Add({});
+    return add_gauge_family(registry, name, help).Add({});
+  }
+  prometheus::Family<prometheus::Gauge>& add_gauge_family(prometheus::Registry& registry,
+                                                          const std::string& name,
+                                                          const std::string& help) const {
+    return prometheus::BuildGauge().Name(prefix + name).Help(help).Register(registry);
   }
   prometheus::Family<prometheus::Histogram>& add_histogram_family(prometheus::Registry& registry,
                                                                   const std::string& name,

@@ -136,15 +136,17 @@ void ActiveService::add_handlers() {
   add_handler<pb::Recall>(kOperator, operations_, &OperatorService::recall_layouts);
   add_handler<pb::Evict>(kOperator, operations_, &OperatorService::evict_client);
   add_handler<pb::SetDraining>(kOperator, operations_, &OperatorService::set_draining);
+  add_handler<pb::RemoveServer>(kOperator, operations_, &OperatorService::remove_server);
+  add_handler<pb::SetMaintenance>(kOperator, operations_, &OperatorService::set_maintenance);
   add_handler<pb::Rebalance>(kOperator, operations_, &OperatorService::start_rebalance);
   add_handler<pb::StartScrub>(kOperator, operations_, &OperatorService::start_scrub);
 }
 
 Task<> ActiveService::run_maintenance() {
   while (true) {
-    status_.update_gauges();
     co_await sleep_for(term_.runtime, kMaintenanceInterval);
     term_.maintain_settings();
+    servers_.finish_removals();
   }
 }
 

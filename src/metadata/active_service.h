@@ -23,6 +23,7 @@ class ActiveService {
                 rpc::Dispatcher& dispatcher);
 
   Term& get_term() { return term_; }
+  void update_gauges() { status_.update_gauges(); }
   void handle_closed_channel(const rpc::Channel& channel) {
     servers_.handle_closed_channel(channel);
   }
@@ -62,9 +63,8 @@ class ActiveService {
   ReplicaTracker tracker_{term_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};
-  PlacementScan placement_scan_{term_, servers_};
-  Repair repair_{term_, servers_, tracker_, placement_scan_};
-  Rebalancer rebalancer_{term_, servers_, placement_scan_, repair_};
+  Repair repair_{term_, servers_, tracker_};
+  Rebalancer rebalancer_{term_, servers_, repair_};
 
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_};
@@ -75,8 +75,7 @@ class ActiveService {
   CommitService commits_{term_, sessions_, servers_, encoder_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
-  StatusService status_{term_,   sessions_,       servers_, grace_,
-                        leases_, placement_scan_, repair_,  rebalancer_};
+  StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};
   OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_};
   TaskScope scope_;
 };

@@ -49,6 +49,9 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   }
 
   [[nodiscard]] bool is_active() const override { return service_.has_value(); }
+  void update_gauges() override {
+    if (service_) service_->update_gauges();
+  }
 
  private:
   Status apply_record(std::string_view record) override {

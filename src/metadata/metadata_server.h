@@ -40,6 +40,8 @@ class MetadataServer {
   virtual ~MetadataServer() = default;
 
   [[nodiscard]] virtual bool is_active() const = 0;
+  // Gives the gauges their current values. Call it before each collection of the metrics.
+  virtual void update_gauges() = 0;
 };
 
 }  // namespace leasefs::metadata

@@ -19,13 +19,13 @@ Metrics::Metrics(prometheus::Registry& registry)
       incomplete_files(kFactory.add_gauge(registry, "incomplete_files",
                                           "Files with lost writes that no owner has accepted")),
       data_servers_up(kFactory.add_gauge(registry, "data_servers_up", "Data servers that are up")),
-      data_servers_down(
-          kFactory.add_gauge(registry, "data_servers_down", "Data servers that are down")),
+      data_servers_down(kFactory.add_gauge_family(registry, "data_servers_down",
+                                                  "Data servers that are neither up nor drained")),
       degraded_stripes(
-          kFactory.add_gauge(registry, "degraded_stripes",
-                             "Stripes with data and too few in-sync replicas that are up")),
-      syncing_replicas(
-          kFactory.add_gauge(registry, "syncing_replicas", "Replicas that are being copied")),
+          kFactory.add_gauge_family(registry, "degraded_stripes",
+                                    "Stripes with data and too few in-sync replicas that are up")),
+      syncing_replicas(kFactory.add_gauge_family(registry, "syncing_replicas",
+                                                 "Replicas that are being copied")),
       journal_records(
           kFactory.add_counter(registry, "journal_records", "Records appended to the journal")),
       journal_bytes(
@@ -54,10 +54,12 @@ prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_
 }
 
 void Metrics::reset_gauges() {
-  for (prometheus::Gauge* gauge :
-       {&is_active, &term, &in_grace, &clients, &layouts, &inodes, &incomplete_files,
-        &data_servers_up, &data_servers_down, &degraded_stripes, &syncing_replicas}) {
+  for (prometheus::Gauge* gauge : {&is_active, &term, &in_grace, &clients, &layouts, &inodes,
+                                   &incomplete_files, &data_servers_up}) {
     gauge->Set(0);
+  }
+  for (ActiveGauge* gauge : {&data_servers_down, &degraded_stripes, &syncing_replicas}) {
+    gauge->remove_value();
   }
 }
 

@@ -14,11 +14,23 @@ class Registry;
 
 namespace leasefs::metadata {
 
+// A gauge that is absent on a standby, where 0 would claim that the cluster is healthy.
+class ActiveGauge {
+ public:
+  explicit ActiveGauge(prometheus::Family<prometheus::Gauge>& family) : family_(family) {}
+
+  void set_value(uint64_t value) { family_.Add({}).Set(static_cast<double>(value)); }
+  void remove_value() { family_.Remove(&family_.Add({})); }
+
+ private:
+  prometheus::Family<prometheus::Gauge>& family_;
+};
+
 struct Metrics {
   explicit Metrics(prometheus::Registry& registry);
 
   prometheus::Histogram& get_request_histogram(const std::string& method_name);
-  // A standby reports 0 for every gauge.
+  // A standby reports 0 for every gauge that is not an ActiveGauge.
   void reset_gauges();
 
   prometheus::Gauge& is_active;
@@ -29,9 +41,9 @@ struct Metrics {
   prometheus::Gauge& inodes;
   prometheus::Gauge& incomplete_files;
   prometheus::Gauge& data_servers_up;
-  prometheus::Gauge& data_servers_down;
-  prometheus::Gauge& degraded_stripes;
-  prometheus::Gauge& syncing_replicas;
+  ActiveGauge data_servers_down;
+  ActiveGauge degraded_stripes;
+  ActiveGauge syncing_replicas;
 
   prometheus::Counter& journal_records;
   prometheus::Counter& journal_bytes;

@@ -5,6 +5,12 @@
 #include "metadata/namespace/path_resolution.h"
 
 namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kRemovalPollInterval = 100ms;
+constexpr std::chrono::days kMaxMaintenanceDuration{30};
+
+}  // namespace
 
 Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
     const Caller& /*caller*/, const pb::Recall::Request& request) {
@@ -69,16 +75,18 @@ Task<Result<pb::Evict::Reply>> OperatorService::evict_client(const Caller& /*cal
   co_return pb::Evict::Reply();
 }
 
+Result<ServerId> OperatorService::get_server_id(const std::string& name) const {
+  const std::optional<ServerId> server_id = servers_.find_server_id(name);
+  if (server_id && !term_.state.get_server(*server_id).is_removed()) return *server_id;
+  return make_error(ErrorCode::kNotFound, "no data server is named \"{}\"", name);
+}
+
 Result<pb::SetDraining::Reply> OperatorService::set_draining(
     const Caller& /*caller*/, const pb::SetDraining::Request& request) {
-  const std::optional<ServerId> server_id = servers_.find_server_id(request.server_name());
-  if (!server_id) {
-    return make_error(ErrorCode::kNotFound, "no data server is named \"{}\"",
-                      request.server_name());
-  }
+  ASSIGN_OR_RETURN(const ServerId server_id, get_server_id(request.server_name()));
   stored::Record record;
   stored::Server& server = *record.add_mutations()->mutable_put_server() =
-      term_.state.get_server(*server_id);
+      term_.state.get_server(server_id);
   server.set_is_draining(request.is_draining());
   if (request.has_copy_bytes_per_second()) {
     stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =
@@ -89,6 +97,46 @@ Result<pb::SetDraining::Reply> OperatorService::set_draining(
   spdlog::info("{} data server {}", request.is_draining() ? "draining" : "no longer draining",
                request.server_name());
   repair_.handle_drain_change();
+  return {};
+}
+
+// Succeeds for a removed server too, because a failover makes the operator's command retry.
+Task<Result<pb::RemoveServer::Reply>> OperatorService::remove_server(
+    const Caller& /*caller*/, const pb::RemoveServer::Request& request) {
+  const State& state = term_.state;
+  const std::string& name = request.server_name();
+  const std::optional<ServerId> server_id = servers_.find_server_id(name);
+  if (!server_id) co_return tl::unexpected(get_server_id(name).error());
+  if (!state.is_drained(*server_id)) {
+    co_return make_error(ErrorCode::kNotEmpty,
+                         "data server {0} is not drained; run `leasefs drain {0} --wait` first",
+                         name);
+  }
+  if (!state.get_server(*server_id).is_removed()) {
+    spdlog::info("removing data server {}", name);
+    servers_.remove_server(*server_id);
+  }
+  while (!state.get_server(*server_id).has_stopped_serving()) {
+    if (!state.get_server(*server_id).is_removed()) {
+      co_return make_error(ErrorCode::kExists,
+                           "data server {} has restarted, and has joined the cluster again", name);
+    }
+    co_await sleep_for(term_.runtime, kRemovalPollInterval);
+  }
+  co_return pb::RemoveServer::Reply();
+}
+
+Result<pb::SetMaintenance::Reply> OperatorService::set_maintenance(
+    const Caller& /*caller*/, const pb::SetMaintenance::Request& request) {
+  ASSIGN_OR_RETURN(const ServerId server_id, get_server_id(request.server_name()));
+  const Duration duration(request.duration_ns());
+  if (duration < 0s || duration > kMaxMaintenanceDuration) {
+    return make_error(ErrorCode::kInvalidArgument, "the duration of {} s is outside 0 to {} days",
+                      convert_to_seconds(duration), kMaxMaintenanceDuration.count());
+  }
+  spdlog::info("data server {} is in maintenance for {} s", request.server_name(),
+               convert_to_seconds(duration));
+  servers_.set_maintenance(server_id, duration);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// The actions of operators: recall, evict, drain, rebalance and scrub.
+// The actions of operators: recall, evict, drain, remove, maintenance, rebalance and scrub.
 #pragma once
 
 #include "metadata/layout/conflict_queue.h"
@@ -10,8 +10,8 @@ namespace leasefs::metadata {
 
 class OperatorService {
  public:
-  OperatorService(Term& term, const DataServers& servers, Fences& fences,
-                  ConflictQueue& conflict_queue, LeaseService& leases, Repair& repair)
+  OperatorService(Term& term, DataServers& servers, Fences& fences, ConflictQueue& conflict_queue,
+                  LeaseService& leases, Repair& repair)
       : term_(term),
         servers_(servers),
         fences_(fences),
@@ -25,12 +25,18 @@ class OperatorService {
                                               const pb::Evict::Request& request);
   Result<pb::SetDraining::Reply> set_draining(const Caller& caller,
                                               const pb::SetDraining::Request& request);
+  Task<Result<pb::RemoveServer::Reply>> remove_server(const Caller& caller,
+                                                      const pb::RemoveServer::Request& request);
+  Result<pb::SetMaintenance::Reply> set_maintenance(const Caller& caller,
+                                                    const pb::SetMaintenance::Request& request);
   Result<pb::Rebalance::Reply> start_rebalance(const Caller& caller,
                                                const pb::Rebalance::Request& request);
   Result<pb::StartScrub::Reply> start_scrub(const Caller& caller,
                                             const pb::StartScrub::Request& request);
 
  private:
+  // Fails for a removed server too.
+  [[nodiscard]] Result<ServerId> get_server_id(const std::string& name) const;
   [[nodiscard]] Result<const Client*> get_client(ClientId client_id) const;
   [[nodiscard]] Result<absl::btree_set<FileId>> find_recalled_files(
       const pb::Recall::Request& request) const;
@@ -38,7 +44,7 @@ class OperatorService {
   Task<Status> recall_file(AccessRequest access, pb::Recall::Reply& reply);
 
   Term& term_;
-  const DataServers& servers_;
+  DataServers& servers_;
   Fences& fences_;
   ConflictQueue& conflict_queue_;
   LeaseService& leases_;

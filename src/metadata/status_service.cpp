@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/namespace/path_resolution.h"
+#include "metadata/placement/move_budget.h"
 
 namespace leasefs::metadata {
 
@@ -13,8 +14,11 @@ Result<pb::GetServers::Reply> StatusService::get_servers(
 
 Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
     const Caller& /*caller*/, const pb::GetStatus::Request& request) {
-  co_await placement_scan_.refresh_result();
-  const PlacementSummary& placement_scan = placement_scan_.get_last_result();
+  const absl::flat_hash_set<ServerId> silent_ids = co_await probes_.find_silent_servers();
+  const auto is_up = [&](ServerId id) {
+    return servers_.get_server(id).is_up() && !silent_ids.contains(id);
+  };
+  const ReplicaIndex& replicas = term_.state.replicas;
   pb::GetStatus::Reply reply;
   reply.set_active_metadata_server(term_.options.name);
   reply.set_term(term_.number);
@@ -25,12 +29,13 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_client_count(leases_.count_clients());
   reply.set_layout_count(term_.state.layouts.size());
   reply.set_inode_count(term_.state.inodes.size());
-  reply.set_degraded_stripe_count(placement_scan.degraded_stripe_count);
-  reply.set_syncing_replica_count(placement_scan.syncing_replica_count);
+  reply.set_degraded_stripe_count(replicas.count_degraded_stripes(is_up));
+  reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
   for (const RegisteredServer& server : servers_.get_servers()) {
-    *reply.add_data_servers() = describe_server(server, placement_scan.get_load(server.id));
+    if (term_.state.get_server(server.id).is_removed()) continue;
+    *reply.add_data_servers() = describe_server(server, is_up(server.id));
   }
   // Shorter names first, so that "ds2" precedes "ds10".
   auto& statuses = *reply.mutable_data_servers();
@@ -44,7 +49,7 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
 }
 
 pb::DataServerStatus StatusService::describe_server(const RegisteredServer& server,
-                                                    PlacementSummary::ServerLoad load) const {
+                                                    bool is_up) const {
   const stored::Server& stored = term_.state.get_server(server.id);
   const pb::Heartbeat::Request& report = server.report;
   pb::DataServerStatus status;
@@ -54,33 +59,38 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   status.set_failure_domain(stored.failure_domain());
   status.set_used_bytes(report.used_bytes());
   status.set_capacity_bytes(report.capacity_bytes());
-  status.set_replica_count(load.replica_count);
+  status.set_replica_count(term_.state.replicas.get_replicas(server.id).replica_count);
   status.set_written_bytes(report.written_bytes());
   status.set_read_bytes(report.read_bytes());
   status.set_copied_bytes(report.copied_bytes());
   *status.mutable_scrub() = report.scrub();
-  if (stored.is_draining() && load.placed_count == 0) {
+  status.set_maintenance_remaining_ns(get_remaining_maintenance(term_, server.id).count());
+  if (term_.state.is_drained(server.id)) {
     status.set_state("drained");
     return status;
   }
-  status.set_state(!server.is_up() ? "down" : stored.is_draining() ? "draining" : "up");
-  status.set_problem(describe_problem(server, stored.is_draining()));
+  status.set_state(!is_up ? "down" : stored.is_draining() ? "draining" : "up");
+  status.set_problem(describe_problem(server, is_up));
   if (stored.is_draining()) {
-    const uint64_t limit = server.is_up() ? report.used_bytes() : kMaxFileSize;
-    status.set_drain_remaining_bytes(
-        static_cast<uint64_t>(std::min(load.estimated_bytes, static_cast<double>(limit))));
+    status.set_drain_remaining_bytes(estimate_stored_bytes(term_.state, server));
   }
   return status;
 }
 
-std::string StatusService::describe_problem(const RegisteredServer& server,
-                                            bool is_draining) const {
+std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
+  const bool is_draining = term_.state.get_server(server.id).is_draining();
+  if (is_draining && is_up) {
+    if (const Status space = check_drain_space(term_.state, servers_); !space) {
+      return "the drain cannot proceed: " + space.error().message;
+    }
+  }
   if (is_draining && repair_.is_stuck(server.id)) {
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
   }
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
+  if (!is_up) return "it does not answer";
   if (server.report.is_full()) return "it is full";
   if (term_.runtime.get_time() < server.slow_until) return "its disk is far slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
@@ -134,9 +144,13 @@ void StatusService::update_gauges() {
   set_gauge(metrics.inodes, term_.state.inodes.size());
   set_gauge(metrics.incomplete_files, term_.state.incomplete_file_ids.size());
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
-  set_gauge(metrics.data_servers_down, servers_.count_servers(Health::kDown));
-  set_gauge(metrics.degraded_stripes, placement_scan_.get_last_result().degraded_stripe_count);
-  set_gauge(metrics.syncing_replicas, placement_scan_.get_last_result().syncing_replica_count);
+  const auto is_up = [&](ServerId id) { return servers_.get_server(id).is_up(); };
+  metrics.data_servers_down.set_value(
+      std::ranges::count_if(servers_.get_servers(), [&](const RegisteredServer& server) {
+        return !server.is_up() && !term_.state.is_drained(server.id);
+      }));
+  metrics.degraded_stripes.set_value(term_.state.replicas.count_degraded_stripes(is_up));
+  metrics.syncing_replicas.set_value(term_.state.replicas.get_syncing_replica_count());
 }
 
 }  // namespace leasefs::metadata

@@ -1,8 +1,10 @@
-// The methods that describe the cluster, and the gauges that do the same.
+// The methods that describe the cluster, and the gauges that do the same. Operators act on these
+// figures, so none is cached, and a server counts as up only if it has just answered.
 #pragma once
 
 #include "metadata/layout/lease_service.h"
 #include "metadata/placement/rebalancer.h"
+#include "metadata/servers/liveness_probes.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::metadata {
@@ -10,14 +12,13 @@ namespace leasefs::metadata {
 class StatusService {
  public:
   StatusService(Term& term, const Sessions& sessions, const DataServers& servers,
-                const Grace& grace, const LeaseService& leases, PlacementScan& placement_scan,
-                const Repair& repair, const Rebalancer& rebalancer)
+                const Grace& grace, const LeaseService& leases, const Repair& repair,
+                const Rebalancer& rebalancer)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         grace_(grace),
         leases_(leases),
-        placement_scan_(placement_scan),
         repair_(repair),
         rebalancer_(rebalancer) {}
 
@@ -31,9 +32,8 @@ class StatusService {
 
  private:
   [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server,
-                                                     PlacementSummary::ServerLoad load) const;
-  [[nodiscard]] std::string describe_problem(const RegisteredServer& server,
-                                             bool is_draining) const;
+                                                     bool is_up) const;
+  [[nodiscard]] std::string describe_problem(const RegisteredServer& server, bool is_up) const;
   void list_clients(pb::GetStatus::Reply& reply) const;
 
   Term& term_;
@@ -41,9 +41,9 @@ class StatusService {
   const DataServers& servers_;
   const Grace& grace_;
   const LeaseService& leases_;
-  PlacementScan& placement_scan_;
   const Repair& repair_;
   const Rebalancer& rebalancer_;
+  LivenessProbes probes_{term_, servers_};
 };
 
 }  // namespace leasefs::metadata

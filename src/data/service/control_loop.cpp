@@ -77,11 +77,14 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   if (!response) {
     const Error& error = response.error();
     if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kNotPermitted) {
-      spdlog::error("the metadata server refuses the registration: {}", error.message);
+      if (std::exchange(last_refusal_, error.message) != error.message) {
+        spdlog::error("the metadata server refuses the registration: {}", error.message);
+      }
       on_startup_(tl::unexpected(error));
     }
     co_return tl::unexpected(error);
   }
+  last_refusal_.clear();
   incarnation_ = response->reply.incarnation();
   if (identity_.cluster_id() == 0 || identity_.restore().id() != response->reply.restore().id()) {
     pb::DiskIdentity changes;

@@ -51,6 +51,7 @@ class ControlLoop {
   std::function<void(Status)> on_startup_;
   uint64_t boot_id_;
   uint64_t incarnation_ = 0;
+  std::string last_refusal_;  // Of a registration; logged once.
   bool has_listing_ = false;
   bool is_ready_ = false;
   bool is_stopping_ = false;

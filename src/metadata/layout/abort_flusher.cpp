@@ -11,9 +11,7 @@ constexpr size_t kMaxRecordsPerInterval = 100'000;
 }  // namespace
 
 AbortFlusher::AbortFlusher(Term& term) : term_(term) {
-  for (const auto& [file_id, file] : term.state.files) {
-    if (!file.aborted_layout_ids.empty()) add_file(file_id);
-  }
+  term.state.file_ids_with_aborts.visit_ids([this](FileId file_id) { add_file(file_id); });
   term.add_observer([this](const Effects& effects) {
     for (FileId file_id : effects.files_with_new_aborts) add_file(file_id);
   });

@@ -137,13 +137,30 @@ Status CommitService::check_redundancy(const File& file,
     const StripePlacement& stripe = file.placement.stripes[index];
     const uint32_t count = servers_.count_available_replicas(stripe);
     if (count >= file.mirror_count) continue;
-    return make_error(
-        ErrorCode::kRetryLater,
-        "stripe {} of file {} has {} of {} replicas in sync and up ({}); each needs a "
-        "data server with room in its own failure domain",
-        index, file.id, count, file.mirror_count, describe_replicas(stripe));
+    auto refusal =
+        make_error(ErrorCode::kRetryLater,
+                   "stripe {} of file {} has {} of {} replicas in sync and up ({}); each needs a "
+                   "data server with room in its own failure domain",
+                   index, file.id, count, file.mirror_count, describe_replicas(stripe));
+    refusal.value().is_progressing = is_repair_progressing(stripe);
+    return refusal;
   }
   return {};
+}
+
+// The copy of this stripe may be queued behind the ones that advance.
+bool CommitService::is_repair_progressing(const StripePlacement& stripe) const {
+  const LocalTime now = term_.runtime.get_time();
+  size_t up_count = 0;
+  bool is_copying = false;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    if (!server.is_up()) continue;
+    ++up_count;
+    is_copying |= replica.state == pb::REPLICA_SYNCING &&
+                  now - server.last_copy_time < 2 * kRedundancyTimeout;
+  }
+  return is_copying && up_count > 1;
 }
 
 std::string CommitService::describe_replicas(const StripePlacement& stripe) const {

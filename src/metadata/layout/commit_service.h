@@ -22,6 +22,8 @@ class CommitService {
   // Fails with kRetryLater and the reason if a listed stripe lacks a full set of replicas.
   [[nodiscard]] Status check_redundancy(const File& file,
                                         const pb::LayoutCommit::Request& request) const;
+  // True if a server that has a syncing replica of `stripe`, and a source for it, is copying.
+  [[nodiscard]] bool is_repair_progressing(const StripePlacement& stripe) const;
   [[nodiscard]] std::string describe_replicas(const StripePlacement& stripe) const;
   void write_commit(const Caller& caller, const Layout& layout,
                     const pb::LayoutCommit::Request& request);

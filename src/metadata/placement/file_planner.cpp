@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/placement/placement_scan.h"
+#include "metadata/placement/move_budget.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -13,6 +13,20 @@ uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
 }
 
 }  // namespace
+
+Duration get_remaining_maintenance(const Term& term, ServerId server_id) {
+  const int64_t end_time_ns = term.state.get_server(server_id).maintenance_end_ns();
+  return end_time_ns == 0
+             ? 0s
+             : std::max<Duration>(Duration(end_time_ns - term.runtime.get_wall_time_ns()), 0s);
+}
+
+bool is_repair_due(const Term& term, const RegisteredServer& server) {
+  if (server.health != Health::kDown) return false;
+  return term.state.get_server(server.id).is_draining() ||
+         (term.runtime.get_time() - server.health_change_time >= term.options.repair_delay &&
+          get_remaining_maintenance(term, server.id) == 0s);
+}
 
 std::optional<FilePlan> FilePlanner::plan_file() {
   std::optional<FilePlan> plan;
@@ -39,8 +53,7 @@ ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId serve
   const bool is_draining = term_.state.get_server(server_id).is_draining();
   if (server.health == Health::kConnecting) return ServerAvailability::kAbsent;
   if (server.health == Health::kDown) {
-    const bool is_due = options_.is_written || is_draining ||
-                        now_ - server.health_change_time >= term_.options.repair_delay;
+    const bool is_due = options_.is_written || is_repair_due(term_, server);
     return is_due ? ServerAvailability::kDown : ServerAvailability::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
@@ -69,9 +82,24 @@ bool FilePlanner::is_regular(uint32_t stripe) const {
          });
 }
 
+bool FilePlanner::is_move_voluntary(uint32_t stripe) const {
+  const auto is_intact = [&](const ReplicaPlacement& replica) {
+    const ServerAvailability availability = get_availability(stripe, replica.server_id);
+    return replica.state == pb::REPLICA_IN_SYNC && (availability == ServerAvailability::kHealthy ||
+                                                    availability == ServerAvailability::kLeaving);
+  };
+  return std::ranges::count_if(file_.placement.stripes[stripe].replicas, is_intact) >=
+         file_.mirror_count;
+}
+
 void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   const auto get_stripe_availability = [&](ServerId id) { return get_availability(stripe, id); };
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
+  const auto may_reinstate = [&](ServerId id) {
+    const RegisteredServer& server = servers_.get_server(id);
+    return !server.has_empty_disk && !server.report.is_full() &&
+           get_availability(stripe, id) == ServerAvailability::kHealthy;
+  };
   const auto find_stripe_target = [&](const StripePlacement& placement,
                                       std::span<const uint32_t> excluded_domains) {
     return find_target(stripe, placement, excluded_domains);
@@ -83,6 +111,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
                    .may_start_move = options_.may_start_moves,
                    .get_availability = get_stripe_availability,
                    .get_domain = get_domain,
+                   .may_reinstate = may_reinstate,
                    .find_target = find_stripe_target},
                   placement);
 
@@ -129,6 +158,17 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   }
   const uint64_t needed_bytes = std::min(max_used_bytes, estimate_replica_bytes(file_, stripe));
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
+  const bool is_voluntary = is_move_voluntary(stripe);
+  const auto has_space = [&](const Candidate& candidate) {
+    uint64_t available_bytes = candidate.free_bytes;
+    if (is_voluntary) {
+      available_bytes = std::min(
+          available_bytes, get_move_budget(term_.state, servers_.get_server(candidate.server_id)));
+    }
+    const uint64_t* planned_bytes = find_value(planned_bytes_, candidate.server_id);
+    return needed_bytes == 0 ||
+           needed_bytes + (planned_bytes != nullptr ? *planned_bytes : 0) <= available_bytes;
+  };
 
   // The first choice is the target of a rebalance, or a retired replica, which lacks little.
   for (const bool is_first_choice : {true, false}) {
@@ -138,12 +178,12 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
           const bool is_preferred =
               replica != nullptr || (move != nullptr && move->target_id == candidate.server_id);
           if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
-          return (replica == nullptr ? candidate.free_bytes >= needed_bytes
-                                     : !replica->is_writable()) &&
+          return (replica == nullptr ? has_space(candidate) : !replica->is_writable()) &&
                  std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
                  get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });
     if (target == nullptr) continue;
+    planned_bytes_[target->server_id] += needed_bytes;
     if (!file_.writer_ids.empty()) {
       ++target->copy_count;
       target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];

@@ -27,6 +27,11 @@ struct FilePlan {
 // By server id, the copies that writers wait for, with that server as source or target.
 using CopyCounts = absl::flat_hash_map<ServerId, uint32_t>;
 
+// Returns the rest of the server's maintenance period, or 0.
+Duration get_remaining_maintenance(const Term& term, ServerId server_id);
+// True if `server` is down and even files without writers must replace it.
+bool is_repair_due(const Term& term, const RegisteredServer& server);
+
 class FilePlanner {
  public:
   struct Options {
@@ -54,6 +59,8 @@ class FilePlanner {
  private:
   [[nodiscard]] ServerAvailability get_availability(uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
+  // True if the stripe needs a new replica only for a drain or a rebalance.
+  [[nodiscard]] bool is_move_voluntary(uint32_t stripe) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   std::vector<Candidate>& get_candidates();
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
@@ -67,6 +74,7 @@ class FilePlanner {
   const Options options_;
   const LocalTime now_;
   std::optional<std::vector<Candidate>> candidates_;
+  absl::flat_hash_map<ServerId, uint64_t> planned_bytes_;  // Of the targets chosen so far.
 };
 
 }  // namespace leasefs::metadata

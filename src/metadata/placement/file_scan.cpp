@@ -3,7 +3,7 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr size_t kStripesPerStep = 32'768;
+constexpr SizeLimit kStripesPerStep{"stripes_per_scan_step", 32'768};
 constexpr size_t kStripesPerFile = 8;  // The cost of a file beyond that of its stripes.
 constexpr Duration kPauseDuration = 1ms;
 
@@ -11,7 +11,7 @@ constexpr Duration kPauseDuration = 1ms;
 
 bool ScanPacer::count_file(const File& file) {
   stripe_count_ += kStripesPerFile + file.stripes.size();
-  return stripe_count_ >= kStripesPerStep;
+  return stripe_count_ >= runtime_.get_size_limit(kStripesPerStep);
 }
 
 Task<> ScanPacer::pause_scan() {
@@ -19,20 +19,17 @@ Task<> ScanPacer::pause_scan() {
   co_await sleep_for(runtime_, kPauseDuration);
 }
 
-Task<size_t> scan_files(const Term& term, std::function<bool(const File&)> visit) {
+Task<> scan_files(const Term& term, std::function<bool(const File&)> visit) {
   ScanPacer pacer(term.runtime);
-  size_t stripe_count = 0;
   const auto& files = term.state.files;
   for (auto position = files.begin(); position != files.end();) {
     const File& file = position++->second;
-    stripe_count += file.stripes.size();
     if (!visit(file)) break;
     if (!pacer.count_file(file)) continue;
     const FileId last_id = file.id;
     co_await pacer.pause_scan();
     position = files.upper_bound(last_id);
   }
-  co_return stripe_count;
 }
 
 }  // namespace leasefs::metadata

@@ -7,12 +7,6 @@
 
 namespace leasefs::metadata {
 
-// Returns the pause after a scan of `stripe_count` stripes that keeps scans below a few percent of
-// the server's time.
-constexpr Duration get_scan_interval(size_t stripe_count) {
-  return Duration(200 * stripe_count);
-}
-
 // Divides a loop into steps of about a millisecond.
 class ScanPacer {
  public:
@@ -28,7 +22,7 @@ class ScanPacer {
 };
 
 // Calls `visit` for each file in the order of ids, until it returns false. Suspends between some
-// files, so the state may change meanwhile. Returns the number of stripes visited.
-Task<size_t> scan_files(const Term& term, std::function<bool(const File&)> visit);
+// files, so the state may change meanwhile.
+Task<> scan_files(const Term& term, std::function<bool(const File&)> visit);
 
 }  // namespace leasefs::metadata

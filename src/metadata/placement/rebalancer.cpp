@@ -10,7 +10,10 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kStepInterval = 100ms;
-constexpr size_t kMaxQueuedFileCount = 100'000;
+constexpr SizeLimit kQueuedFileCount{"queued_rebalance_files", 100'000};
+// Bounds the search for interrupted moves. With more irregular files, repairs distort the plan
+// anyway.
+constexpr size_t kMaxCheckedFileCount = 10'000;
 // A move must lower the higher utilization of its two servers by this factor, so moves end.
 constexpr double kMinImprovement = 1.01;
 
@@ -20,9 +23,9 @@ constexpr double kMinImprovement = 1.01;
 // which lags behind moves and includes preallocated space.
 class Rebalancer::Balance {
  public:
-  Balance(const DataServers& servers, const PlacementSummary& placement_scan) : servers_(servers) {
+  Balance(const DataServers& servers, const ReplicaIndex& replicas) : servers_(servers) {
     for (const RegisteredServer& server : servers.get_servers()) {
-      loads_.push_back(placement_scan.get_load(server.id).estimated_bytes);
+      loads_.push_back(static_cast<double>(replicas.get_replicas(server.id).estimated_bytes));
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
     }
@@ -111,9 +114,8 @@ class Rebalancer::Balance {
   absl::btree_set<std::pair<double, ServerId>> targets_;  // By utilization.
 };
 
-Rebalancer::Rebalancer(Term& term, const DataServers& servers, PlacementScan& placement_scan,
-                       Repair& repair)
-    : term_(term), servers_(servers), placement_scan_(placement_scan), repair_(repair) {
+Rebalancer::Rebalancer(Term& term, const DataServers& servers, Repair& repair)
+    : term_(term), servers_(servers), repair_(repair) {
   scope_.spawn(run_rebalance());
 }
 
@@ -134,7 +136,7 @@ Task<> Rebalancer::run_rebalance() {
       return file == nullptr || count_syncing_replicas(*file) == 0;
     });
     if (queued_moves_.empty()) {
-      if (!co_await is_ready_to_plan()) continue;
+      if (!is_ready_to_plan()) continue;
       // A plan of which no move could start would only be planned again.
       if (std::exchange(has_made_progress, false)) co_await plan_moves();
     }
@@ -151,19 +153,29 @@ Task<> Rebalancer::run_rebalance() {
 }
 
 // A moving stripe would count twice. After a failover, Repair first ends the interrupted moves.
-Task<bool> Rebalancer::is_ready_to_plan() {
-  if (!running_moves_.empty() || servers_.count_servers(Health::kConnecting) > 0) {
-    co_return false;
+bool Rebalancer::is_ready_to_plan() const {
+  if (!running_moves_.empty() || servers_.count_servers(Health::kConnecting) > 0) return false;
+  const FileIdSet& file_ids = term_.state.replicas.get_irregular_file_ids();
+  size_t file_count = 0;
+  for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {
+    if (++file_count > kMaxCheckedFileCount) break;
+    const File& file = term_.state.files.at(id);
+    for (const StripePlacement& stripe : file.placement.stripes) {
+      if (stripe.replicas.size() > file.mirror_count &&
+          servers_.count_available_replicas(stripe) >= file.mirror_count) {
+        return false;
+      }
+    }
   }
-  co_await placement_scan_.wait_for_new_result();
-  co_return placement_scan_.get_last_result().moving_stripe_count == 0;
+  return true;
 }
 
 Task<> Rebalancer::plan_moves() {
-  Balance balance(servers_, placement_scan_.get_last_result());
+  Balance balance(servers_, term_.state.replicas);
+  const size_t max_file_count = term_.runtime.get_size_limit(kQueuedFileCount);
   for (const bool is_written : {false, true}) {
     co_await scan_files(term_, [&](const File& file) {
-      if (queued_moves_.size() == kMaxQueuedFileCount) return false;
+      if (queued_moves_.size() == max_file_count) return false;
       if (file.writer_ids.empty() == is_written) return true;
       FileMoves entry = balance.plan_file(file);
       if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));

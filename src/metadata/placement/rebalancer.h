@@ -8,7 +8,7 @@ namespace leasefs::metadata {
 class Rebalancer {
  public:
   // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance.
-  Rebalancer(Term& term, const DataServers& servers, PlacementScan& placement_scan, Repair& repair);
+  Rebalancer(Term& term, const DataServers& servers, Repair& repair);
 
   // An estimate from file sizes.
   [[nodiscard]] uint64_t get_remaining_bytes() const;
@@ -22,13 +22,12 @@ class Rebalancer {
   class Balance;
 
   Task<> run_rebalance();
-  Task<bool> is_ready_to_plan();
+  [[nodiscard]] bool is_ready_to_plan() const;
   Task<> plan_moves();
   void start_queued_moves();
 
   Term& term_;
   const DataServers& servers_;
-  PlacementScan& placement_scan_;
   Repair& repair_;
   std::deque<FileMoves> queued_moves_;
   std::vector<FileMoves> running_moves_;

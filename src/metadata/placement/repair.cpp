@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/placement/file_scan.h"
+#include "metadata/placement/move_budget.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -12,9 +13,9 @@ namespace {
 // Lets failures and reports that arrive together share one epoch.
 constexpr Duration kPlanningDelay = 2ms;
 constexpr Duration kBacklogInterval = 50ms;
-constexpr Duration kScanInterval = 500ms;
+constexpr Duration kPassInterval = 500ms;
 constexpr size_t kMaxStripesPerInterval = 50'000;
-constexpr size_t kMaxFilesPerInterval = 256;
+constexpr SizeLimit kFilesPerInterval{"planned_files_per_interval", 256};
 constexpr size_t kMaxCopiesPerServer = 4;
 // A copy that cannot finish, for lack of a source, stops counting against the limit.
 constexpr Duration kCopyAccountingTimeout = 10min;
@@ -26,14 +27,8 @@ constexpr size_t kMaxRejectionsPerClient = 2;
 
 }  // namespace
 
-Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker,
-               PlacementScan& placement_scan)
-    : term_(term),
-      servers_(servers),
-      tracker_(tracker),
-      placement_scan_(placement_scan),
-      planning_requested_(term.runtime),
-      next_scan_time_(term.runtime.get_time()) {
+Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker)
+    : term_(term), servers_(servers), tracker_(tracker), planning_requested_(term.runtime) {
   servers.add_observer([this] { request_planning(); });
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.changed_stripes) schedule_file(change.file_id);
@@ -45,7 +40,6 @@ Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker,
 
 void Repair::schedule_file(FileId file_id) {
   scheduled_file_ids_.insert(file_id);
-  needs_scan_ = true;
   planning_requested_.notify_all();
 }
 
@@ -111,11 +105,13 @@ bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request&
   return true;
 }
 
+void Repair::forget_rejections(ServerId server_id) {
+  for (auto& [file_id, hints] : hints_) hints.rejected_until.erase(server_id);
+}
+
 void Repair::handle_drain_change() {
   stuck_passes_.clear();
-  backlog_.clear();
-  placement_scan_.discard_result();
-  next_scan_time_ = term_.runtime.get_time();
+  drain_pass_ = {};
   request_planning();
 }
 
@@ -136,7 +132,7 @@ bool Repair::can_start_copy() const {
 
 bool Repair::is_stuck(ServerId server_id) const {
   const uint64_t* pass_number = find_value(stuck_passes_, server_id);
-  return pass_number != nullptr && *pass_number + 1 >= pass_number_;
+  return pass_number != nullptr && *pass_number + 1 >= drain_pass_.number;
 }
 
 FilePlanner Repair::make_planner(const File& file, FilePlanner::Options options) {
@@ -156,16 +152,20 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
     if (plan->placement.epoch > file.placement.epoch) term_.add_epoch_fence(record, file);
     term_.metrics.placement_changes.Increment();
     term_.write_record(std::move(record));
+    term_.runtime.reach_fault_point("placement_changed");
   }
   remove_finished_moves(file);
   if (!plan) return {};
-  for (ServerId server_id : plan->stuck_server_ids) stuck_passes_[server_id] = pass_number_;
+  for (ServerId server_id : plan->stuck_server_ids) stuck_passes_[server_id] = drain_pass_.number;
   return std::move(plan->stuck_server_ids);
 }
 
 void Repair::plan_background_file(const File& file) {
   const size_t previous_count = count_syncing_replicas(file);
-  plan_file(file, {.is_written = !file.writer_ids.empty(), .may_start_moves = admit_moves(file)});
+  const PlacementHints* hints = find_value(hints_, file.id);
+  const bool has_space = has_drain_space_ || (hints != nullptr && !hints->moves.empty());
+  plan_file(file, {.is_written = !file.writer_ids.empty(),
+                   .may_start_moves = has_space && admit_moves(file)});
   const size_t count = count_syncing_replicas(file);
   if (count <= previous_count) return;
   copy_count_ += count - previous_count;
@@ -184,7 +184,6 @@ void Repair::remove_finished_moves(const File& file) {
 void Repair::request_planning() {
   copy_counts_.reset();
   are_written_files_scheduled_ = true;
-  needs_scan_ = true;
   planning_requested_.notify_all();
 }
 
@@ -211,6 +210,8 @@ Task<> Repair::plan_scheduled_files() {
     if (std::exchange(are_written_files_scheduled_, false)) {
       const auto& file_ids = term_.state.written_file_ids;
       scheduled_file_ids_.insert(file_ids.begin(), file_ids.end());
+      // A server that has returned may end these copies early.
+      for (const auto& entry : copying_files_) scheduled_file_ids_.insert(entry.first);
     }
     ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(scheduled_file_ids_, {})) {
@@ -232,31 +233,45 @@ Task<> Repair::plan_backlog() {
       return !term_.state.written_file_ids.contains(entry.first);
     });
     reports_.remove_expired_reports(term_.runtime.get_time());
-    if (backlog_.empty()) co_await refill_backlog();
-    size_t stripe_count = 0;
-    for (size_t file_count = 0;
-         !backlog_.empty() && can_start_copy() && file_count < kMaxFilesPerInterval &&
-         stripe_count < kMaxStripesPerInterval;
-         ++file_count) {
-      if (const File* file = term_.state.find_file(backlog_.front())) {
-        stripe_count += file->stripes.size();
-        plan_background_file(*file);
+
+    const ReplicaIndex& index = term_.state.replicas;
+    has_drain_space_ = check_drain_space(term_.state, servers_).has_value();
+    std::vector<const FileIdSet*> repaired_sets{&index.get_irregular_file_ids()};
+    std::vector<const FileIdSet*> drained_sets;
+    for (const RegisteredServer& server : servers_.get_servers()) {
+      const ServerReplicas& replicas = index.get_replicas(server.id);
+      const bool is_due = is_repair_due(term_, server);
+      if (is_due) repaired_sets.push_back(&replicas.stored_file_ids);
+      if (term_.state.get_server(server.id).is_draining() && (is_due || has_drain_space_)) {
+        drained_sets.push_back(&replicas.file_ids);
       }
-      backlog_.pop_front();
     }
+    advance_pass(repair_pass_, repaired_sets);
+    advance_pass(drain_pass_, drained_sets);
   }
 }
 
-Task<> Repair::refill_backlog() {
+void Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
   const LocalTime now = term_.runtime.get_time();
-  if (!needs_scan_ || now < next_scan_time_) co_return;
-  needs_scan_ = false;
-  co_await placement_scan_.wait_for_new_result();
-  const std::vector<FileId>& file_ids = placement_scan_.get_last_result().irregular_file_ids;
-  backlog_.assign(file_ids.begin(), file_ids.end());
-  needs_scan_ |= !backlog_.empty();
-  next_scan_time_ = now + kScanInterval;
-  pass_number_ += backlog_.empty() ? 2 : 1;
+  if (pass.last_file_id == 0) {
+    if (now < pass.next_start_time || !can_start_copy()) return;
+    pass.next_start_time = now + kPassInterval;
+    ++pass.number;
+  }
+  size_t stripe_count = 0;
+  for (size_t file_count = term_.runtime.get_size_limit(kFilesPerInterval);
+       file_count > 0 && can_start_copy() && stripe_count < kMaxStripesPerInterval; --file_count) {
+    FileId next_id = 0;
+    for (const FileIdSet* file_ids : file_id_sets) {
+      const FileId file_id = file_ids->find_next(pass.last_file_id);
+      if (file_id != 0 && (next_id == 0 || file_id < next_id)) next_id = file_id;
+    }
+    pass.last_file_id = next_id;
+    if (next_id == 0) return;
+    const File& file = term_.state.files.at(next_id);
+    stripe_count += file.stripes.size();
+    plan_background_file(file);
+  }
 }
 
 void Repair::update_copying_files() {

@@ -1,10 +1,9 @@
 // Decides when the placement of each file is planned again, and journals the result. Written files
-// come at once; all others come from the placement scan, with a bounded number of concurrent
+// come at once; all others come from the replica index, with a bounded number of concurrent
 // copies.
 #pragma once
 
 #include "metadata/placement/file_planner.h"
-#include "metadata/placement/placement_scan.h"
 #include "metadata/servers/failure_reports.h"
 #include "protocol/layout.pb.h"
 
@@ -12,8 +11,7 @@ namespace leasefs::metadata {
 
 class Repair {
  public:
-  Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker,
-         PlacementScan& placement_scan);
+  Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker);
 
   // Plans the file soon, without starting a drain or rebalance copy.
   void schedule_file(FileId file_id);
@@ -21,6 +19,8 @@ class Repair {
   void prepare_for_writing(const File& file);
   // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
   Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
+  // Discards what clients have reported about the previous process of a server.
+  void forget_rejections(ServerId server_id);
   // Starts or stops moving replicas after a change of Server::is_draining.
   void handle_drain_change();
 
@@ -38,6 +38,12 @@ class Repair {
     size_t copy_count = 0;
     LocalTime start_time;
   };
+  // A repeated iteration over files in the order of their ids.
+  struct BacklogPass {
+    uint64_t number = 0;
+    FileId last_file_id = 0;  // 0 between two passes.
+    LocalTime next_start_time;
+  };
 
   [[nodiscard]] FilePlanner make_planner(const File& file, FilePlanner::Options options);
   CopyCounts& get_copy_counts();
@@ -49,24 +55,23 @@ class Repair {
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
-  Task<> refill_backlog();
+  // Plans the next members of `file_id_sets`, and starts over at the end.
+  void advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
   void update_copying_files();
   void remove_expired_rejections();
 
   Term& term_;
   DataServers& servers_;
   const ReplicaTracker& tracker_;
-  PlacementScan& placement_scan_;
 
   absl::btree_set<FileId> scheduled_file_ids_;
   bool are_written_files_scheduled_ = false;
   Condition planning_requested_;
 
-  std::deque<FileId> backlog_;
-  bool needs_scan_ = true;
-  LocalTime next_scan_time_;
-  uint64_t pass_number_ = 0;                     // Of the backlog.
-  std::map<ServerId, uint64_t> stuck_passes_;    // The last pass in which a server was stuck.
+  BacklogPass repair_pass_;
+  BacklogPass drain_pass_;
+  bool has_drain_space_ = false;
+  std::map<ServerId, uint64_t> stuck_passes_;    // The last drain pass in which a server was stuck.
   std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
   size_t copy_count_ = 0;
   std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.

@@ -35,9 +35,11 @@ size_t count_syncing_replicas(const File& file) {
 }
 
 ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
-  for (const auto& [file_id, file] : term.state.files) {
-    if (!is_settled(file)) files_.try_emplace(file_id);
-  }
+  const State& state = term.state;
+  state.file_ids_with_records.visit_ids([&](FileId file_id) { files_.try_emplace(file_id); });
+  state.replicas.get_irregular_file_ids().visit_ids([&](FileId file_id) {
+    if (!is_settled(state.files.at(file_id))) files_.try_emplace(file_id);
+  });
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(trim_records());
 }
@@ -119,6 +121,7 @@ void ReplicaTracker::set_replica_state(const pb::ReplicaReport& report, ServerId
   change.set_server_id(server_id);
   change.set_state(state);
   term_.write_record(std::move(record));
+  term_.runtime.reach_fault_point("replica_state_changed");
 }
 
 // A replica is ahead only after a restore from a backup. It would ignore new records with versions

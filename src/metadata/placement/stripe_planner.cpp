@@ -27,10 +27,41 @@ bool is_staying(const StripePlanInput& input, const ReplicaPlacement& replica) {
          availability == ServerAvailability::kAbsent;
 }
 
+// Returns false if `domains` already has the domain of `replica`.
+bool add_domain(const StripePlanInput& input, const ReplicaPlacement& replica, Domains& domains) {
+  const uint32_t domain = input.get_domain(replica.server_id);
+  if (std::ranges::count(domains, domain) > 0) return false;
+  domains.push_back(domain);
+  return true;
+}
+
+pb::ReplicaState get_initial_state(const StripePlanInput& input) {
+  return input.is_empty ? pb::REPLICA_IN_SYNC : pb::REPLICA_SYNCING;
+}
+
+// An older replica lacks less than a newer one. Its replacement keeps copying, in case the server
+// fails again, and whichever is in sync first stays.
+void reinstate_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
+  Domains domains;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (is_in_sync(replica) && is_staying(input, replica)) add_domain(input, replica, domains);
+  }
+  for (ReplicaPlacement& replica : stripe.replicas) {
+    if (domains.size() >= input.mirror_count) return;
+    if (is_staying(input, replica)) {
+      add_domain(input, replica, domains);
+    } else if (!replica.is_writable() && input.may_reinstate(replica.server_id) &&
+               add_domain(input, replica, domains)) {
+      replica.state = get_initial_state(input);
+      plan.has_new_writable_replica = true;
+    }
+  }
+}
+
 void add_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
   Domains domains;
   for (const ReplicaPlacement& replica : stripe.replicas) {
-    if (is_staying(input, replica)) domains.push_back(input.get_domain(replica.server_id));
+    if (is_staying(input, replica)) add_domain(input, replica, domains);
   }
   while (domains.size() < input.mirror_count) {
     const std::optional<ServerId> target = input.find_target(stripe, domains);
@@ -40,7 +71,7 @@ void add_replicas(const StripePlanInput& input, StripePlacement& stripe, StripeP
     }
     auto* replica = std::ranges::find(stripe.replicas, *target, &ReplicaPlacement::server_id);
     if (replica == stripe.replicas.end()) replica = &stripe.replicas.emplace_back();
-    *replica = {*target, input.is_empty ? pb::REPLICA_IN_SYNC : pb::REPLICA_SYNCING};
+    *replica = {*target, get_initial_state(input)};
     domains.push_back(input.get_domain(*target));
     plan.has_new_writable_replica = true;
   }
@@ -72,11 +103,9 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
   bool removes_writable_replica = false;
   for (size_t index = stripe.replicas.size(); index-- > 0;) {
     const ReplicaPlacement& replica = stripe.replicas[index];
-    const uint32_t domain = input.get_domain(replica.server_id);
     if (domains.size() < input.mirror_count && is_in_sync(replica) &&
         input.get_availability(replica.server_id) == ServerAvailability::kHealthy &&
-        std::ranges::count(domains, domain) == 0) {
-      domains.push_back(domain);
+        add_domain(input, replica, domains)) {
       kept.replicas.insert(kept.replicas.begin(), replica);
     } else {
       removes_writable_replica |= replica.is_writable();
@@ -92,6 +121,7 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
 StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe) {
   StripePlan plan;
   if (!input.is_empty && !has_source(input, stripe)) return plan;
+  reinstate_replicas(input, stripe, plan);
   add_replicas(input, stripe, plan);
   retire_replicas(input, stripe, plan);
   remove_replicas(input, stripe, plan);

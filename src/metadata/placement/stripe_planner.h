@@ -27,6 +27,8 @@ struct StripePlanInput {
   bool may_start_move = false;
   absl::FunctionRef<ServerAvailability(ServerId)> get_availability;
   absl::FunctionRef<uint32_t(ServerId)> get_domain;
+  // True if a retired replica on the server has its data and may take writes again.
+  absl::FunctionRef<bool(ServerId)> may_reinstate;
   // Returns a healthy server outside `excluded_domains` that has no writable replica in `stripe`.
   absl::FunctionRef<std::optional<ServerId>(const StripePlacement& stripe,
                                             std::span<const uint32_t> excluded_domains)>
@@ -39,8 +41,9 @@ struct StripePlan {
   bool lacks_target = false;
 };
 
-// Adds syncing replicas until `mirror_count` will stay, retires those that take no writes and have
-// a replacement, and removes all others once a full set is in sync and healthy.
+// Reinstates retired replicas whose replacements are not in sync yet, adds syncing replicas until
+// `mirror_count` will stay, retires those that take no writes and have a replacement, and removes
+// all others once a full set is in sync and healthy.
 StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe);
 
 }  // namespace leasefs::metadata

@@ -1,5 +1,7 @@
 #include "metadata/servers/control_service.h"
 
+#include "metadata/servers/liveness_probes.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -15,22 +17,65 @@ bool matches_placement(const State& state, ServerId server_id, const pb::StoredR
 
 }  // namespace
 
-Result<pb::Register::Reply> ControlService::register_server(const Caller& caller,
-                                                            const pb::Register::Request& request) {
+Task<Status> ControlService::check_server_name(const pb::Register::Request& request) {
+  const std::optional<ServerId> server_id = servers_.find_server_id(request.name());
+  if (!server_id) co_return {};
+  const RegisteredServer& server = servers_.get_server(*server_id);
+  const Duration timeout = term_.options.failure_timeout;
+  // During a probe, a third process may take the name.
+  for (rpc::ChannelPointer probed_channel;;) {
+    const stored::Server stored = term_.state.get_server(*server_id);
+    if (stored.boot_id() == request.boot_id()) {
+      if (!stored.is_removed()) co_return {};
+      co_return make_error(ErrorCode::kNotPermitted,
+                           "data server {} was removed; stop it, or restart it to add it again",
+                           request.name());
+    }
+    if (!server.is_connected()) {
+      // A restart keeps the disk or the address. Any other process must not overtake the owner of
+      // the name while that reconnects, as after a failover.
+      const bool is_restart = request.needs_listing() &&
+                              (request.cluster_id() != 0 || request.address() == stored.address());
+      if (is_restart || server.health != Health::kConnecting) co_return {};
+      co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
+                           request.name(), stored.address());
+    }
+    if (probed_channel == server.channel ||
+        term_.runtime.get_time() - server.channel->get_last_receive_time() >= timeout) {
+      co_return {};
+    }
+    probed_channel = server.channel;
+    if (co_await probe_data_server(probed_channel, timeout)) {
+      co_return make_error(ErrorCode::kNotPermitted,
+                           "the name {} belongs to the data server that runs at {}; give the one "
+                           "at {} a unique `name`",
+                           request.name(), stored.address(), request.address());
+    }
+  }
+}
+
+Task<Result<pb::Register::Reply>> ControlService::register_server(
+    const Caller& caller, const pb::Register::Request& request) {
+  CO_RETURN_IF_ERROR(co_await check_server_name(request));
+  if (!caller.channel->is_open()) {
+    co_return make_error(ErrorCode::kDisconnected, "the channel closed during REGISTER");
+  }
   Result<ServerId> server_id = servers_.identify_server(*caller.channel);
   // A repeated REGISTER on one channel changes nothing.
   if (!server_id) {
     server_id = servers_.register_server(caller.channel, request);
-    RETURN_IF_ERROR(server_id);
+    CO_RETURN_IF_ERROR(server_id);
     fences_.restart_delivery(*server_id);
     updates_.restart_stream(*server_id, request.needs_listing());
+    if (request.needs_listing()) repair_.forget_rejections(*server_id);
+    term_.runtime.reach_fault_point("server_registered");
   }
   pb::Register::Reply reply;
   reply.set_server_id(*server_id);
   reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
   reply.set_cluster_id(term_.state.settings.cluster_id());
   *reply.mutable_restore() = term_.state.settings.restore();
-  return reply;
+  co_return reply;
 }
 
 void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report) {

@@ -19,13 +19,15 @@ class ControlService {
         updates_(updates),
         repair_(repair) {}
 
-  Result<pb::Register::Reply> register_server(const Caller& caller,
-                                              const pb::Register::Request& request);
+  Task<Result<pb::Register::Reply>> register_server(const Caller& caller,
+                                                    const pb::Register::Request& request);
   // Clears the lists of `request`.
   Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
                                                  pb::Heartbeat::Request& request);
 
  private:
+  // Fails if another running process has the name in `request`, or if this one was removed.
+  Task<Status> check_server_name(const pb::Register::Request& request);
   // Adds the reported replica to the placement of a restored file that needs it, as retired.
   void adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report);
 

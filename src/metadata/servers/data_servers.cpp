@@ -61,7 +61,8 @@ Duration get_registration_timeout(const MetadataServerOptions& options) {
 DataServers::DataServers(Term& term) : term_(term) {
   for (const stored::Server& stored : term.state.servers) {
     track_server(stored.server_id());
-    servers_.back().serve_until = term.get_inherited_expiry();
+    if (stored.is_removed()) servers_.back().health = Health::kDown;
+    if (!stored.has_stopped_serving()) servers_.back().serve_until = term.get_inherited_expiry();
   }
   scope_.spawn(run_failure_detector());
 }
@@ -92,12 +93,14 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
       term_.state.has_server(id) ? term_.state.get_server(id) : stored::Server();
   stored::Record record;
   stored::Server& stored = *record.add_mutations()->mutable_put_server() = previous;
+  if (previous.is_removed()) stored.Clear();
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());
   stored.set_failure_domain(request.failure_domain().empty() ? request.name()
                                                              : request.failure_domain());
-  if (previous.incarnation() == 0 || previous.boot_id() != request.boot_id()) {
+  const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();
+  if (has_started) {
     stored.set_boot_id(request.boot_id());
     stored.set_incarnation(term_.allocate_id(record));
     spdlog::info("data server {} has started at {}", request.name(), request.address());
@@ -114,7 +117,46 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   if (server.is_up()) set_health(server, Health::kConnecting);
   server.connect_deadline =
       std::max(server.connect_deadline, server.health_change_time + term_.options.failure_timeout);
+  if (has_started) {
+    server.has_empty_disk = request.cluster_id() == 0;
+    server.suspected_until = server.slow_until = {};
+  }
   return id;
+}
+
+void DataServers::write_server(const stored::Server& server) {
+  stored::Record record;
+  *record.add_mutations()->mutable_put_server() = server;
+  term_.write_record(std::move(record));
+}
+
+void DataServers::set_maintenance(ServerId id, Duration duration) {
+  stored::Server stored = term_.state.get_server(id);
+  stored.set_maintenance_end_ns(duration > 0s ? term_.runtime.get_wall_time_ns() + duration.count()
+                                              : 0);
+  write_server(stored);
+}
+
+void DataServers::remove_server(ServerId id) {
+  stored::Server stored = term_.state.get_server(id);
+  stored.set_is_removed(true);
+  write_server(stored);
+  RegisteredServer& server = servers_[id - 1];
+  if (const rpc::ChannelPointer channel = std::exchange(server.channel, nullptr)) channel->close();
+  set_health(server, Health::kDown, "it was removed");
+}
+
+void DataServers::finish_removals() {
+  for (const RegisteredServer& server : servers_) {
+    const stored::Server& current = term_.state.get_server(server.id);
+    if (!current.is_removed() || current.has_stopped_serving() ||
+        term_.get_time() <= server.serve_until) {
+      continue;
+    }
+    stored::Server stored = current;
+    stored.set_has_stopped_serving(true);
+    write_server(stored);
+  }
 }
 
 Result<ServerId> DataServers::identify_server(const rpc::Channel& channel) const {
@@ -129,6 +171,9 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
   RegisteredServer& server = servers_[id - 1];
   const bool was_full = server.report.is_full();
   server.activity.add_heartbeat(server.report, request, term_.runtime.get_time());
+  if (request.copied_bytes() > server.report.copied_bytes()) {
+    server.last_copy_time = term_.runtime.get_time();
+  }
   request.clear_reports();
   request.clear_stored_replicas();
   request.clear_stored_file_ids();
@@ -174,6 +219,7 @@ void DataServers::set_health(RegisteredServer& server, Health health, std::strin
   if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
   if (server.health == Health::kDown) spdlog::info("data server {} is up again", name);
   if (health == Health::kDown || server.health == Health::kDown) map_.reset();
+  if (server.is_up()) server.has_empty_disk = false;
   server.health = health;
   server.health_change_time = term_.runtime.get_time();
   server.down_reason = std::move(reason);

@@ -30,6 +30,8 @@ struct RegisteredServer {
   LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
   LocalTime suspected_until;      // A client could not reach it.
   LocalTime slow_until;           // Its disk was far slower than the others.
+  LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
+  bool has_empty_disk = false;    // It started without data, and has not been absent since.
   WriteActivity activity;
   std::string down_reason;
   ClusterTime serve_until = 0;    // The latest that any term has granted.
@@ -50,6 +52,12 @@ class DataServers {
 
   Result<ServerId> register_server(const rpc::ChannelPointer& channel,
                                    const pb::Register::Request& request);
+  // Journals a maintenance period that starts now; a `duration` of 0 ends one.
+  void set_maintenance(ServerId id, Duration duration);
+  // Journals the removal of a drained server, and closes its channel.
+  void remove_server(ServerId id);
+  // Journals which removed servers admit no ticket any more, so that later terms do not await them.
+  void finish_removals();
   // Fails unless `channel` is the one on which a server registered last.
   Result<ServerId> identify_server(const rpc::Channel& channel) const;
   // Updates the server's health and returns its new serve_until. Clears the lists of `request`.
@@ -90,6 +98,7 @@ class DataServers {
 
   [[nodiscard]] const ServerMap& get_map() const;
   void track_server(ServerId id);
+  void write_server(const stored::Server& server);
   void set_health(RegisteredServer& server, Health health, std::string reason = {});
   void notify_observers();
   Task<> run_failure_detector();

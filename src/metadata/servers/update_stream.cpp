@@ -1,6 +1,7 @@
 #include "metadata/servers/update_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
@@ -18,11 +19,11 @@ constexpr size_t kMaxStripeIndexCount = 1024;
 constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr int kMaxFilesPerUpdate = 2048;
+constexpr SizeLimit kFilesPerUpdate{"files_per_update", 2048};
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 // Replicas that have not reported are asked again, in case a report was lost.
 constexpr Duration kPollInterval = 1s;
-constexpr size_t kMaxFilesPerPoll = 4096;
+constexpr SizeLimit kFilesPerPoll{"files_per_poll", 4096};
 
 // False if no server can store anything for the stripe.
 bool may_have_data(const File& file, uint32_t stripe) {
@@ -38,11 +39,9 @@ UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracke
       servers_(servers),
       tracker_(tracker),
       streams_(servers.get_servers().size()),
-      listing_requested_(term.runtime),
       distribution_requested_(term.runtime) {
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(distribute_changes());
-  scope_.spawn(queue_listings());
   scope_.spawn(poll_replicas());
 }
 
@@ -50,9 +49,9 @@ void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
   streams_.resize(servers_.get_servers().size());
   Stream& stream = streams_[server_id - 1];
   stream.id = ++last_stream_id_;
-  stream.listing = needs_listing ? Listing::kRequested : Listing::kNone;
+  stream.listing = Listing::kNone;
+  if (needs_listing) start_listing(server_id);
   has_new_stream_ = true;
-  listing_requested_.notify_all();
   request_distribution();
 }
 
@@ -102,35 +101,31 @@ void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
   }
 }
 
-// One scan serves every server that has asked for a listing since the last one.
-Task<> UpdateStream::queue_listings() {
-  const auto advance_listings = [this](Listing current, Listing next) {
-    for (Stream& stream : streams_) {
-      if (stream.listing == current) stream.listing = next;
-    }
+// Files with writers or pending aborts may have batches on stripes that the index deems empty.
+void UpdateStream::start_listing(ServerId server_id) {
+  Stream& stream = streams_[server_id - 1];
+  stream.listing = Listing::kRunning;
+  stream.last_listed_id = 0;
+  const State& state = term_.state;
+  const FileIdSet& placed_ids = state.replicas.get_replicas(server_id).file_ids;
+  const auto queue_if_placed = [&](FileId file_id) {
+    if (placed_ids.contains(file_id)) stream.dirty_file_ids.insert(file_id);
   };
-  while (true) {
-    while (std::ranges::count(streams_, Listing::kRequested, &Stream::listing) == 0) {
-      co_await listing_requested_.wait();
-    }
-    advance_listings(Listing::kRequested, Listing::kScanning);
-    const size_t stripe_count = co_await scan_files(term_, [this](const File& file) {
-      queue_listed_file(file);
-      return true;
-    });
-    advance_listings(Listing::kScanning, Listing::kQueued);
-    request_distribution();
-    co_await sleep_for(term_.runtime, kMinRoundInterval + get_scan_interval(stripe_count));
-  }
+  std::ranges::for_each(state.written_file_ids, queue_if_placed);
+  state.file_ids_with_aborts.visit_ids(queue_if_placed);
 }
 
-void UpdateStream::queue_listed_file(const File& file) {
-  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-    if (!may_have_data(file, stripe)) continue;
-    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-      Stream& stream = streams_[replica.server_id - 1];
-      if (stream.listing == Listing::kScanning) stream.dirty_file_ids.insert(file.id);
+void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
+  Stream& stream = streams_[server_id - 1];
+  const FileIdSet& file_ids = term_.state.replicas.get_replicas(server_id).stored_file_ids;
+  term_.runtime.reach_fault_point("listing_page");
+  while (stream.dirty_file_ids.size() < max_file_count) {
+    stream.last_listed_id = file_ids.find_next(stream.last_listed_id);
+    if (stream.last_listed_id == 0) {
+      stream.listing = Listing::kQueued;
+      return;
     }
+    stream.dirty_file_ids.insert(stream.last_listed_id);
   }
 }
 
@@ -172,12 +167,13 @@ Task<> UpdateStream::distribute_changes() {
 }
 
 Task<> UpdateStream::poll_replicas() {
+  const size_t max_file_count = term_.runtime.get_size_limit(kFilesPerPoll);
   FileId next_file_id = 0;
   while (true) {
     co_await sleep_for(term_.runtime, kPollInterval);
     const auto& files = tracker_.get_unsettled_files();
     auto position = files.lower_bound(next_file_id);
-    for (size_t count = 0; position != files.end() && count < kMaxFilesPerPoll; ++count) {
+    for (size_t count = 0; position != files.end() && count < max_file_count; ++count) {
       queue_lagging_replicas(term_.state.files.at(position++->first), true);
       request_distribution();
     }
@@ -207,10 +203,12 @@ pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
   Stream& stream = streams_[server_id - 1];
   pb::UpdateReplicas::Request request;
   request.set_update_number(++stream.update_number);
+  const size_t max_file_count = term_.runtime.get_size_limit(kFilesPerUpdate);
+  if (stream.listing == Listing::kRunning) advance_listing(server_id, max_file_count);
   auto position = stream.dirty_file_ids.begin();
   for (size_t record_count = 0;
-       position != stream.dirty_file_ids.end() && request.files_size() < kMaxFilesPerUpdate &&
-       record_count < kMaxRecordsPerUpdate;
+       position != stream.dirty_file_ids.end() &&
+       std::cmp_less(request.files_size(), max_file_count) && record_count < kMaxRecordsPerUpdate;
        ++position) {
     record_count += encode_file(server_id, *position, *request.add_files());
   }

@@ -17,24 +17,26 @@ class UpdateStream {
   void queue_file(ServerId server_id, FileId file_id);
 
  private:
-  enum class Listing : uint8_t { kNone, kRequested, kScanning, kQueued };
+  enum class Listing : uint8_t { kNone, kRunning, kQueued };
   struct Stream {
     uint64_t id = 0;  // Changes whenever sent updates may have been lost.
     uint64_t update_number = 0;
     absl::btree_set<FileId> dirty_file_ids;
     Listing listing = Listing::kNone;
+    FileId last_listed_id = 0;  // While kRunning.
     const rpc::Channel* sending_channel = nullptr;
 
     [[nodiscard]] bool has_work() const {
-      return !dirty_file_ids.empty() || listing == Listing::kQueued;
+      return !dirty_file_ids.empty() || listing != Listing::kNone;
     }
   };
 
   void handle_effects(const Effects& effects);
   void queue_stripe(FileId file_id, const StripePlacement& stripe);
   void queue_lagging_replicas(const File& file, bool is_poll);
-  Task<> queue_listings();
-  void queue_listed_file(const File& file);
+  void start_listing(ServerId server_id);
+  // Queues the next files of a running listing, until `max_file_count` files are queued.
+  void advance_listing(ServerId server_id, size_t max_file_count);
   void request_distribution();
   Task<> distribute_changes();
   Task<> poll_replicas();
@@ -63,7 +65,6 @@ class UpdateStream {
   absl::flat_hash_map<std::tuple<FileId, uint32_t, uint64_t, uint64_t>, std::string>
       serialized_records_;
   pb::StripeRecords records_message_;  // Reused for its capacity.
-  Condition listing_requested_;
   Condition distribution_requested_;
   TaskScope scope_;
 };

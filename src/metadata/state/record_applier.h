@@ -67,6 +67,8 @@ class RecordApplier {
 
   // state_files.cpp: sizes, stripe records and placements.
   Status create_file(FileId file_id, const stored::File& message);
+  void delete_file(File& file);
+  void append_record(File& file, uint32_t stripe_index, const StripeRecord& record);
   Result<Placement> decode_checked_placement(const pb::Placement& message) const;
   Status commit_transaction(const stored::Commit& commit);
   void abort_transaction(File& file, LayoutId layout_id);

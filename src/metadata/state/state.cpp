@@ -173,6 +173,7 @@ Status RecordApplier::put_server(const stored::Server& server) {
     return make_error(ErrorCode::kCorrupt, "server id {} is not consecutive", server.server_id());
   }
   state_.servers[server.server_id() - 1] = server;
+  state_.replicas.resize_servers(state_.servers.size());
   return {};
 }
 

@@ -13,6 +13,7 @@
 
 #include "common/cluster_clock.h"
 #include "metadata/layout/lock_table.h"
+#include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "protocol/placement.h"
 #include "protocol/range_set.h"
@@ -148,6 +149,9 @@ struct State {
   [[nodiscard]] const Client* find_client(ClientId id) const { return find_value(clients, id); }
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
   [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
+  [[nodiscard]] bool is_drained(ServerId id) const {
+    return get_server(id).is_draining() && replicas.get_replicas(id).file_ids.is_empty();
+  }
   [[nodiscard]] std::vector<ClientId> get_sorted_client_ids() const;
   // Returns the layouts with these ids, faster than separate lookups.
   [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
@@ -161,6 +165,9 @@ struct State {
   std::map<FileId, File> files;
   absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
   absl::btree_set<FileId> incomplete_file_ids;
+  FileIdSet file_ids_with_records;  // Of any stripe.
+  FileIdSet file_ids_with_aborts;   // Files whose aborted_layout_ids is not empty.
+  ReplicaIndex replicas;
   absl::node_hash_map<LayoutId, Layout> layouts;
   absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;

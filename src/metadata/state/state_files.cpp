@@ -11,10 +11,9 @@ Result<Stripe*> get_stripe(File& file, uint32_t stripe) {
   return make_error(ErrorCode::kCorrupt, "file {} has no stripe {}", file.id, stripe);
 }
 
-void append_record(File& file, Stripe& stripe, const StripeRecord& record) {
-  file.is_restored = false;
-  ++stripe.version;
-  stripe.records.push_back(record);
+bool has_records(const File& file) {
+  return std::ranges::any_of(file.stripes,
+                             [](const Stripe& stripe) { return !stripe.records.empty(); });
 }
 
 ReleasedRanges decode_released_ranges(const stored::ReleasedRanges& message) {
@@ -57,8 +56,33 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
   replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
+  state_.replicas.add_file(file);
+  state_.file_ids_with_records.set_membership(file_id, has_records(file));
+  state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
   state_.files.emplace(file_id, std::move(file));
   return {};
+}
+
+void RecordApplier::delete_file(File& file) {
+  const FileId file_id = file.id;
+  state_.replicas.remove_file(file);
+  state_.file_ids_with_records.set_membership(file_id, false);
+  state_.file_ids_with_aborts.set_membership(file_id, false);
+  state_.incomplete_file_ids.erase(file_id);
+  effects_.deleted_files.push_back(std::move(file));
+  state_.files.erase(file_id);
+}
+
+void RecordApplier::append_record(File& file, uint32_t stripe_index, const StripeRecord& record) {
+  Stripe& stripe = file.stripes[stripe_index];
+  file.is_restored = false;
+  if (stripe.version == 0) {
+    state_.replicas.update_stripe(file, stripe_index, [&] { stripe.version = 1; });
+  } else {
+    ++stripe.version;
+  }
+  if (stripe.records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
+  stripe.records.push_back(record);
 }
 
 Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& message) const {
@@ -78,15 +102,15 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   File& file = get_layout_file(*layout);
   for (int index = 0; index < commit.stripes_size(); ++index) {
-    ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(file, commit.stripes(index)));
-    append_record(file, *stripe,
+    RETURN_IF_ERROR(get_stripe(file, commit.stripes(index)));
+    append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
                    .first_operand = layout->id,
                    .second_operand = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
-  file.size = std::max(file.size, commit.end_offset());
+  state_.replicas.resize_file(file, std::max(file.size, commit.end_offset()));
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
@@ -98,6 +122,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
 
 void RecordApplier::abort_transaction(File& file, LayoutId layout_id) {
   file.aborted_layout_ids.insert(layout_id);
+  state_.file_ids_with_aborts.set_membership(file.id, true);
   ++file.lost_transaction_count;
   effects_.files_with_new_aborts.push_back(file.id);
 }
@@ -106,13 +131,16 @@ void RecordApplier::abort_transaction(File& file, LayoutId layout_id) {
 Status RecordApplier::flush_aborts(FileId file_id) {
   ASSIGN_OR_RETURN(File * file, get_file(file_id));
   const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
+  state_.file_ids_with_aborts.set_membership(file_id, false);
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
     const auto survivor = file->layout_ids.upper_bound(*first);
     const auto end =
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
     const StripeRecord record{
         .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
-    for (Stripe& stripe : file->stripes) append_record(*file, stripe, record);
+    for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
+      append_record(*file, stripe, record);
+    }
     first = end;
   }
   ++file->change_count;
@@ -124,8 +152,8 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
-    for (Stripe& stripe : file->stripes) {
-      if (stripe.version == 0) continue;
+    for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
+      if (file->stripes[stripe].version == 0) continue;
       append_record(
           *file, stripe,
           {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
@@ -135,7 +163,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
-  file->size = change.size();
+  state_.replicas.resize_file(*file, change.size());
   ++file->change_count;
   return {};
 }
@@ -163,7 +191,9 @@ Status RecordApplier::set_placement(const stored::SetPlacement& change) {
   if (placement.epoch > previous.epoch) {
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
+  state_.replicas.remove_file(*file);
   previous = std::move(placement);
+  state_.replicas.add_file(*file);
   return {};
 }
 
@@ -179,7 +209,7 @@ Status RecordApplier::set_replica_state(const stored::SetReplicaState& change) {
                       file->id, change.stripe(), change.server_id());
   }
   effects_.changed_stripes.push_back({file->id, change.stripe(), stripe});
-  replica->state = change.state();
+  state_.replicas.update_stripe(*file, change.stripe(), [&] { replica->state = change.state(); });
   return {};
 }
 
@@ -193,9 +223,9 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
     ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(*file, change.stripes(index)));
     const uint64_t version = change.versions(index);
     if (version > stripe->version) {
-      stripe->version = version;
-      ++file->change_count;
       const uint32_t stripe_index = change.stripes(index);
+      state_.replicas.update_stripe(*file, stripe_index, [&] { stripe->version = version; });
+      ++file->change_count;
       effects_.changed_stripes.push_back(
           {file->id, stripe_index, file->placement.stripes[stripe_index]});
     }
@@ -204,6 +234,7 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
     // A stripe that keeps records is still being written, and would only grow again.
     if (kept_count == 0) stripe->records.shrink_to_fit();
   }
+  state_.file_ids_with_records.set_membership(file->id, has_records(*file));
   return {};
 }
 

@@ -91,9 +91,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   }
   if (File* file = find_value(state_.files, file_id)) {
     if (!file->layout_ids.empty()) return {};
-    effects_.deleted_files.push_back(std::move(*file));
-    state_.incomplete_file_ids.erase(file_id);
-    state_.files.erase(file_id);
+    delete_file(*file);
   }
   if (auto table = state_.locks.extract(file_id)) {
     for (const Lock& lock : table.mapped().get_locks()) {

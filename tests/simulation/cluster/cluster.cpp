@@ -7,7 +7,6 @@ namespace {
 
 constexpr TicketKey kTicketKey{1, 2, 3};
 constexpr Duration kRestartDelay = 1s;
-constexpr Duration kStatusInterval = 250ms;
 
 std::vector<std::string> make_names(std::string_view prefix, size_t count) {
   std::vector<std::string> names(count);
@@ -209,7 +208,7 @@ Status Cluster::wait_until_healthy(Duration timeout) {
 }
 
 Status Cluster::wait_for_status(const std::function<bool(const pb::GetStatus::Reply&)>& predicate,
-                                Duration timeout) {
+                                Duration timeout, Duration interval) {
   const SimulatedTime deadline = simulator_.get_time() + timeout;
   while (true) {
     ASSIGN_OR_RETURN(const auto status, simulator_.run_task(call_as_operator<pb::GetStatus>({})));
@@ -218,7 +217,7 @@ Status Cluster::wait_for_status(const std::function<bool(const pb::GetStatus::Re
       return make_error(ErrorCode::kTimeout, "status after {} s: {}", convert_to_seconds(timeout),
                         status.ShortDebugString());
     }
-    simulator_.run_for(kStatusInterval);
+    simulator_.run_for(interval);
   }
 }
 

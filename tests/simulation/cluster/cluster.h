@@ -138,7 +138,7 @@ class Cluster {
   }
   // Polls the status until `predicate` accepts it. The error contains the last status.
   Status wait_for_status(const std::function<bool(const pb::GetStatus::Reply&)>& predicate,
-                         Duration timeout);
+                         Duration timeout, Duration interval = 250ms);
 
   Simulator& get_simulator() { return simulator_; }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }

@@ -164,6 +164,7 @@ class RandomRun {
     if (has_spare_server() && random_.draw_boolean(0.3)) {
       RETURN_IF_ERROR(drain_server(cluster_, *random_.draw_element(cluster_.get_data_machines())));
     }
+    if (random_.draw_boolean(0.3)) RETURN_IF_ERROR(replace_all_disks(cluster_));
     return check_all_replicas();
   }
 

@@ -121,6 +121,28 @@ Status drain_server(Cluster& cluster, DataMachine& machine) {
   return set_draining(cluster, machine, false);
 }
 
+Status replace_all_disks(Cluster& cluster) {
+  Random& random = cluster.get_simulator().get_random();
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->crash_process(random.draw_value({CrashKind::kKill, CrashKind::kPowerLoss}));
+    machine->get_disk().wipe_files();
+    machine->start_process();
+    if (Machine* active = cluster.find_active_server(); active && random.draw_boolean(0.1)) {
+      cluster.get_simulator().run_for(random.draw_duration({0s, 100ms}));
+      active->crash_process();
+      active->start_process();
+    }
+    const auto may_continue = [&](const pb::GetStatus::Reply& status) {
+      return status.degraded_stripe_count() == 0 &&
+             std::ranges::any_of(status.data_servers(), [&](const auto& server) {
+               return server.name() == machine->get_name() && server.state() == "up";
+             });
+    };
+    RETURN_IF_ERROR(cluster.wait_for_status(may_continue, kTimeout, 5ms));
+  }
+  return {};
+}
+
 Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path) {
   return cluster.get_simulator().run_task(read_replicas(cluster, client, path));
 }

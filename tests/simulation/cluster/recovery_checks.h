@@ -15,6 +15,10 @@ Status end_drains(Cluster& cluster);
 // Drains `machine` until the status says so and its disk is empty, then ends the drain.
 Status drain_server(Cluster& cluster, DataMachine& machine);
 
+// Replaces the disk of every data server in turn, as the manual says: it continues as soon as the
+// status shows the server up and no degraded stripe. Some replacements coincide with a failover.
+Status replace_all_disks(Cluster& cluster);
+
 // Reads every byte of `path` from each of its replicas, for the ReplicaChecker to verify.
 Status read_all_replicas(Cluster& cluster, ClientMachine& client, const std::string& path);
 

@@ -52,7 +52,13 @@ MUTATIONS = {
     ),
     # Clients stamp in a new term while other writers may still use the old term's clock.
     "grace_stamp_rule": Mutation(
-        [Edit("src/metadata/layout/grace.h", "!unreclaimed_writer_counts_.contains(file_id)", "true")],
+        [
+            Edit(
+                "src/metadata/layout/grace.h",
+                "!unreclaimed_writer_counts_.contains(file_id)",
+                "true",
+            )
+        ],
         "GRACE_STAMP",
     ),
     # A fence counts as complete before the data servers have acknowledged it.
@@ -66,6 +72,30 @@ MUTATIONS = {
     # A write returns before every later stamp is known to outrank it.
     "write_ordering_wait": Mutation(
         [Edit("src/client/write/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
+    ),
+    # The status reuses its count of degraded stripes for a time that grows with the replicas, as
+    # a rate-limited scan does. It shows only if the simulator shrinks the rate.
+    "cached_degraded_count": Mutation(
+        [
+            Edit(
+                "src/metadata/status_service.cpp",
+                "reply.set_degraded_stripe_count(replicas.count_degraded_stripes(is_up));",
+                """static std::tuple<uint64_t, LocalTime, uint64_t> cache;
+                auto& [term, expiry, count] = cache;
+                if (term != term_.number || term_.runtime.get_time() >= expiry) {
+                  const uint64_t rate = term_.runtime.get_size_limit({"scan_rate", 5'000'000});
+                  size_t size = 0;
+                  for (const auto& entry : term_.state.files) size += entry.second.stripes.size();
+                  cache = {term_.number, term_.runtime.get_time() + Duration(1s) * size / rate,
+                           replicas.count_degraded_stripes(is_up)};
+                }
+                reply.set_degraded_stripe_count(count);""",
+            )
+        ]
+    ),
+    # The status calls a server up until its heartbeats have been missing for failure_timeout.
+    "status_probe": Mutation(
+        [Edit("src/metadata/status_service.cpp", "= co_await probes_.find_silent_servers()", "")]
     ),
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(

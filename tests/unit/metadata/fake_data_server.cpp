@@ -41,12 +41,16 @@ void FakeDataServer::queue_report(pb::ReplicaReport report) {
 
 Task<Status> FakeDataServer::register_server(rpc::ChannelPointer channel) {
   pb::Register::Request request;
-  request.set_name(node.get_name());
+  request.set_name(name);
   request.set_address(node.get_name());
   request.set_failure_domain(failure_domain);
   request.set_boot_id(boot_id_);
   request.set_needs_listing(!has_listing_);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Register>(request, 1s));
+  request.set_cluster_id(has_lost_data ? 0 : cluster_id_);
+  auto result = co_await channel->call<pb::Register>(request, 10s);
+  refusal = result ? "" : result.error().message;
+  CO_ASSIGN_OR_RETURN(const auto response, std::move(result));
+  cluster_id_ = response.reply.cluster_id();
   id = response.reply.server_id();
   incarnation = response.reply.incarnation();
   co_return {};

@@ -30,6 +30,7 @@ class FakeDataServer {
   uint64_t incarnation = 0;
 
   // Behavior that tests change.
+  std::string name = node.get_name();
   std::string failure_domain;
   pb::Heartbeat::Request heartbeat;
   bool acknowledges_fences = true;
@@ -42,6 +43,7 @@ class FakeDataServer {
   std::vector<pb::Fence> fences;
   std::vector<FileId> deleted_file_ids;
   size_t update_count = 0;
+  std::string refusal;  // Of the last registration.
 
  private:
   Task<Status> register_server(rpc::ChannelPointer channel);
@@ -55,6 +57,7 @@ class FakeDataServer {
   rpc::Network& interface_;
   std::vector<std::string> addresses_;
   uint64_t boot_id_ = 0;
+  uint64_t cluster_id_ = 0;
   uint64_t report_number_ = 0;
   bool has_listing_ = false;
   rpc::Dispatcher dispatcher_;

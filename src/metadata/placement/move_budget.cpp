@@ -1,0 +1,52 @@
+#include "metadata/placement/move_budget.h"
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr uint64_t kReservePercent = 10;
+
+// The capacity would include what other programs store on the same file system.
+uint64_t get_unreserved_bytes(const RegisteredServer& server) {
+  const uint64_t free_bytes = server.report.free_bytes();
+  const uint64_t reserve_bytes = (server.report.used_bytes() + free_bytes) / 100 * kReservePercent;
+  return free_bytes - std::min(free_bytes, reserve_bytes);
+}
+
+uint64_t limit_bytes(absl::uint128 bytes, uint64_t limit) {
+  return static_cast<uint64_t>(std::min<absl::uint128>(bytes, limit));
+}
+
+}  // namespace
+
+uint64_t get_move_budget(const State& state, const RegisteredServer& server) {
+  const uint64_t bytes = get_unreserved_bytes(server);
+  return bytes - limit_bytes(state.replicas.get_replicas(server.id).syncing_bytes, bytes);
+}
+
+// A sparse file is smaller than its size, but no server stores more than it uses.
+uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& server) {
+  return limit_bytes(state.replicas.get_replicas(server.id).estimated_bytes,
+                     server.is_up() ? server.report.used_bytes() : kMaxFileSize);
+}
+
+Status check_drain_space(const State& state, const DataServers& servers) {
+  uint64_t needed_bytes = 0;
+  uint64_t available_bytes = 0;
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (!server.is_up()) continue;
+    if (state.get_server(server.id).is_draining()) {
+      needed_bytes += estimate_stored_bytes(state, server);
+    } else if (!server.report.is_full()) {
+      available_bytes += get_unreserved_bytes(server);
+    }
+  }
+  if (needed_bytes <= available_bytes) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "the draining servers hold {}, and the others have room for {} above their "
+                    "reserve of {}%",
+                    format_size(needed_bytes), format_size(available_bytes), kReservePercent);
+}
+
+}  // namespace leasefs::metadata

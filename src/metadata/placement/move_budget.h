@@ -1,0 +1,18 @@
+// The space that drains and rebalances may use. They leave each server a tenth of its usable space,
+// for clients and for repairs.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+
+namespace leasefs::metadata {
+
+// Returns how many bytes may still move to `server`, beyond the copies that it is receiving.
+uint64_t get_move_budget(const State& state, const RegisteredServer& server);
+
+// Estimates the size of the replicas on `server`.
+uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& server);
+
+// Fails with kNoSpace if the replicas of the draining servers that are up do not fit on the others.
+Status check_drain_space(const State& state, const DataServers& servers);
+
+}  // namespace leasefs::metadata
