@@ -5,6 +5,7 @@
 #include "data/copy/copy_source.h"
 #include "data/disk/directory.h"
 #include "data/replica/maintenance.h"
+#include "data/replica/reclaimer.h"
 #include "data/service/client_service.h"
 #include "data/service/control_loop.h"
 #include "rpc/server.h"
@@ -75,6 +76,7 @@ class RunningDataServer final : public DataServer {
   CopySource copy_source_{context_, *dispatcher_};
   Copier copier_{context_};
   Maintenance maintenance_{context_};
+  Reclaimer reclaimer_{context_};
   std::optional<ControlLoop> control_loop_;
   TaskScope scope_;
 };

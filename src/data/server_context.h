@@ -3,6 +3,7 @@
 
 #include "data/data_server.h"
 #include "data/metrics.h"
+#include "data/replica/compaction_state.h"
 #include "data/replica/replica_table.h"
 #include "data/service/admission.h"
 #include "data/service/write_load.h"
@@ -18,6 +19,7 @@ struct ServerContext {
   Admission admission{runtime, options.ticket_key};
   WriteLoad write_load{runtime};
   ReplicaTable replicas{storage};
+  CompactionState compaction{runtime};
   bool is_directory_open = false;
 
   // Fails until `replicas` knows the stored logs; before that, a replica's absence means nothing.

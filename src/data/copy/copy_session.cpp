@@ -142,7 +142,7 @@ Task<Status> CopySession::store_batch(pb::Batch batch, Buffer payload) {
   CO_RETURN_IF_ERROR(
       co_await verify_payload(target_.server.storage, payload, batch.chunk_checksums()));
   if (target_.store.has_batch(get_batch_id(batch))) co_return Status();
-  CO_RETURN_IF_ERROR(target_.server.storage.check_space(payload.size()));
+  CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(payload.size()));
   CO_RETURN_IF_ERROR(
       co_await target_.store.append_batch(std::move(batch), std::move(extents), payload));
   target_.server.metrics.copied_bytes.Increment(payload.size());
@@ -254,7 +254,7 @@ Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& f
   CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
   const auto& checksums = response.reply.chunk_checksums();
   CO_RETURN_IF_ERROR(co_await verify_payload(target_.server.storage, payload, checksums));
-  CO_RETURN_IF_ERROR(target_.server.storage.check_space(byte_count));
+  CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(byte_count));
   ChecksummedData data{{payload}, {checksums.begin(), checksums.end()}};
   CO_ASSIGN_OR_RETURN(extents,
                       co_await target_.store.append_extents(std::move(extents), std::move(data)));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/arithmetic.h"
 #include "common/background.h"
 
 namespace leasefs::data {
@@ -14,15 +15,6 @@ constexpr uint64_t kWorkBytesPerExtent = 512;
 constexpr uint64_t kMinBackgroundReleaseExtentCount = 1'000'000;
 constexpr uint64_t kMaxReserveBytes = 256 * kMiB;
 constexpr uint64_t kCapacityPerReserveByte = 32;
-
-uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
-  return value - std::min(value, amount);
-}
-
-uint64_t subtract_reserve(uint64_t free_bytes, uint64_t capacity_bytes) {
-  return subtract_saturating(free_bytes,
-                             std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes));
-}
 
 }  // namespace
 
@@ -96,18 +88,31 @@ void Storage::record_disk_full() {
   disk_space_.free_bytes = 0;
 }
 
+Status Storage::check_copy_space(uint64_t byte_count) {
+  return check_limit(byte_count, subtract_saturating(get_free_bytes(), granted_bytes_));
+}
+
 Status Storage::check_space(uint64_t byte_count) {
-  if (byte_count <= get_free_bytes()) return {};
+  return check_limit(byte_count, get_unreserved_bytes(2));
+}
+
+Status Storage::check_limit(uint64_t byte_count, uint64_t max_bytes) {
+  if (byte_count <= max_bytes) return {};
   refused_bytes_ = byte_count;
   return make_error(ErrorCode::kNoSpace, "the data server is full: {} needed, {} free",
-                    format_size(byte_count), format_size(get_free_bytes()));
+                    format_size(byte_count), format_size(max_bytes));
 }
 
 uint64_t Storage::get_capacity_bytes() const {
   return std::min(capacity_limit_, disk_space_.capacity_bytes);
 }
 
-uint64_t Storage::get_free_bytes() const {
+uint64_t Storage::get_unreserved_bytes(uint64_t reserve_divisor) const {
+  const auto subtract_reserve = [=](uint64_t free_bytes, uint64_t capacity_bytes) {
+    return subtract_saturating(
+        free_bytes,
+        std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes) / reserve_divisor);
+  };
   return std::min(
       subtract_reserve(disk_space_.free_bytes, disk_space_.capacity_bytes),
       subtract_reserve(subtract_saturating(capacity_limit_, used_bytes_), capacity_limit_));

@@ -51,13 +51,17 @@ class Storage {
   void record_resize(uint64_t old_size, uint64_t new_size);
   // Records that the disk failed a write with kNoSpace.
   void record_disk_full();
-  // Fails with kNoSpace unless `byte_count` bytes of file data leave the reserve for records free.
+  // For a copy: fails with kNoSpace unless `byte_count` bytes leave the granted space free.
+  Status check_copy_space(uint64_t byte_count);
+  // For a WRITE. It may use half of the reserve, because its call has already returned.
   Status check_space(uint64_t byte_count);
+  // What the metadata server has granted to clients.
+  void set_granted_bytes(uint64_t byte_count) { granted_bytes_ = byte_count; }
 
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   // The space for file data, without the reserve.
-  [[nodiscard]] uint64_t get_free_bytes() const;
+  [[nodiscard]] uint64_t get_free_bytes() const { return get_unreserved_bytes(1); }
   // The free space of the disk itself, regardless of `capacity_bytes`.
   [[nodiscard]] uint64_t get_disk_free_bytes() const { return disk_space_.free_bytes; }
   // True while the last write that check_space() refused would still be refused.
@@ -65,6 +69,9 @@ class Storage {
 
  private:
   Task<> run_directory_syncs();
+  // Leaves out the reserve divided by `reserve_divisor`.
+  [[nodiscard]] uint64_t get_unreserved_bytes(uint64_t reserve_divisor) const;
+  Status check_limit(uint64_t byte_count, uint64_t max_bytes);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -72,6 +79,7 @@ class Storage {
   DiskSpace disk_space_;
   uint64_t used_bytes_ = 0;
   uint64_t refused_bytes_ = 1;
+  uint64_t granted_bytes_ = 0;
   size_t running_operation_count_ = 0;
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;

@@ -5,10 +5,15 @@
 
 namespace leasefs::data {
 
-// Compacts the replica if enough of its log is garbage. Any change of the replica abandons the
-// compaction with kRetryLater. A crash leaves either the old or the new log. `mutex` is held
-// while the new log exists, so that only one at a time needs extra space.
+enum class CompactionMode {
+  kIdle,      // Yields to client writes, and is abandoned with kRetryLater if the replica changes.
+  kBusy,      // Runs at full speed, copies later changes too, and pauses writes for the last ones.
+  kShortage,  // Like kBusy, for less garbage.
+};
+
+// Compacts the replica if enough of its log is garbage. A crash leaves either the old or the new
+// log.
 Task<Status> compact_replica(ServerContext& server, Replica& replica, StorePointer store,
-                             Semaphore& mutex);
+                             CompactionMode mode);
 
 }  // namespace leasefs::data

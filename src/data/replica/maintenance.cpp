@@ -22,9 +22,7 @@ constexpr size_t kMaxRunningUnloadCount = 64;
 }  // namespace
 
 Maintenance::Maintenance(ServerContext& server)
-    : server_(server),
-      context_(server.replicas.get_context()),
-      compaction_mutex_(server.runtime, 1) {
+    : server_(server), context_(server.replicas.get_context()) {
   scope_.spawn(run_idle_maintenance());
   scope_.spawn(run_unloading());
 }
@@ -71,16 +69,19 @@ Task<Status> Maintenance::maintain_replica(ReplicaPointer replica) {
 }
 
 Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  CO_ASSIGN_OR_RETURN(StorePointer store, co_await replica.load_store());
   context_.unmaintained.erase(replica.get_key());
   CO_RETURN_IF_ERROR(co_await store->sync_records());
   if (store->is_snapshot_due()) CO_RETURN_IF_ERROR(co_await store->write_snapshot());
   co_await store->seal();
   // Until a copy has finished, its data and uncommitted batches may yet become visible.
-  if (!is_idle || replica.needs_copy()) {
-    co_return make_error(ErrorCode::kRetryLater, "the replica is busy");
+  if (!replica.needs_copy()) {
+    CO_RETURN_IF_ERROR(
+        co_await compact_replica(server_, replica, std::move(store),
+                                 is_idle ? CompactionMode::kIdle : CompactionMode::kBusy));
+    if (is_idle) co_return Status();
   }
-  co_return co_await compact_replica(server_, replica, store, compaction_mutex_);
+  co_return make_error(ErrorCode::kRetryLater, "the replica is busy");
 }
 
 Task<> Maintenance::run_unloading() {

@@ -28,7 +28,6 @@ class Maintenance {
   // For replicas that await maintenance, when they were first seen to.
   absl::btree_map<ReplicaKey, LocalTime> waiting_since_;
   absl::btree_set<ReplicaKey> running_;
-  Semaphore compaction_mutex_;
   TaskScope scope_;
 };
 

@@ -30,6 +30,8 @@ class ReplicaTable {
   Status apply_update(const pb::FileUpdate& update, bool may_remove);
   // True if every replica has been compared with its latest update.
   [[nodiscard]] bool is_settled() const { return unsettled_.empty() && settler_count_ == 0; }
+  // True while a removal is about to free space.
+  [[nodiscard]] bool is_reclaiming() const { return removal_count_ > 0; }
   // Asks for a FileUpdate through the next heartbeat.
   void request_update(FileId file_id);
   std::vector<FileId> take_update_requests();

@@ -1,6 +1,7 @@
 #include "data/service/client_service.h"
 
 #include "data/index/index_limits.h"
+#include "data/replica/reclaimer.h"
 #include "data/service/lost_holes.h"
 #include "protocol/placement.h"
 
@@ -163,7 +164,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   const Status status = co_await store_batch(ticket, call, std::move(extents));
   const Duration latency = server_.runtime.get_time() - start_time;
   server_.write_load.finish_write(byte_count, latency);
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(postpone_full_disk(server_, status));
   server_.metrics.written_bytes.Increment(byte_count);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
@@ -179,6 +180,9 @@ Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::
   pb::Batch& batch = *call.request.mutable_batch();
   const ReplicaPointer replica =
       server_.replicas.find_or_add_replica({ticket.file_id(), call.request.stripe()});
+  if (server_.compaction.paused_key == replica->get_key()) {
+    CO_RETURN_IF_ERROR(co_await server_.compaction.wait_until_resumed());
+  }
   CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, true));
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
   if (!store->has_batch(get_batch_id(batch)) && !check_index_size(server_, *store)) {
