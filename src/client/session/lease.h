@@ -7,6 +7,7 @@
 
 #include "client/links/data_server_pool.h"
 #include "client/session/session.h"
+#include "client/session/space_grant_table.h"
 #include "client/write/stamp_clock.h"
 
 namespace leasefs::client {
@@ -32,6 +33,7 @@ class Lease {
   [[nodiscard]] Duration get_duration() const { return duration_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   StampClock& get_clock() { return clock_; }
+  SpaceGrantTable& get_space_grants() { return space_grants_; }
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }
 
@@ -54,6 +56,7 @@ class Lease {
     const uint64_t request_id = next_request_id_++;
     outstanding_ids_.insert(request_id);
     const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
+    if constexpr (std::is_same_v<M, pb::LayoutCommit>) space_grants_.add_stored_bytes(request);
     if constexpr (requires { request.mutable_context(); }) {
       fill_context(*request.mutable_context(), request_id);
     }
@@ -106,6 +109,7 @@ class Lease {
   uint64_t view_revocation_count_ = 0;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;
+  SpaceGrantTable space_grants_;
   rpc::MetadataLink link_;
   StampClock clock_;
   Semaphore refresh_permits_;

@@ -27,6 +27,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_view_revocation);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_space_recall);
   lease_ = create_lease();
 }
 
@@ -112,6 +113,7 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
     }
     open_finished_.notify_all();
   };
+  request.set_needs_space_grant(request.write());
   std::shared_ptr<Lease> lease;
   Result<pb::Open::Reply> reply;
   Lease::ViewRequest view_request;
@@ -138,6 +140,9 @@ Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Reque
   Layout& layout = handle->get_layout();
   if (!has_ended) {
     handles_.emplace(layout_id, handle.get());
+    if (reply->has_space_grant()) {
+      handle->get_writer().get_space_grant().set_initial_grant(reply->space_grant());
+    }
     layout.get_view().clear_unseen(close_count);
     layout.accept_view_lease(reply->layout(), view_request);
     layout.apply_state(*reply->mutable_layout());
@@ -265,6 +270,12 @@ Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
   }
   for (const auto& handle : handles) co_await handle->get_layout().return_view_lease();
   co_return pb::RevokeView::Reply();
+}
+
+Task<Result<rpc::Response<pb::SpaceRecall>>> SessionState::serve_space_recall(
+    rpc::Call<pb::SpaceRecall> call) {
+  lease_->get_space_grants().handle_recall(call.request);
+  co_return pb::SpaceRecall::Reply();
 }
 
 }  // namespace leasefs::client

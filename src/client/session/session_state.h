@@ -65,6 +65,7 @@ class SessionState {
   Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
   Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
   Task<Result<rpc::Response<pb::RevokeView>>> serve_view_revocation(rpc::Call<pb::RevokeView> call);
+  Task<Result<rpc::Response<pb::SpaceRecall>>> serve_space_recall(rpc::Call<pb::SpaceRecall> call);
 
   Runtime& runtime_;
   rpc::Network& network_;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/write/batch_builder.h"
+#include "client/write/space_grant.h"
 #include "client/write/written_ranges.h"
 #include "common/cluster_clock.h"
 #include "protocol/segments.h"
@@ -19,6 +20,7 @@ struct PendingBatch {
       : builder(buffer, std::move(seal)), changed(runtime) {}
 
   BatchBuilder builder;
+  SpaceGrant::Charge space_charge;
   size_t running_copy_count = 0;
   Condition changed;
 };

@@ -26,6 +26,9 @@ struct Writer::WriteCall {
   std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
   ClusterTime merge_floor = 0;
+  SpaceDemand space_demand;
+  bool lacks_space = false;  // That has ended the last attempt at admission.
+  SpaceGrant::Charges space_charges;
   size_t piece_index = 0;
   size_t piece_offset = 0;
   // Reserved and not yet filled.
@@ -33,6 +36,10 @@ struct Writer::WriteCall {
   absl::InlinedVector<std::shared_ptr<PendingBatch>, 4> batches;
   size_t slice_size = 0;
 
+  [[nodiscard]] ByteRange get_written_range() const {
+    if (appended_piece == nullptr) return range;
+    return {appended_piece->offset, appended_piece->offset + appended_piece->bytes.size()};
+  }
   [[nodiscard]] bool is_complete() const { return piece_index == pieces.size(); }
   [[nodiscard]] Stamp get_last_stamp() const {
     return {first_stamp->term, first_stamp->time + static_cast<ClusterTime>(pieces.size()) - 1};
@@ -110,7 +117,6 @@ Task<Status> Writer::run_call(WriteCall& call) {
       CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
     }
     if (WritePiece* piece = call.appended_piece) {
-      piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
       if (piece->offset != call.append_options.required_offset.value_or(piece->offset)) {
         co_return Status();
       }
@@ -122,6 +128,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
     }
     co_await buffer_pieces(call);
   }
+  call.space_charges.clear();
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
     if (call.return_time == nullptr) {
@@ -138,6 +145,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
 
 // Returns true if `call` has the layout and the stamps that it needs, and may proceed now.
 bool Writer::try_admit_call(WriteCall& call) {
+  call.lacks_space = false;
   if (pause_count_ > 0 || !layout_.permits(call.range, pb::IOMODE_WRITE)) return false;
   if (call.appended_piece != nullptr &&
       (must_append_yield() ||
@@ -145,8 +153,10 @@ bool Writer::try_admit_call(WriteCall& call) {
     return false;
   }
   if (!call.first_stamp) {
+    if (!has_space(call)) return false;
     call.first_stamp = layout_.take_stamps(call.pieces.size());
     if (!call.first_stamp) return false;
+    call.space_charges = space_grant_.charge_call(call.space_demand, call.get_written_range());
     last_stamp_ = call.get_last_stamp();
     call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
@@ -157,12 +167,27 @@ bool Writer::try_admit_call(WriteCall& call) {
   return true;
 }
 
+// The whole call is checked at once, so that one which fails with kNoSpace has no effect.
+bool Writer::has_space(WriteCall& call) {
+  if (WritePiece* piece = call.appended_piece) {
+    piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
+  }
+  call.space_demand = compute_space_demand(layout_.get_placement()->get_striping(), call.pieces);
+  call.lacks_space = !space_grant_.covers(call.space_demand);
+  return !call.lacks_space;
+}
+
 Task<Status> Writer::admit_call(WriteCall& call) {
   Backoff backoff = layout_.create_backoff();
   do {
     CO_RETURN_IF_ERROR(layout_.get_status());
     if (pause_count_ > 0 || (call.appended_piece != nullptr && must_append_yield())) {
       co_await changed_.wait();
+      continue;
+    }
+    if (call.lacks_space) {
+      CO_RETURN_IF_ERROR(
+          co_await space_grant_.request_space(call.space_demand, call.get_written_range()));
       continue;
     }
     const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
@@ -238,7 +263,9 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
     batch = std::make_shared<PendingBatch>(layout_.get_runtime(), buffer_, [this, stripe] {
       sender_.send_partial_batch(open_, stripe);
     });
+    batch->space_charge = space_grant_.charge_batch(stripe);
   }
+  batch->space_charge.add_extent(bytes.size());
   const ClusterTime stamp = call.first_stamp->time + static_cast<ClusterTime>(call.piece_index);
   const bool starts_unit = offset % striping.stripe_unit == 0;  // No extent may span two units.
   const size_t previous_copy_count = call.copies.size();

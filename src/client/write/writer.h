@@ -41,6 +41,7 @@ class Writer {
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
   Task<> wait_for_last_stamp();
+  SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
   void expose_stamps();
@@ -62,6 +63,7 @@ class Writer {
   Task<Status> run_call(WriteCall& call);
   bool try_admit_call(WriteCall& call);
   Task<Status> admit_call(WriteCall& call);
+  bool has_space(WriteCall& call);
   [[nodiscard]] ClusterTime get_merge_floor(const WriteCall& call);
   Task<> buffer_pieces(WriteCall& call);
   void reserve_fragments(WriteCall& call);
@@ -82,6 +84,7 @@ class Writer {
   Callback on_commit_end_;
   std::shared_ptr<Callback> on_file_change_ =
       std::make_shared<Callback>([this] { send_partial_batches(); });
+  SpaceGrant space_grant_{layout_, [this] { send_partial_batches(); }};
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;

@@ -1,0 +1,238 @@
+#include "client/write/space_grant.h"
+
+#include <algorithm>
+
+#include "client/session/layout.h"
+#include "client/write/batch_builder.h"
+#include "common/arithmetic.h"
+
+namespace leasefs::client {
+namespace {
+
+// An extent's entry in a descriptor.
+constexpr uint64_t kBytesPerExtent = 32;
+// A chunk's checksum, in a descriptor and in a snapshot.
+constexpr uint64_t kDataBytesPerChecksumByte = 512;
+// A group's header, the padding of the payload, and the commit record.
+constexpr uint64_t kBytesPerBatch = 3 * kBlockSize;
+
+constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
+constexpr Duration kMaxRetryDelay = 100ms;
+
+uint64_t compute_log_bytes(uint64_t length, uint64_t extent_count) {
+  return length + length / kDataBytesPerChecksumByte + extent_count * kBytesPerExtent;
+}
+
+// Includes the batches that the bytes may start.
+uint64_t add_batch_bytes(uint64_t byte_count) {
+  return byte_count + (byte_count / kBatchSize + 1) * kBytesPerBatch;
+}
+
+void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceDemand& demand) {
+  const auto add_bytes = [&](uint32_t stripe, uint64_t byte_count) {
+    if (!demand.empty() && demand.back().first == stripe) {
+      demand.back().second += byte_count;
+    } else {
+      demand.emplace_back(stripe, byte_count);
+    }
+  };
+  const uint64_t round_length = uint64_t{striping.stripe_unit} * striping.stripe_count;
+  if (length >= round_length) {
+    const uint64_t round_count = length / round_length;
+    for (uint32_t stripe = 0; stripe < striping.stripe_count; ++stripe) {
+      add_bytes(stripe, compute_log_bytes(round_count * striping.stripe_unit, round_count + 1));
+    }
+    length %= round_length;
+  }
+  while (length > 0) {
+    const uint64_t part_length = striping.get_length_in_unit(offset, length);
+    add_bytes(striping.get_stripe(offset), compute_log_bytes(part_length, 1));
+    offset += part_length;
+    length -= part_length;
+  }
+}
+
+void merge_stripes(SpaceDemand& demand) {
+  if (demand.size() < 2) return;
+  std::ranges::sort(demand);
+  size_t last = 0;
+  for (size_t index = 1; index < demand.size(); ++index) {
+    if (demand[index].first == demand[last].first) {
+      demand[last].second += demand[index].second;
+    } else {
+      demand[++last] = demand[index];
+    }
+  }
+  demand.resize(last + 1);
+}
+
+void add_stripe(pb::SpaceAmount& amount, uint32_t stripe, uint64_t byte_count) {
+  if (byte_count == 0) return;
+  amount.add_stripes(stripe);
+  amount.add_extra_bytes(byte_count);
+}
+
+void encode_demand(const SpaceDemand& demand, pb::SpaceAmount& amount) {
+  for (const auto& [stripe, byte_count] : demand) {
+    add_stripe(amount, stripe, add_batch_bytes(byte_count));
+  }
+}
+
+}  // namespace
+
+SpaceDemand compute_space_demand(Striping striping, std::span<const WritePiece> pieces) {
+  SpaceDemand demand;
+  for (const WritePiece& piece : pieces) {
+    add_range(striping, piece.offset, piece.bytes.size(), demand);
+  }
+  merge_stripes(demand);
+  return demand;
+}
+
+void SpaceGrant::Charge::add_bytes(uint64_t byte_count) {
+  *held_bytes_ += byte_count;
+  byte_count_ += byte_count;
+}
+
+void SpaceGrant::Charge::add_extent(uint64_t length) {
+  add_bytes(compute_log_bytes(length, 1));
+}
+
+SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches)
+    : layout_(layout),
+      send_batches_(std::move(send_batches)),
+      request_mutex_(layout.get_runtime(), 1) {}
+
+SpaceGrant::~SpaceGrant() {
+  if (is_registered_) layout_.get_lease()->get_space_grants().remove_grant(layout_.get_id());
+}
+
+void SpaceGrant::set_initial_grant(const pb::SpaceGrant& grant) {
+  is_limited_ = is_registered_ = true;
+  layout_.get_lease()->get_space_grants().add_grant(layout_.get_id(), *this);
+  apply_grant(grant);
+}
+
+void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
+  // The CONNECT of a later term has not mentioned it.
+  if (grant.term() < layout_.get_lease()->get_space_grants().get_term()) return;
+  const pb::SpaceAmount& amount = grant.amount();
+  base_bytes_ = amount.base_bytes();
+  const int count = std::min(amount.stripes_size(), amount.extra_bytes_size());
+  for (int index = 0; index < count; ++index) {
+    stripes_[amount.stripes(index)].extra_bytes = amount.extra_bytes(index);
+  }
+}
+
+bool SpaceGrant::covers(const SpaceDemand& demand) const {
+  return !is_limited_ || std::ranges::all_of(demand, [&](const auto& entry) {
+    const auto found = stripes_.find(entry.first);
+    const StripeSpace space = found != stripes_.end() ? found->second : StripeSpace();
+    return space.used_bytes + add_batch_bytes(entry.second) <= base_bytes_ + space.extra_bytes;
+  });
+}
+
+SpaceGrant::Charges SpaceGrant::charge_call(const SpaceDemand& demand, ByteRange range) {
+  if (range.offset == sequential_range_.end) range.offset = sequential_range_.offset;
+  sequential_range_ = range;
+  Charges charges;
+  for (const auto& [stripe, byte_count] : demand) {
+    StripeSpace& space = stripes_[stripe];
+    space.used_bytes += byte_count;
+    charges.emplace_back(space.held_bytes).add_bytes(byte_count);
+  }
+  return charges;
+}
+
+SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
+  StripeSpace& space = stripes_[stripe];
+  space.used_bytes += kBytesPerBatch;
+  Charge charge(space.held_bytes);
+  charge.add_bytes(kBytesPerBatch);
+  return charge;
+}
+
+// A sequential writer is expected to write as much again, and at least a batch.
+SpaceDemand SpaceGrant::predict_demand(ByteRange range) const {
+  if (range.offset != sequential_range_.end) return {};
+  const uint64_t length =
+      std::clamp<uint64_t>(range.end - sequential_range_.offset, kBatchSize, kMaxPredictedBytes);
+  SpaceDemand demand;
+  add_range(layout_.get_placement()->get_striping(), range.end, length, demand);
+  merge_stripes(demand);
+  return demand;
+}
+
+Task<Status> SpaceGrant::request_space(SpaceDemand demand, ByteRange range) {
+  const auto permit = co_await request_mutex_.acquire();
+  Backoff backoff = layout_.create_backoff();
+  while (!covers(demand)) {
+    pb::GetSpace::Request request = release_unused_space();
+    encode_demand(demand, *request.mutable_required());
+    encode_demand(predict_demand(range), *request.mutable_desired());
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
+    if (reply.has_grant() || !is_limited_) continue;
+    if (backoff.has_timed_out()) {
+      co_return make_error(ErrorCode::kNoSpace, "no space became available for file {}: {}",
+                           layout_.get_file_id(), reply.delay_reason());
+    }
+    send_batches_();
+    co_await sleep_for(layout_.get_runtime(), std::min(backoff.get_next_delay(), kMaxRetryDelay));
+  }
+  co_return Status();
+}
+
+pb::GetSpace::Request SpaceGrant::release_unused_space() {
+  unreported_stored_bytes_ = get_max_stored_bytes();
+  base_bytes_ = 0;
+  pb::GetSpace::Request request;
+  request.set_sequence(++sequence_);
+  request.set_max_stored_bytes(unreported_stored_bytes_);
+  for (auto& [stripe, space] : stripes_) {
+    space.extra_bytes = space.used_bytes = space.held_bytes;
+    add_stripe(*request.mutable_held(), stripe, space.held_bytes);
+  }
+  return request;
+}
+
+Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request request) {
+  auto reply = co_await layout_.call<pb::GetSpace>(std::move(request));
+  if (has_error(reply, ErrorCode::kNotSupported)) {
+    is_limited_ = false;  // A metadata server of an earlier version has taken over.
+    co_return pb::GetSpace::Reply();
+  }
+  if (reply || has_error(reply, ErrorCode::kNoSpace)) unreported_stored_bytes_ = 0;
+  if (reply && reply->has_grant()) apply_grant(reply->grant());
+  co_return reply;
+}
+
+void SpaceGrant::handle_recall() {
+  if (!layout_.get_status()) return;
+  send_batches_();
+  // A running request has returned the space, or is about to; otherwise the recall is repeated.
+  if (request_mutex_.can_acquire(1)) scope_.spawn(return_unused_space());
+}
+
+Task<> SpaceGrant::return_unused_space() {
+  const auto permit = co_await request_mutex_.acquire();
+  std::ignore = co_await send_request(release_unused_space());
+}
+
+void SpaceGrant::encode_reclaim(pb::ReclaimedSpace& message) const {
+  message.set_layout_id(layout_.get_id());
+  message.set_max_stored_bytes(unreported_stored_bytes_);
+  message.mutable_amount()->set_base_bytes(base_bytes_);
+  for (const auto& [stripe, space] : stripes_) {
+    add_stripe(*message.mutable_amount(), stripe, space.extra_bytes);
+  }
+}
+
+uint64_t SpaceGrant::get_max_stored_bytes() const {
+  uint64_t max_bytes = 0;
+  for (const auto& [stripe, space] : stripes_) {
+    max_bytes = std::max(max_bytes, subtract_saturating(space.used_bytes, space.held_bytes));
+  }
+  return unreported_stored_bytes_ + max_bytes;
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,102 @@
+// The space that one layout may still use on the data servers, by stripe. See docs/protocol.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <span>
+
+#include "client/session/session.h"
+#include "protocol/placement.h"
+
+namespace leasefs::client {
+
+class Layout;
+
+// An upper bound of the log bytes that a write call needs, by ascending stripe.
+using SpaceDemand = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
+SpaceDemand compute_space_demand(Striping striping, std::span<const WritePiece> pieces);
+
+// Until set_initial_grant() it is unlimited, as under a metadata server without space accounting.
+class SpaceGrant {
+ public:
+  // Bytes of one stripe that are not durable yet. It must not outlive the SpaceGrant.
+  class Charge {
+   public:
+    Charge() = default;
+    explicit Charge(uint64_t& held_bytes) : held_bytes_(&held_bytes) {}
+    Charge(Charge&& other) noexcept
+        : held_bytes_(std::exchange(other.held_bytes_, nullptr)), byte_count_(other.byte_count_) {}
+    Charge& operator=(Charge other) noexcept {
+      std::swap(held_bytes_, other.held_bytes_);
+      std::swap(byte_count_, other.byte_count_);
+      return *this;
+    }
+    ~Charge() {
+      if (held_bytes_ != nullptr) *held_bytes_ -= byte_count_;
+    }
+
+    // For a batch: takes over an extent of `length` bytes from the charge of a write call.
+    void add_extent(uint64_t length);
+
+   private:
+    friend class SpaceGrant;
+    void add_bytes(uint64_t byte_count);
+
+    uint64_t* held_bytes_ = nullptr;
+    uint64_t byte_count_ = 0;
+  };
+  using Charges = absl::InlinedVector<Charge, 2>;
+
+  // `send_batches` must send the partial batches, whose space is otherwise held indefinitely.
+  SpaceGrant(Layout& layout, Callback send_batches);
+  SpaceGrant(const SpaceGrant&) = delete;
+  SpaceGrant& operator=(const SpaceGrant&) = delete;
+  ~SpaceGrant();
+
+  void set_initial_grant(const pb::SpaceGrant& grant);
+
+  [[nodiscard]] bool covers(const SpaceDemand& demand) const;
+  // Uses the space for a write call of `range`, which keeps the result until it is buffered.
+  Charges charge_call(const SpaceDemand& demand, ByteRange range);
+  // Uses the space for the framing of a new batch, which keeps the result until it is durable.
+  Charge charge_batch(uint32_t stripe);
+
+  // Returns once the grant has covered `demand`, which is that of a call of `range`. Fails with
+  // kNoSpace if it cannot. The writes that were charged earlier keep their space.
+  Task<Status> request_space(SpaceDemand demand, ByteRange range);
+  // Returns the unused part in the background.
+  void handle_recall();
+
+  void encode_reclaim(pb::ReclaimedSpace& message) const;
+  // The most that one stripe has stored since the metadata server was last told.
+  [[nodiscard]] uint64_t get_max_stored_bytes() const;
+
+ private:
+  struct StripeSpace {
+    uint64_t extra_bytes = 0;
+    uint64_t used_bytes = 0;  // Of base_bytes_ + extra_bytes.
+    uint64_t held_bytes = 0;  // The sum of the charges.
+  };
+
+  void apply_grant(const pb::SpaceGrant& grant);
+  // Gives up the unused space, and returns the request that says so.
+  pb::GetSpace::Request release_unused_space();
+  Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
+  Task<> return_unused_space();
+  [[nodiscard]] SpaceDemand predict_demand(ByteRange range) const;
+
+  Layout& layout_;
+  Callback send_batches_;
+  bool is_registered_ = false;
+  bool is_limited_ = false;
+  uint64_t base_bytes_ = 0;
+  std::map<uint32_t, StripeSpace> stripes_;
+  uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
+  uint64_t sequence_ = 0;
+  ByteRange sequential_range_;  // Written by the latest consecutive calls.
+  Semaphore request_mutex_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::client
