@@ -6,6 +6,7 @@
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
 #include "metadata/placement/server_ring.h"
+#include "metadata/space/space_ledger.h"
 #include "metadata/state/pending_changes.h"
 #include "metadata/state/state.h"
 
@@ -64,6 +65,7 @@ class Term {
   Metrics& metrics;
   const uint64_t number;
   ServerRing server_ring;  // Not journaled.
+  SpaceLedger space_ledger;
 
  private:
   journal::Journal& journal_;

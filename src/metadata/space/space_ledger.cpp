@@ -1,0 +1,221 @@
+#include "metadata/space/space_ledger.h"
+
+#include <algorithm>
+
+#include "common/arithmetic.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Smaller replicas are not tracked; a copy of one fits into a data server's reserve.
+constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
+// The presumed age of free_bytes in a heartbeat without a SpaceReport.
+constexpr Duration kUnreportedSampleAge = 1s;
+
+const ReplicaPlacement* find_writable_replica(const Placement& placement, uint32_t stripe,
+                                              ServerId server_id) {
+  if (stripe >= placement.stripes.size()) return nullptr;
+  const auto& replicas = placement.stripes[stripe].replicas;
+  const auto* replica = std::ranges::find(replicas, server_id, &ReplicaPlacement::server_id);
+  return replica != replicas.end() && replica->is_writable() ? replica : nullptr;
+}
+
+pb::SpaceAmount get_total_amount(const SpaceLedger::FileSpace& file) {
+  pb::SpaceAmount amount;
+  amount.set_base_bytes(file.base_bytes);
+  for (const auto& [stripe, byte_count] : file.extra_bytes) {
+    amount.add_stripes(stripe);
+    amount.add_extra_bytes(byte_count);
+  }
+  return amount;
+}
+
+uint64_t get_stored_bytes(const SpaceLedger::FileSpace& file, uint32_t stripe) {
+  const uint64_t* byte_count = find_value(file.stored_bytes, stripe);
+  return byte_count != nullptr ? *byte_count : 0;
+}
+
+}  // namespace
+
+SpaceLedger::ServerEntry& SpaceLedger::get_entry(ServerId id) {
+  if (id >= servers_.size()) servers_.resize(id + 1);
+  return servers_[id];
+}
+
+const SpaceLedger::ServerSpace& SpaceLedger::get_server(ServerId id) const {
+  static constexpr ServerSpace kUnknownServer;
+  if (id >= servers_.size()) return kUnknownServer;
+  return servers_[id];
+}
+
+void SpaceLedger::add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count) {
+  FileSpace& space = files_[file.id];
+  if (space.grant_count == 0) adopt_placement(file, space);
+  space.grant_count += grant_count;
+  space.base_bytes += amount.base_bytes();
+  for (int index = 0; index < amount.stripes_size(); ++index) {
+    space.extra_bytes[amount.stripes(index)] += amount.extra_bytes(index);
+  }
+  charge_servers(space, amount);
+}
+
+void SpaceLedger::remove_grant(FileId file_id, const pb::SpaceAmount& amount,
+                               uint64_t max_stored_bytes) {
+  FileSpace& space = files_.at(file_id);
+  discharge_servers(space, amount, max_stored_bytes);
+  space.base_bytes -= amount.base_bytes();
+  for (int index = 0; index < amount.stripes_size(); ++index) {
+    space.extra_bytes[amount.stripes(index)] -= amount.extra_bytes(index);
+  }
+  if (--space.grant_count == 0) files_.erase(file_id);
+}
+
+void SpaceLedger::charge_servers(const FileSpace& file, const pb::SpaceAmount& amount) {
+  const auto charge = [this](ServerId id, uint64_t bytes) { servers_[id].granted_bytes += bytes; };
+  if (const uint64_t base_bytes = amount.base_bytes()) {
+    for (const auto [server_id, count] : file.replica_counts) charge(server_id, count * base_bytes);
+  }
+  visit_extra_bytes(file.placement, amount, charge);
+}
+
+void SpaceLedger::discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,
+                                    uint64_t max_stored_bytes) {
+  const auto discharge = [&](ServerId id, uint64_t bytes, uint32_t count = 1) {
+    ServerEntry& server = servers_[id];
+    const uint64_t stored_bytes = count * std::min(bytes, max_stored_bytes);
+    server.granted_bytes -= count * bytes;
+    server.unsampled_bytes += stored_bytes;
+    server.released_bytes += stored_bytes;
+  };
+  if (const uint64_t base_bytes = amount.base_bytes()) {
+    for (const auto [server_id, count] : file.replica_counts) {
+      discharge(server_id, base_bytes, count);
+    }
+  }
+  visit_extra_bytes(file.placement, amount, discharge);
+}
+
+void SpaceLedger::update_placement(const File& file) {
+  FileSpace* space = find_value(files_, file.id);
+  if (space == nullptr || space->placement == file.placement) return;
+  const pb::SpaceAmount amount = get_total_amount(*space);
+  // A server that leaves the placement is about to delete what it has stored under the grants.
+  discharge_servers(*space, amount, 0);
+  adopt_placement(file, *space);
+  charge_servers(*space, amount);
+}
+
+void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
+  space.placement = file.placement;
+  std::vector<uint32_t> counts(servers_.size());
+  absl::btree_set<ServerId> copy_target_ids;
+  for (uint32_t stripe = 0; stripe < file.placement.stripes.size(); ++stripe) {
+    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+      if (!replica.is_writable()) continue;
+      ServerEntry& server = get_entry(replica.server_id);
+      counts.resize(servers_.size());
+      ++counts[replica.server_id];
+      if (replica.state != pb::REPLICA_SYNCING) continue;
+      server.replica_bytes.try_emplace({file.id, stripe});
+      copy_target_ids.insert(replica.server_id);
+    }
+  }
+  space.replica_counts.clear();
+  for (ServerId server_id = 0; server_id < counts.size(); ++server_id) {
+    if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});
+  }
+  // A file's own servers provide the replacement, so there must be one besides a set of mirrors.
+  space.needs_replacement_space = file.mirror_count > 1 && file.placement.stripes.size() > 1 &&
+                                  space.replica_counts.size() > file.mirror_count;
+  for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
+}
+
+void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request,
+                                   ClusterTime now) {
+  ServerEntry& server = get_entry(server_id);
+  server.has_report = true;
+  server.free_bytes = request.free_bytes();
+  server.is_reclaiming = request.space().is_reclaiming();
+  server.sample_time =
+      request.has_space() ? request.space().sample_time() : now - kUnreportedSampleAge.count();
+  for (; !server.releases.empty() && server.releases.front().first <= server.sample_time;
+       server.releases.pop_front()) {
+    server.unsampled_bytes -= server.releases.front().second;
+  }
+  if (server.released_bytes > 0) {
+    server.releases.emplace_back(now, std::exchange(server.released_bytes, 0));
+  }
+  for (const pb::ReplicaSize& size : request.space().resized_replicas()) {
+    record_replica_size(server_id, size);
+  }
+  update_replica_charges(server_id);
+}
+
+void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize& size) {
+  FileSpace* file = find_value(files_, size.file_id());
+  if (file == nullptr) return;
+  const auto* replica = find_writable_replica(file->placement, size.stripe(), server_id);
+  if (replica == nullptr) return;
+  if (replica->state == pb::REPLICA_IN_SYNC) {
+    file->stored_bytes[size.stripe()] = size.stored_bytes();
+  }
+  auto& replica_bytes = servers_[server_id].replica_bytes;
+  const std::pair key(size.file_id(), size.stripe());
+  if (size.stored_bytes() >= kMinTrackedReplicaBytes || replica_bytes.contains(key)) {
+    replica_bytes[key] = size.stored_bytes();
+  }
+}
+
+// The replicas of a failed server are spread over the other servers of their files. Each of those
+// therefore keeps space for its share of them, and for at least one whole replica.
+void SpaceLedger::update_replica_charges(ServerId server_id) {
+  ServerEntry& server = servers_[server_id];
+  uint64_t largest_bytes = 0;
+  uint64_t share_bytes = 0;
+  server.copy_bytes = 0;
+  for (auto entry = server.replica_bytes.begin(); entry != server.replica_bytes.end();) {
+    const auto [file_id, stripe] = entry->first;
+    const FileSpace* file = find_file(file_id);
+    const ReplicaPlacement* replica =
+        file != nullptr ? find_writable_replica(file->placement, stripe, server_id) : nullptr;
+    if (replica == nullptr) {
+      entry = server.replica_bytes.erase(entry);
+      continue;
+    }
+    uint64_t byte_count = (entry++)->second;
+    if (replica->state == pb::REPLICA_SYNCING) {
+      const uint64_t missing_bytes =
+          subtract_saturating(get_stored_bytes(*file, stripe), byte_count);
+      server.copy_bytes += missing_bytes;
+      byte_count += missing_bytes;
+    }
+    if (!file->needs_replacement_space) continue;
+    largest_bytes = std::max(largest_bytes, byte_count);
+    share_bytes += byte_count / (file->replica_counts.size() - 1);
+  }
+  server.replacement_bytes = std::max(largest_bytes, share_bytes);
+}
+
+uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) const {
+  const ServerSpace& server = get_server(id);
+  const uint64_t byte_count =
+      subtract_saturating(server.free_bytes, server.copy_bytes + server.replacement_bytes);
+  // A server has at least two replicas of a file with the default striping, so two granted bytes
+  // add at most one to the size of a replacement.
+  return file.needs_replacement_space ? byte_count / 3 * 2 : byte_count;
+}
+
+uint64_t SpaceLedger::get_ungranted_bytes(ServerId id) const {
+  const ServerSpace& server = get_server(id);
+  return subtract_saturating(server.free_bytes, server.granted_bytes + server.copy_bytes);
+}
+
+uint64_t SpaceLedger::get_replica_bytes(FileId file_id, uint32_t stripe) const {
+  const FileSpace* file = find_file(file_id);
+  if (file == nullptr) return 0;
+  const uint64_t* extra_bytes = find_value(file->extra_bytes, stripe);
+  return get_stored_bytes(*file, stripe) + file->base_bytes +
+         (extra_bytes != nullptr ? *extra_bytes : 0);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,94 @@
+// The space that layouts were granted, and what that leaves on each data server. Not journaled.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "metadata/state/state.h"
+#include "protocol/control.pb.h"
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+
+// A grant is charged to the server of each writable replica, and follows placement changes. Bytes
+// that a layout reports as stored stay charged until a heartbeat's free_bytes reflects them.
+class SpaceLedger {
+ public:
+  struct ServerSpace {
+    bool has_report = false;
+    bool is_reclaiming = false;
+    ClusterTime sample_time = 0;
+    uint64_t free_bytes = 0;
+    uint64_t granted_bytes = 0;
+    uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
+    uint64_t copy_bytes = 0;         // What the syncing replicas of written files still lack.
+    uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
+
+    [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
+  };
+  struct ReplicaCount {
+    ServerId server_id = 0;
+    uint32_t count = 0;
+  };
+  // A file of which a layout has a grant.
+  struct FileSpace {
+    Placement placement;
+    std::vector<ReplicaCount> replica_counts;  // Of the writable replicas.
+    bool needs_replacement_space = false;
+    size_t grant_count = 0;
+    uint64_t base_bytes = 0;  // This and extra_bytes are the sums of the grants.
+    absl::btree_map<uint32_t, uint64_t> extra_bytes;
+    absl::flat_hash_map<uint32_t, uint64_t> stored_bytes;  // By stripe, of an in-sync replica.
+  };
+
+  // Adds `amount`, whose stripes must exist, to the charges for `file`.
+  void add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count = 1);
+  // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
+  void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
+  void update_placement(const File& file);
+  // `now` must be the space_time of the heartbeat's reply.
+  void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
+
+  [[nodiscard]] const FileSpace* find_file(FileId id) const { return find_value(files_, id); }
+  [[nodiscard]] const ServerSpace& get_server(ServerId id) const;
+  // The limit for the charges on the server, if a file like `file` is to be granted more.
+  [[nodiscard]] uint64_t get_grantable_bytes(ServerId id, const FileSpace& file) const;
+  // The space that a new replica may take.
+  [[nodiscard]] uint64_t get_ungranted_bytes(ServerId id) const;
+  // The size that a replica of the stripe has once its grants are used; 0 without grants.
+  [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
+
+ private:
+  struct ServerEntry : ServerSpace {
+    uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
+    std::deque<std::pair<ClusterTime, uint64_t>> releases;  // The rest, by space_time.
+    absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
+  };
+
+  ServerEntry& get_entry(ServerId id);
+  void adopt_placement(const File& file, FileSpace& space);
+  void charge_servers(const FileSpace& file, const pb::SpaceAmount& amount);
+  void discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,
+                         uint64_t max_stored_bytes);
+  void record_replica_size(ServerId server_id, const pb::ReplicaSize& size);
+  void update_replica_charges(ServerId server_id);
+
+  std::vector<ServerEntry> servers_;  // By id.
+  absl::node_hash_map<FileId, FileSpace> files_;
+};
+
+// Calls `visit(server_id, byte_count)` for the extra bytes of `amount` on each writable replica.
+template <typename Visitor>
+void visit_extra_bytes(const Placement& placement, const pb::SpaceAmount& amount, Visitor visit) {
+  for (int index = 0; index < amount.stripes_size(); ++index) {
+    for (const ReplicaPlacement& replica : placement.stripes[amount.stripes(index)].replicas) {
+      if (replica.is_writable()) visit(replica.server_id, amount.extra_bytes(index));
+    }
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,393 @@
+#include "metadata/space/space_service.h"
+
+#include <algorithm>
+
+#include "common/arithmetic.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// The limit for base_bytes, and for the desired bytes of one stripe.
+constexpr uint64_t kMaxUnrequiredBytes = 64 * kMiB;
+// Both of those, and a client's default write buffer.
+constexpr uint64_t kPresumedBaseBytes = 2 * kMaxUnrequiredBytes + 128 * kMiB;
+// OPEN grants this much to all stripes together, but at least kMinOpenBaseLimit to each.
+constexpr uint64_t kMaxOpenGrantBytes = kGiB;
+constexpr uint64_t kMinOpenBaseLimit = 4 * kMiB;
+// Each client is expected to open this many more files for writing.
+constexpr uint64_t kExpectedLayoutsPerClient = 4;
+// The desired bytes of one request take at most this fraction of a server's available space.
+constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
+// Keeps the sums of all grants far below 2^64.
+constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
+
+// For the replica, its growth, and the space that the target keeps for a replacement.
+constexpr uint64_t kMinTargetBytesPerMovedByte = 3;
+
+constexpr Duration kRecallInterval = 100ms;
+// For this long after a recall, a server's space is granted only where it is required.
+constexpr Duration kRecallDuration = 1s;
+constexpr Duration kShortageDuration = 2s;
+// The time in which a deletion or a stripe record normally reaches a data server.
+constexpr Duration kUpdateDelay = 100ms;
+
+Status check_amount(const pb::SpaceAmount& amount, const File& file, uint64_t max_base_bytes = 0) {
+  const auto& stripes = amount.stripes();
+  if (stripes.size() == amount.extra_bytes_size() && amount.base_bytes() <= max_base_bytes &&
+      std::ranges::adjacent_find(stripes, std::greater_equal()) == stripes.end() &&
+      (stripes.empty() || *stripes.rbegin() < file.stripes.size()) &&
+      std::ranges::all_of(amount.extra_bytes(),
+                          [](uint64_t byte_count) { return byte_count <= kMaxRequestedBytes; })) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "stripes must ascend below {}, each with extra_bytes of at most {}, and "
+                    "base_bytes must not exceed {}",
+                    file.stripes.size(), kMaxRequestedBytes, max_base_bytes);
+}
+
+pb::SpaceAmount add_extra_bytes(const pb::SpaceAmount& left, const pb::SpaceAmount& right) {
+  absl::btree_map<uint32_t, uint64_t> sums;
+  for (const pb::SpaceAmount* amount : {&left, &right}) {
+    for (int index = 0; index < amount->stripes_size(); ++index) {
+      sums[amount->stripes(index)] += amount->extra_bytes(index);
+    }
+  }
+  pb::SpaceAmount sum;
+  for (const auto& [stripe, byte_count] : sums) {
+    sum.add_stripes(stripe);
+    sum.add_extra_bytes(byte_count);
+  }
+  return sum;
+}
+
+pb::SpaceAmount make_base_amount(uint64_t base_bytes) {
+  pb::SpaceAmount amount;
+  amount.set_base_bytes(base_bytes);
+  return amount;
+}
+
+absl::btree_map<ServerId, uint64_t> sum_by_server(const Placement& placement,
+                                                  const pb::SpaceAmount& amount) {
+  absl::btree_map<ServerId, uint64_t> sums;
+  visit_extra_bytes(placement, amount, [&](ServerId id, uint64_t bytes) { sums[id] += bytes; });
+  return sums;
+}
+
+}  // namespace
+
+SpaceService::SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
+                           Repair& repair)
+    : term_(term),
+      sessions_(sessions),
+      servers_(servers),
+      repair_(repair),
+      ledger_(term.space_ledger) {
+  presume_grants();
+  term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+}
+
+void SpaceService::presume_grants() {
+  for (const FileId file_id : term_.state.written_file_ids) {
+    const File& file = term_.state.files.at(file_id);
+    const size_t writer_count = file.writer_ids.size();
+    ledger_.add_grant(file, make_base_amount(writer_count * kPresumedBaseBytes), writer_count);
+    for (const Layout* layout : term_.state.prefetch_layouts(file.writer_ids)) {
+      grants_[layout->id] = {.file_id = file_id,
+                             .client_id = layout->client_id,
+                             .amount = make_base_amount(kPresumedBaseBytes),
+                             .is_presumed = true};
+    }
+  }
+}
+
+void SpaceService::handle_effects(const Effects& effects) {
+  for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+    if (const LayoutGrant* grant = find_value(grants_, removed.layout_id)) {
+      remove_grant(removed.layout_id, grant->max_stored_bytes);
+      last_release_time_ = term_.get_time();
+    }
+  }
+  FileId previous_file_id = 0;
+  for (const Effects::ChangedStripe& change : effects.changed_stripes) {
+    if (std::exchange(previous_file_id, change.file_id) == change.file_id) continue;
+    if (const File* file = term_.state.find_file(change.file_id)) ledger_.update_placement(*file);
+  }
+  if (!effects.deleted_files.empty() || !effects.files_with_new_records.empty() ||
+      !effects.changed_stripes.empty()) {
+    last_release_time_ = term_.get_time();
+  }
+}
+
+SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::SpaceAmount amount,
+                                                   uint64_t max_stored_bytes) {
+  ledger_.add_grant(term_.state.files.at(layout.file_id), amount);
+  const auto [position, is_new] = grants_.try_emplace(
+      layout.id, LayoutGrant{.file_id = layout.file_id, .client_id = layout.client_id});
+  LayoutGrant& grant = position->second;
+  if (!is_new) ledger_.remove_grant(layout.file_id, grant.amount, max_stored_bytes);
+  grant.amount = std::move(amount);
+  grant.is_presumed = grant.is_complete = false;
+  return grant;
+}
+
+void SpaceService::remove_grant(LayoutId layout_id, uint64_t max_stored_bytes) {
+  const auto node = grants_.extract(layout_id);
+  ledger_.remove_grant(node.mapped().file_id, node.mapped().amount, max_stored_bytes);
+}
+
+void SpaceService::encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const {
+  message.set_term(term_.number);
+  *message.mutable_amount() = grant.amount;
+}
+
+void SpaceService::process_request(const Caller& caller, const pb::LayoutCommit::Request& request) {
+  if (!request.close() || !request.has_max_stored_bytes()) return;
+  LayoutGrant* grant = find_value(grants_, request.layout_id());
+  if (grant != nullptr && grant->client_id == caller.client_id) {
+    grant->max_stored_bytes = request.max_stored_bytes();
+  }
+}
+
+void SpaceService::process_request(const Caller& caller, const pb::Heartbeat::Request& request) {
+  if (const Result<ServerId> server_id = servers_.identify_server(*caller.channel)) {
+    ledger_.record_heartbeat(*server_id, request, term_.get_time());
+  }
+}
+
+void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Request& /*request*/,
+                                 pb::Heartbeat::Reply& reply) {
+  const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
+  const Shortage* shortage = find_value(shortages_, server_id);
+  reply.set_space_time(term_.get_time());
+  reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
+  reply.set_is_short_of_space(shortage != nullptr && term_.get_time() < shortage->end_time);
+}
+
+void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& request,
+                                 pb::Open::Reply& reply) {
+  const Layout* layout = term_.state.find_layout(reply.layout().layout_id());
+  if (!request.needs_space_grant() || layout == nullptr || !layout->may_write) return;
+  // A repeated OPEN finds the grant of its first execution.
+  if (!grants_.contains(layout->id)) {
+    set_grant(*layout, {}, 0);
+    const SpaceLedger::FileSpace& file = *ledger_.find_file(layout->file_id);
+    const uint64_t max_bytes = std::clamp<uint64_t>(
+        kMaxOpenGrantBytes / file.placement.stripes.size(), kMinOpenBaseLimit, kMaxUnrequiredBytes);
+    set_grant(*layout, make_base_amount(choose_base_bytes(file, max_bytes)), 0).is_complete = true;
+  }
+  encode_grant(grants_.at(layout->id), *reply.mutable_space_grant());
+}
+
+void SpaceService::process_reply(const Caller& /*caller*/, const pb::Connect::Request& request,
+                                 pb::Connect::Reply& reply) {
+  const Client* client = term_.state.find_client(reply.lease().client_id());
+  if (client == nullptr) return;
+  for (const pb::ReclaimedSpace& reclaimed : request.reclaimed_space()) {
+    if (!client->layout_ids.contains(reclaimed.layout_id())) continue;
+    const Layout& layout = term_.state.layouts.at(reclaimed.layout_id());
+    const LayoutGrant* grant = find_value(grants_, layout.id);
+    if (layout.may_write && (grant == nullptr || grant->is_presumed) &&
+        check_amount(reclaimed.amount(), term_.state.files.at(layout.file_id),
+                     kMaxUnrequiredBytes)) {
+      set_grant(layout, reclaimed.amount(), reclaimed.max_stored_bytes());
+    }
+  }
+  for (const LayoutId layout_id : client->layout_ids) {
+    const LayoutGrant* grant = find_value(grants_, layout_id);
+    if (grant != nullptr && grant->is_presumed) remove_grant(layout_id, 0);
+  }
+}
+
+Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
+                                                    const pb::GetSpace::Request& request) {
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  if (!layout->may_write) {
+    return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
+  }
+  const File& file = term_.state.files.at(layout->file_id);
+  for (const pb::SpaceAmount* amount : {&request.held(), &request.required(), &request.desired()}) {
+    RETURN_IF_ERROR(check_amount(*amount, file));
+  }
+  LayoutGrant* grant = find_value(grants_, layout->id);
+  const uint64_t last_sequence = grant != nullptr ? grant->sequence : 0;
+  if (request.sequence() < std::max<uint64_t>(last_sequence, 1)) {
+    return make_error(ErrorCode::kInvalidArgument, "sequence {} of layout {} is below {}",
+                      request.sequence(), layout->id, std::max<uint64_t>(last_sequence, 1));
+  }
+  if (request.sequence() > last_sequence) {
+    grant = &set_grant(*layout, request.held(), request.max_stored_bytes());
+    grant->sequence = request.sequence();
+    grant->is_complete = request.required().stripes().empty();
+  }
+
+  pb::GetSpace::Reply reply;
+  if (!grant->is_complete) {
+    const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
+    for (const auto [server_id, byte_count] : sum_by_server(file.placement, request.required())) {
+      if (!is_accounted(server_id) || byte_count <= get_available_bytes(server_id, space)) continue;
+      ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
+                       resolve_shortage(*layout, server_id, byte_count));
+      return reply;
+    }
+    set_grant(*layout, add_extra_bytes(request.held(), request.required()), 0);
+    set_grant(*layout,
+              add_extra_bytes(grant->amount, limit_desired_bytes(space, request.desired())), 0);
+    pb::SpaceAmount amount = grant->amount;
+    amount.set_base_bytes(choose_base_bytes(space, kMaxUnrequiredBytes));
+    set_grant(*layout, std::move(amount), 0).is_complete = true;
+    grant->wait_start_time.reset();
+  }
+  encode_grant(*grant, *reply.mutable_grant());
+  return reply;
+}
+
+bool SpaceService::is_accounted(ServerId server_id) const {
+  return servers_.get_server(server_id).health != Health::kDown;
+}
+
+uint64_t SpaceService::get_available_bytes(ServerId server_id,
+                                           const SpaceLedger::FileSpace& file) const {
+  return subtract_saturating(ledger_.get_grantable_bytes(server_id, file),
+                             ledger_.get_server(server_id).get_charged_bytes());
+}
+
+// Such grants take at most half of a server's space, so that most requests need no recall, and
+// copies and compaction have room.
+uint64_t SpaceService::choose_base_bytes(const SpaceLedger::FileSpace& file,
+                                         uint64_t max_bytes) const {
+  const uint64_t share_count =
+      grants_.size() + kExpectedLayoutsPerClient * term_.state.clients.size();
+  uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
+  for (const auto [server_id, count] : file.replica_counts) {
+    const uint64_t byte_count =
+        subtract_saturating(ledger_.get_grantable_bytes(server_id, file) / 2,
+                            ledger_.get_server(server_id).get_charged_bytes());
+    if (byte_count < pool_bytes * count && is_accounted(server_id)) pool_bytes = byte_count / count;
+  }
+  return term_.get_time() < recall_end_time_ ? 0 : pool_bytes / share_count;
+}
+
+pb::SpaceAmount SpaceService::limit_desired_bytes(const SpaceLedger::FileSpace& file,
+                                                  const pb::SpaceAmount& desired) const {
+  if (term_.get_time() < recall_end_time_) return {};
+  double fraction = 1;
+  for (const auto [server_id, byte_count] : sum_by_server(file.placement, desired)) {
+    const uint64_t max_bytes = get_available_bytes(server_id, file) / kAvailableBytesPerDesiredByte;
+    if (byte_count > max_bytes && is_accounted(server_id)) {
+      fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
+    }
+  }
+  pb::SpaceAmount amount = desired;
+  for (uint64_t& byte_count : *amount.mutable_extra_bytes()) {
+    byte_count = std::min(kMaxUnrequiredBytes, static_cast<uint64_t>(byte_count * fraction));
+  }
+  return amount;
+}
+
+Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerId server_id,
+                                                   uint64_t required_bytes) {
+  const std::string& name = term_.state.get_server(server_id).name();
+  const SpaceLedger::ServerSpace server = ledger_.get_server(server_id);
+  if (!server.has_report) return fmt::format("data server {} has not reported its space", name);
+  const ClusterTime shortage_start_time = extend_shortage(server_id).start_time;
+  std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
+  if (!wait_start_time) wait_start_time = term_.get_time();
+
+  const uint64_t grantable_bytes =
+      ledger_.get_grantable_bytes(server_id, *ledger_.find_file(layout.file_id));
+  if (required_bytes <= grantable_bytes) {
+    recall_grants(server_id);
+    return fmt::format("the space of data server {} is granted to other writes", name);
+  }
+  // The server must have had the chance to react to the shortage, and to earlier deletions.
+  const ClusterTime min_sample_time = std::max(
+      shortage_start_time, std::min(*wait_start_time, last_release_time_) + kUpdateDelay.count());
+  if (server.is_reclaiming || server.sample_time < min_sample_time) {
+    return fmt::format("data server {} is reclaiming space", name);
+  }
+  if (move_replicas(layout, server_id, required_bytes)) {
+    return fmt::format("the file is moving away from data server {}", name);
+  }
+  wait_start_time.reset();
+  return make_error(ErrorCode::kNoSpace,
+                    "data server {} is full and no other server has room: {} needed, {} free, of "
+                    "which {} are kept for replacing the replicas that are being written",
+                    name, format_size(required_bytes), format_size(server.free_bytes),
+                    format_size(server.free_bytes - grantable_bytes));
+}
+
+const SpaceService::Shortage& SpaceService::extend_shortage(ServerId server_id) {
+  const ClusterTime now = term_.get_time();
+  Shortage& shortage = shortages_[server_id];
+  if (now >= shortage.end_time) shortage.start_time = now;
+  shortage.end_time = now + kShortageDuration.count();
+  return shortage;
+}
+
+void SpaceService::recall_grants(ServerId server_id) {
+  const ClusterTime now = term_.get_time();
+  recall_end_time_ = now + kRecallDuration.count();
+  if (now < next_recall_time_) return;
+  next_recall_time_ = now + kRecallInterval.count();
+  absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
+  for (const auto& [layout_id, grant] : grants_) {
+    if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
+      continue;
+    }
+    if (std::ranges::binary_search(ledger_.find_file(grant.file_id)->replica_counts, server_id, {},
+                                   &SpaceLedger::ReplicaCount::server_id)) {
+      recalls[grant.client_id].add_layout_ids(layout_id);
+    }
+  }
+  // Returning a grant is always safe, so the notifications need not wait for the journal.
+  for (auto& [client_id, recall] : recalls) {
+    std::ranges::sort(*recall.mutable_layout_ids());
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+      channel->send_notification<pb::SpaceRecall>(recall);
+    }
+  }
+}
+
+// A move pays only if its target is not about to be full too.
+std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerId server_id,
+                                                       uint64_t required_bytes) const {
+  std::optional<ServerId> absent_target_id;
+  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+    const auto& replicas = file.placement.stripes[stripe].replicas;
+    const ReplicaPlacement* source = find_replica(file.placement.stripes[stripe], server_id);
+    if (source == nullptr || !source->is_writable()) continue;
+    const uint64_t min_bytes =
+        kMinTargetBytesPerMovedByte * (ledger_.get_replica_bytes(file.id, stripe) + required_bytes);
+    for (const RegisteredServer& target : servers_.get_servers()) {
+      const auto excludes_target = [&](const ReplicaPlacement& replica) {
+        return replica.is_writable() && &replica != source &&
+               servers_.get_server(replica.server_id).domain_index == target.domain_index;
+      };
+      if (target.id == server_id || ledger_.get_ungranted_bytes(target.id) < min_bytes ||
+          term_.state.get_server(target.id).is_draining() ||
+          std::ranges::any_of(replicas, excludes_target)) {
+        continue;
+      }
+      if (target.is_up()) return target.id;
+      absent_target_id = target.id;
+    }
+  }
+  return servers_.is_any_server_expected_back() ? absent_target_id : std::nullopt;
+}
+
+bool SpaceService::move_replicas(const Layout& layout, ServerId server_id,
+                                 uint64_t required_bytes) {
+  const File& file = term_.state.files.at(layout.file_id);
+  const std::optional<ServerId> target_id = find_move_target(file, server_id, required_bytes);
+  if (!target_id) return false;
+  if (!servers_.get_server(*target_id).is_up()) return true;
+  const uint64_t epoch = file.placement.epoch;
+  pb::LayoutError::Request report;
+  report.set_server_id(server_id);
+  report.set_is_full(true);
+  std::ignore = repair_.reject_server(layout, report);  // The epoch tells the outcome.
+  return file.placement.epoch != epoch;
+}
+
+}  // namespace leasefs::metadata

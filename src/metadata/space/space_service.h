@@ -1,0 +1,86 @@
+// GETSPACE, and the space grants in OPEN, CONNECT and LAYOUTCOMMIT. See docs/protocol.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "metadata/placement/repair.h"
+#include "metadata/sessions.h"
+#include "metadata/space/space_ledger.h"
+
+namespace leasefs::metadata {
+
+class SpaceService {
+ public:
+  SpaceService(Term& term, Sessions& sessions, const DataServers& servers, Repair& repair);
+
+  Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
+
+  // Called before the handler of a request that carries space accounting.
+  void process_request(const Caller& caller, const pb::LayoutCommit::Request& request);
+  void process_request(const Caller& caller, const pb::Heartbeat::Request& request);
+  // Called after such a handler has succeeded.
+  void process_reply(const Caller& caller, const pb::Open::Request& request,
+                     pb::Open::Reply& reply);
+  void process_reply(const Caller& caller, const pb::Connect::Request& request,
+                     pb::Connect::Reply& reply);
+  void process_reply(const Caller& caller, const pb::Heartbeat::Request& request,
+                     pb::Heartbeat::Reply& reply);
+
+ private:
+  struct LayoutGrant {
+    FileId file_id = 0;
+    ClientId client_id = 0;
+    pb::SpaceAmount amount;
+    uint64_t sequence = 0;                   // Of the last GETSPACE.
+    bool is_complete = false;                // `amount` is the reply to that request or to OPEN.
+    bool is_presumed = false;                // An upper bound, until the client sends CONNECT.
+    uint64_t max_stored_bytes = UINT64_MAX;  // From the closing LAYOUTCOMMIT.
+    std::optional<ClusterTime> wait_start_time;
+  };
+  // A period in which requests keep finding a server short of space.
+  struct Shortage {
+    ClusterTime start_time = 0;
+    ClusterTime end_time = 0;
+  };
+
+  void presume_grants();
+  void handle_effects(const Effects& effects);
+  LayoutGrant& set_grant(const Layout& layout, pb::SpaceAmount amount, uint64_t max_stored_bytes);
+  void remove_grant(LayoutId layout_id, uint64_t max_stored_bytes);
+  void encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const;
+
+  // True if the figures of the server limit a grant. Writes to one that is down go elsewhere.
+  [[nodiscard]] bool is_accounted(ServerId server_id) const;
+  [[nodiscard]] uint64_t get_available_bytes(ServerId server_id,
+                                             const SpaceLedger::FileSpace& file) const;
+  // The bytes for each stripe that a layout gets without having asked for them.
+  [[nodiscard]] uint64_t choose_base_bytes(const SpaceLedger::FileSpace& file,
+                                           uint64_t max_bytes) const;
+  [[nodiscard]] pb::SpaceAmount limit_desired_bytes(const SpaceLedger::FileSpace& file,
+                                                    const pb::SpaceAmount& desired) const;
+
+  // Starts whatever may end the shortage, and returns what the request has to wait for. Fails with
+  // kNoSpace if nothing will.
+  Result<std::string> resolve_shortage(const Layout& layout, ServerId server_id,
+                                       uint64_t required_bytes);
+  const Shortage& extend_shortage(ServerId server_id);
+  void recall_grants(ServerId server_id);
+  [[nodiscard]] std::optional<ServerId> find_move_target(const File& file, ServerId server_id,
+                                                         uint64_t required_bytes) const;
+  // Returns true if the file's placement has changed, or can once a server is back.
+  bool move_replicas(const Layout& layout, ServerId server_id, uint64_t required_bytes);
+
+  Term& term_;
+  Sessions& sessions_;
+  const DataServers& servers_;
+  Repair& repair_;
+  SpaceLedger& ledger_;
+  absl::node_hash_map<LayoutId, LayoutGrant> grants_;
+  absl::btree_map<ServerId, Shortage> shortages_;
+  ClusterTime recall_end_time_ = 0;
+  ClusterTime next_recall_time_ = 0;
+  ClusterTime last_release_time_ = 0;  // Of a change that may free space on data servers.
+};
+
+}  // namespace leasefs::metadata
