@@ -4,16 +4,17 @@
 
 namespace leasefs::client {
 
-void LossReporter::report_loss(std::shared_ptr<Lease> lease, FileId file_id, std::string ticket,
-                               RangeSet lost_ranges) {
+void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
+  RangeSet lost_ranges = writer.get_uncommitted_ranges();
   if (lost_ranges.is_empty()) return;
   lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
   pb::MarkIncomplete::Request request;
-  request.set_ticket(std::move(ticket));
+  request.set_ticket(layout.get_ticket());
+  request.set_last_stamp(writer.get_last_stamp().time);
   lost_ranges.encode_ranges(*request.mutable_lost_ranges());
   ++pending_count_;
   last_loss_time_ = runtime_.get_time();
-  scope_.spawn(send_report(std::move(lease), file_id, std::move(request)));
+  scope_.spawn(send_report(layout.get_lease(), layout.get_file_id(), std::move(request)));
 }
 
 Task<> LossReporter::send_report(std::shared_ptr<Lease> lease, FileId file_id,

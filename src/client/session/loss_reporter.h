@@ -1,8 +1,7 @@
 // Marks files as incomplete at the metadata server, after their writes were lost.
 #pragma once
 
-#include "client/session/lease.h"
-#include "protocol/range_set.h"
+#include "client/write/writer.h"
 
 namespace leasefs::client {
 
@@ -17,10 +16,9 @@ class LossReporter {
         on_reply_(std::move(on_reply)),
         finished_(runtime) {}
 
-  // Sends MARKINCOMPLETE in the background, over the connection of `lease`, which may have expired.
-  // Repeats it until a metadata server answers.
-  void report_loss(std::shared_ptr<Lease> lease, FileId file_id, std::string ticket,
-                   RangeSet lost_ranges);
+  // Sends MARKINCOMPLETE in the background if `writer` has uncommitted ranges, over the connection
+  // of the layout's lease, which may have expired. Repeats it until a metadata server answers.
+  void report_loss(const Layout& layout, const Writer& writer);
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }

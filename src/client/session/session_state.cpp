@@ -182,8 +182,7 @@ void SessionState::retire_handle(Handle& handle) {
   handles_.erase(layout.get_id());
   if (!outstanding_opens_.empty())
     retained_files_.emplace_back(next_open_number_, handle.get_file());
-  loss_reporter_.report_loss(layout.get_lease(), layout.get_file_id(), layout.get_ticket(),
-                             handle.get_writer().get_uncommitted_ranges());
+  loss_reporter_.report_loss(layout, handle.get_writer());
   const Error& cause = layout.get_status().error();
   if (Layout::is_revocation(cause)) return;
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();

@@ -41,6 +41,7 @@ class Writer {
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
   Task<> wait_for_last_stamp();
+  [[nodiscard]] Stamp get_last_stamp() const { return last_stamp_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.

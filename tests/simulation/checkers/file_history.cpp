@@ -92,6 +92,26 @@ Mutations select_overlapping(const Mutations& mutations, ByteRange range) {
   return selected;
 }
 
+// Returns true if a read may have ended at `offset` because a write to it was lost.
+bool may_be_lost(const Mutations& started, uint64_t offset) {
+  return std::ranges::any_of(select_overlapping(started, {offset, offset + 1}), [](auto* entry) {
+    return has_data(*entry) && entry->commit_time == kNever;
+  });
+}
+
+// Returns true if a handle that was opened at `open_time` must not read zeros in a range that all
+// of `mutations` cover: one of them is committed or marked, and no truncate can have removed it.
+bool has_marked_write(const Mutations& mutations, Tick open_time) {
+  return std::ranges::any_of(mutations, [&](const Mutation* write) {
+    return write->mark_time < open_time && std::ranges::all_of(
+                                               mutations,
+                                               [&](auto* other) {
+                                                 return has_data(*other) ||
+                                                        other->call.end < write->call.start;
+                                               });
+  });
+}
+
 std::string format_call(const Call& call) {
   return fmt::format("tick {} (file {}, handle {})", call.start, call.file_id, call.handle_id);
 }
@@ -108,6 +128,14 @@ void FileHistory::add_commit(const Call& commit) {
   for (Mutation& mutation : mutations_) {
     if (mutation.call.handle_id == commit.handle_id && mutation.call.end < commit.start) {
       mutation.commit_time = std::min(mutation.commit_time, commit.end);
+    }
+  }
+}
+
+void FileHistory::add_mark(uint64_t handle_id, Tick time) {
+  for (Mutation& mutation : mutations_) {
+    if (has_data(mutation) && mutation.call.handle_id == handle_id && mutation.call.end != kNever) {
+      mutation.mark_time = time;
     }
   }
 }
@@ -138,7 +166,9 @@ void FileHistory::check_observation(const Observation& observation, Report& repo
   }
   report.increment_counter(observation.pieces.empty() ? "sizes checked" : "reads checked");
   const auto [lowest, highest] = compute_size_bounds(started, required);
-  if (observation.max_size < lowest || observation.min_size > highest) {
+  const bool may_be_short =
+      observation.may_stop_at_lost_write && may_be_lost(started, observation.min_size);
+  if ((observation.max_size < lowest && !may_be_short) || observation.min_size > highest) {
     report.add_violation("P3: {} at {} saw a size in [{}, {}], expected one in [{}, {}]", path_,
                          format_call(observation.call), observation.min_size, observation.max_size,
                          lowest, highest);
@@ -164,6 +194,9 @@ void FileHistory::check_piece(const Observation& observation, const Observation:
     const ByteRange part{*position, *std::next(position)};
     const Mutations overriding = select_overlapping(required, part);
     Mutations allowed = select_overlapping(overlapping, part);
+    const bool is_marked = observation.call.end < acceptance_time_ &&
+                           has_marked_write(allowed, observation.call.handle_id);
+    if (is_marked) report.increment_counter("reads of marked writes checked");
     std::erase_if(allowed, [&](const Mutation* first) {
       return std::ranges::any_of(overriding,
                                  [&](auto* second) { return is_ordered_before(*first, *second); });
@@ -171,7 +204,8 @@ void FileHistory::check_piece(const Observation& observation, const Observation:
     for (uint64_t offset = part.offset; offset < part.end; ++offset) {
       const char byte = piece.bytes[offset - piece.offset];
       const auto matches = [&](const Mutation* entry) { return get_byte(*entry, offset) == byte; };
-      if ((byte == 0 && overriding.empty()) || std::ranges::any_of(allowed, matches)) continue;
+      if ((byte == 0 && overriding.empty() && !is_marked) || std::ranges::any_of(allowed, matches))
+        continue;
       Mutations sources = select_overlapping(overlapping, part);
       std::erase_if(sources, std::not_fn(matches));
       return report.add_violation(

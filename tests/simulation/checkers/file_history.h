@@ -31,6 +31,7 @@ struct Mutation {
   uint32_t piece_index = 0;
   bool is_relaxed = false;
   Tick commit_time = kNever;  // The end of the sync, flush or close that covered it.
+  Tick mark_time = kNever;    // By then it was committed, or its loss was marked in the file.
 };
 
 // A read, or with no `pieces` a call that returned a size.
@@ -45,6 +46,7 @@ struct Observation {
   Tick view_time = 0;
   // So must every write that returned before the start, unless it is lost later.
   bool sees_uncommitted_writes = false;
+  bool may_stop_at_lost_write = false;
   // The sizes that are consistent with the result.
   uint64_t min_size = 0;
   uint64_t max_size = kMaxFileSize;
@@ -70,6 +72,10 @@ class FileHistory {
   void add_lock_interval(LockInterval interval) { lock_intervals_.push_back(interval); }
   // Records that `commit` has committed the earlier writes of its handle.
   void add_commit(const Call& commit);
+  // Records that the session has reported the loss of the handle's uncommitted writes by `time`.
+  void add_mark(uint64_t handle_id, Tick time);
+  // Records that lost writes may read as zeros from `time` on.
+  void accept_losses(Tick time) { acceptance_time_ = time; }
   // Counts a started call that may remove or replace the path.
   void add_removal() { ++removal_count_; }
 
@@ -89,6 +95,7 @@ class FileHistory {
   std::vector<Observation> observations_;
   std::vector<LockInterval> lock_intervals_;
   uint64_t removal_count_ = 0;
+  Tick acceptance_time_ = kNever;
 };
 
 }  // namespace leasefs::simulation

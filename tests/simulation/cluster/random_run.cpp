@@ -91,7 +91,12 @@ class RandomRun {
         kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03)},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
-                  draw_workload_options(random_, kind_)) {}
+                  draw_workload_options(random_, kind_)) {
+    const bool are_clients_mounts = seed % 3 == 0;
+    cluster_.get_session_options().commits_by_age = are_clients_mounts;
+    cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
+    recorder_.marks_lost_writes = are_clients_mounts;
+  }
 
   RunResult run_phases() {
     const ClusterOptions& options = cluster_.get_options();
@@ -151,6 +156,9 @@ class RandomRun {
     simulator_.run_for(cluster_.get_options().metadata.lease + 2s);
     RETURN_IF_ERROR(end_drains(cluster_));
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
+    if (recorder_.marks_lost_writes) {
+      RETURN_IF_ERROR(simulator_.run_task(workload_.accept_losses(cluster_)));
+    }
     for (const auto& machine : cluster_.get_client_machines()) {
       RETURN_IF_ERROR(simulator_.run_task(workload_.exercise_files(*machine)));
     }

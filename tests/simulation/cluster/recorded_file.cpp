@@ -131,6 +131,8 @@ Task<Status> RecordedFile::read_ranges(std::vector<ByteRange> ranges) {
   observation.call.end = end_call(observation.call);
   observation.min_size = find_lowest_size(ranges, byte_count);
   observation.max_size = find_lowest_size(ranges, byte_count + 1) - 1;
+  observation.may_stop_at_lost_write =
+      recorder_->marks_lost_writes && ranges.size() == 1 && byte_count > 0;
   history_->add_observation(std::move(observation));
   co_return {};
 }

@@ -18,6 +18,8 @@ class Recorder {
     return histories_;
   }
 
+  bool marks_lost_writes = false;  // As in the sessions' options.
+
  private:
   Tick tick_ = 0;
   std::map<std::string, FileHistory> histories_;
@@ -54,6 +56,8 @@ class RecordedFile {
   Task<Status> sync_file();
   Task<Status> flush_file();
   Task<Status> close_file();
+  // Call it once a request of the session has succeeded after a failed close_file().
+  void record_mark() { history_->add_mark(open_call_.handle_id, recorder_->advance_tick()); }
   // Locks `range`, runs `body`, syncs and unlocks. Without `wait`, a conflict counts as success.
   Task<Status> run_locked(ByteRange range, bool is_exclusive, bool wait, Task<Status> body);
 

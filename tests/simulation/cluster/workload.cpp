@@ -72,6 +72,31 @@ Task<Status> Workload::exercise_files(ClientMachine& machine) {
   co_return {};
 }
 
+Task<Status> Workload::accept_losses(Cluster& cluster) {
+  constexpr int kReadCount = 20;
+  for (const auto& [path, history] : recorder_.get_histories()) {
+    // Each OPEN waits for the marks that its session has yet to send.
+    for (const auto& machine : cluster.get_client_machines()) {
+      CO_ASSIGN_OR_RETURN(RecordedFile file,
+                          co_await RecordedFile::open_file({recorder_, *machine->get_session()},
+                                                           make_open_request(path, false)));
+      for (int count = 0; count < kReadCount && file.get_file().get_attributes().is_incomplete();
+           ++count) {
+        const Status status = co_await file.read_ranges({draw_range()});
+        if (!has_error(status, ErrorCode::kDataLost)) CO_RETURN_IF_ERROR(status);
+        if (!status) report_.increment_counter("reads of lost bytes refused");
+      }
+      CO_RETURN_IF_ERROR(co_await file.close_file());
+    }
+    recorder_.get_history(path).accept_losses(recorder_.advance_tick());
+    pb::AcceptLoss::Request request;
+    *request.mutable_context()->mutable_credentials() = cluster.get_options().session.credentials;
+    *request.mutable_location() = client::make_location(path);
+    CO_RETURN_IF_ERROR(co_await cluster.call_as_operator<pb::AcceptLoss>(request));
+  }
+  co_return {};
+}
+
 std::string Workload::draw_path() {
   return random_.draw_element(recorder_.get_histories()).first;
 }
@@ -102,7 +127,8 @@ Task<> Workload::run_file_calls(Node& node, RecordedSession session) {
 }
 
 Task<Status> Workload::use_handle(Node& node, RecordedSession session) {
-  pb::Open::Request request = make_open_request(draw_path(), random_.draw_boolean(0.7));
+  const std::string path = draw_path();
+  pb::Open::Request request = make_open_request(path, random_.draw_boolean(0.7));
   request.set_truncate(request.write() && has_operation(FileOperation::kTruncate) &&
                        random_.draw_boolean(0.05));
   request.mutable_striping()->set_stripe_count(random_.draw_integer(0, 3));
@@ -119,9 +145,12 @@ Task<Status> Workload::use_handle(Node& node, RecordedSession session) {
     status = co_await run_operation(node, file, random_.draw_element(options_.operations));
     if (status) report_.increment_counter("file calls succeeded");
   }
-  // Releasing a handle without closing it aborts its writes.
-  if (random_.draw_boolean(0.05)) co_return status;
+  // Releasing a handle without closing it aborts its writes. A mount never does that.
+  if (random_.draw_boolean(0.05) && !recorder_.marks_lost_writes) co_return status;
   const Status close_status = co_await file.close_file();
+  if (!close_status && recorder_.marks_lost_writes && co_await stat_file(session, path)) {
+    file.record_mark();
+  }
   co_return status ? close_status : status;
 }
 

@@ -41,6 +41,8 @@ class Workload {
   void stop_applications() { is_stopping_ = true; }
   // Locks, writes, appends, reads and commits on every path.
   Task<Status> exercise_files(ClientMachine& machine);
+  // Reads parts of each file, which may be incomplete, and then clears its mark.
+  Task<Status> accept_losses(Cluster& cluster);
 
   std::string draw_path();
   ByteRange draw_range();
