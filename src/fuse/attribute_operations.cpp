@@ -20,12 +20,21 @@ Result<pb::Attributes> call_stat(const Request& request, const pb::Location& loc
 
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode) {
   const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
-  if (cached && cached->file_id() == inode) {
+  if (cached && cached->file_id() == get_file_id(inode)) {
     // The kernel takes this reply for newer than a write that has ended since the lookup.
     const auto open_inode = request.get_file_system().open_files.find_inode(inode);
     if (!open_inode || !open_inode->may_be_resized) return *cached;
   }
-  return mark_missing_as_stale(fetch_attributes(request, make_location(inode)));
+  NodeTable& nodes = request.get_file_system().nodes;
+  Result<pb::Attributes> attributes = fetch_attributes(request, make_location(inode));
+  if (attributes) nodes.update_attributes(inode, *attributes);
+  attributes = mark_missing_as_stale(std::move(attributes));
+  if (!has_error(attributes, ErrorCode::kStaleFile)) return attributes;
+  // The server keeps a removed inode only for the handles of a regular file.
+  std::optional<pb::Attributes> last_attributes = nodes.get_last_attributes(inode);
+  if (!last_attributes) return attributes;
+  last_attributes->set_link_count(0);
+  return std::move(*last_attributes);
 }
 
 Status reply_attributes(const Request& request, const pb::Attributes& attributes) {
@@ -96,6 +105,7 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
   }
   ASSIGN_OR_RETURN(const auto reply,
                    mark_missing_as_stale(request.call(encode_changes(inode, *values, fields))));
+  request.get_file_system().nodes.update_attributes(inode, reply.attributes());
   return reply_attributes(request, reply.attributes());
 }
 

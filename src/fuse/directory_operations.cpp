@@ -23,7 +23,7 @@ Status fetch_next_page(const Request& request, fuse_ino_t inode, DirectoryStream
   if (!stream.entries.empty()) message.set_start_after(stream.entries.back().name);
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
   if (stream.entries.empty()) {
-    stream.entries = {{".", inode, S_IFDIR}, {"..", reply.parent_id(), S_IFDIR}};
+    stream.entries = {{".", get_file_id(inode), S_IFDIR}, {"..", reply.parent_id(), S_IFDIR}};
   }
   for (const pb::DirectoryEntry& entry : reply.entries()) {
     stream.entries.push_back(

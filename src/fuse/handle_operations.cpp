@@ -55,6 +55,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   Handle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
+  handle.opening_thread_id = request.get_thread_id();
   handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;

@@ -75,8 +75,9 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
     return fuse_req_interrupted(request.get_raw()) != 0 ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
   }));
-  RETURN_IF_ERROR(status);
-  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return {};
+  // After a timeout the lock may be held, and must end with its owner.
+  if (lock.type() == pb::LOCK_TYPE_UNLOCKED || !(status || has_error(status, ErrorCode::kTimeout)))
+    return status;
   {
     const auto guard = acquire_lock_mutex(handle);
     LockOwnerState& state = handle.lock_owners[{lock.owner(), lock.is_flock()}];
@@ -84,6 +85,7 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
     state.is_description = state.is_description || lock.is_flock();
     state.is_marked_closing = false;
   }
+  RETURN_IF_ERROR(status);
   sync_mapped_pages(request, handle);
   return {};
 }
@@ -119,9 +121,9 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
   }
   if (type == pb::LOCK_TYPE_UNLOCKED) return request.reply_status();
   lock.set_type(type);
-  RETURN_IF_ERROR(change_lock(request, handle, lock, /*wait=*/(operation & LOCK_NB) == 0));
-  handle.flock_type = type;
-  return request.reply_status();
+  const Status status = change_lock(request, handle, lock, /*wait=*/(operation & LOCK_NB) == 0);
+  if (status || has_error(status, ErrorCode::kTimeout)) handle.flock_type = type;
+  return request.reply_status(status);
 }
 
 }  // namespace

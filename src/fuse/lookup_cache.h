@@ -1,4 +1,4 @@
-// The kernel caches no attributes of files, so within one open() or stat() it sends LOOKUP and then
+// The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
 // GETATTR. This cache answers the second request with the result of the first.
 #pragma once
 

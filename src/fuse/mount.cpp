@@ -58,7 +58,16 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                       options.mount_point.native());
   }
   RETURN_IF_ERROR(install_reply_hook(session));
-  RequestLoop request_loop(session, file_system.context.get_runtime());
+  // This sends no request, which nobody would serve yet.
+  ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
+  file_system.lost_locks.set_device(root.device);
+  RealRuntime& runtime = file_system.context.get_runtime();
+  InterruptMonitor interrupt_monitor(fuse_session_fd(session), [&] {
+    uint64_t count = 0;
+    runtime.run_locked([&] { count = file_system.session.count_transfers(); });
+    return count;
+  });
+  RequestLoop request_loop(session, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
   return request_loop.run();
@@ -67,10 +76,9 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
 // The daemon leaves its working directory.
 Result<MountOptions> resolve_mount_point(MountOptions options) {
   std::error_code error;
-  if (!std::filesystem::exists(options.mount_point, error)) {
-    return make_system_error(error ? error.value() : ENOENT, options.mount_point.native());
-  }
-  options.mount_point = std::filesystem::absolute(options.mount_point);
+  std::filesystem::path path = std::filesystem::canonical(options.mount_point, error);
+  if (error) return make_system_error(error.value(), options.mount_point.native());
+  options.mount_point = std::move(path);
   if (!std::filesystem::is_directory(options.mount_point)) {
     return make_system_error(ENOTDIR, options.mount_point.native());
   }

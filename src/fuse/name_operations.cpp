@@ -6,10 +6,18 @@
 namespace leasefs::fuse {
 namespace {
 
-Status reply_entry(const Request& request, const pb::Attributes& attributes) {
-  const fuse_entry_param entry = make_entry(attributes);
-  fuse_reply_entry(request.get_raw(), &entry);
+Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
+                   const pb::Attributes& attributes) {
+  NodeTable& nodes = request.get_file_system().nodes;
+  fuse_entry_param entry = make_entry(attributes);
+  entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
+  if (fuse_reply_entry(request.get_raw(), &entry) != 0) nodes.remove_references(entry.ino, 1);
   return {};
+}
+
+void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
+  static_cast<FileSystem*>(fuse_req_userdata(raw))->nodes.remove_references(inode, reference_count);
+  fuse_reply_none(raw);
 }
 
 // If `location` names a regular file, keeps it open and returns the location of its inode.
@@ -31,10 +39,8 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
     location = hold_regular_file(request, location);
   }
   ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, location));
-  if (!S_ISDIR(attributes.mode())) {
-    request.get_file_system().lookup_cache.store_attributes(request.get_thread_id(), attributes);
-  }
-  return reply_entry(request, attributes);
+  request.get_file_system().lookup_cache.store_attributes(request.get_thread_id(), attributes);
+  return reply_entry(request, parent, name, attributes);
 }
 
 Status create_inode(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -42,7 +48,7 @@ Status create_inode(const Request& request, fuse_ino_t parent, const char* name,
   *message.mutable_location() = make_location(parent, name);
   message.set_mode(mode);
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
-  return reply_entry(request, reply.attributes());
+  return reply_entry(request, parent, name, reply.attributes());
 }
 
 Status make_node(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -68,7 +74,7 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   *message.mutable_source() = make_location(inode);
   *message.mutable_target() = make_location(parent, name);
   ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
-  return reply_entry(request, reply.attributes());
+  return reply_entry(request, parent, name, reply.attributes());
 }
 
 template <bool is_directory>
@@ -88,13 +94,17 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   *message.mutable_source() = make_location(source_parent, source_name);
   *message.mutable_target() = make_location(target_parent, target_name);
   message.set_no_replace(flags == RENAME_NOREPLACE);
-  return request.reply_status(request.call(std::move(message)));
+  RETURN_IF_ERROR(request.call(std::move(message)));
+  request.get_file_system().nodes.apply_rename({source_parent, source_name},
+                                               {target_parent, target_name});
+  return request.reply_status();
 }
 
 }  // namespace
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = dispatch_request<look_up_name>;
+  operations.forget = forget_node;
   operations.mknod = dispatch_request<make_node>;
   operations.mkdir = dispatch_request<make_directory>;
   operations.symlink = dispatch_request<make_symlink>;

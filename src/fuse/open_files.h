@@ -56,6 +56,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
+  pid_t opening_thread_id = 0;
   bool is_synchronous = false;  // O_SYNC or O_DSYNC.
 
   std::atomic<bool> has_failed_write = false;

@@ -1,13 +1,10 @@
 #include "fuse/request.h"
 
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
 namespace leasefs::fuse {
 namespace {
-
-// The kernel checks search permission on every directory of a path. Each path walk looks up, and so
-// refreshes, all of them but its starting point, for which this timeout saves a round trip.
-constexpr double kDirectoryAttributeTimeoutSeconds = 1;
 
 timespec convert_to_timespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
@@ -26,10 +23,40 @@ std::vector<gid_t> read_supplementary_groups(fuse_req_t raw) {
 
 }  // namespace
 
-Request::Request(fuse_req_t raw)
+// An open must not complete before the holders are known, or its process would count as one.
+bool CallerCheck::depends_on_locks() const {
+  return request_.is_modifying || request_.opcode == FUSE_OPEN;
+}
+
+Status CallerCheck::admit_caller() {
+  if (!depends_on_locks()) return {};
+  LostLocks& lost_locks = file_system_.lost_locks;
+  if (std::exchange(must_restart_, false)) lost_locks.update_holders();
+  lock_loss_count_ = lost_locks.get_known_loss_count();
+  if (!request_.is_modifying) return {};
+  if (!request_.is_for_page_cache) return lost_locks.check_thread(request_.thread_id);
+  // A write-back does not name the process that changed the pages.
+  const fuse_file_info info{.fh = request_.handle_address};
+  return lost_locks.check_thread(get_handle(&info).opening_thread_id);
+}
+
+Status CallerCheck::check_attempt(bool is_resend) {
+  // A resend uses the lease of the first transmission, and must learn its outcome.
+  if (depends_on_locks() && !is_resend &&
+      file_system_.session.get_lock_loss_count() != lock_loss_count_) {
+    must_restart_ = true;
+    return make_error(ErrorCode::kDataLost, "locks have ended with the mount's lease");
+  }
+  return request_.begin_effect();
+}
+
+Request::Request(fuse_req_t raw, Precondition& precondition)
     : raw_(raw),
       file_system_(*static_cast<FileSystem*>(fuse_req_userdata(raw))),
-      preceding_lookup_(file_system_.lookup_cache.take_attributes(get_thread_id())) {}
+      precondition_(precondition),
+      preceding_lookup_(file_system_.lookup_cache.take_attributes(get_thread_id())) {
+  file_system_.nodes.observe_request(get_thread_id(), ActiveRequest::get_current().node_id);
+}
 
 void Request::fill_credentials(pb::RequestContext& context) const {
   const fuse_ctx& caller = *fuse_req_ctx(raw_);
@@ -41,7 +68,10 @@ void Request::fill_credentials(pb::RequestContext& context) const {
 }
 
 void Request::reply_error(const Error& error) const {
-  const int error_number = convert_to_errno(error.code);
+  int error_number = convert_to_errno(error.code);
+  // A directory that has been removed is empty, and accepts no new name.
+  if (error_number == ESTALE && ActiveRequest::get_current().is_for_directory_entries())
+    error_number = ENOENT;
   const bool is_fault = error_number == EIO || error_number == ENOSPC || error_number == ETIMEDOUT;
   spdlog::log(is_fault ? spdlog::level::warn : spdlog::level::debug,
               "request of thread {} failed: {}", get_thread_id(), error.message);
@@ -51,7 +81,7 @@ void Request::reply_error(const Error& error) const {
 
 pb::Location make_location(fuse_ino_t inode, std::string_view name) {
   pb::Location location;
-  location.set_base_id(inode);
+  location.set_base_id(get_file_id(inode));
   location.set_path(std::string(name));
   return location;
 }
@@ -59,7 +89,6 @@ pb::Location make_location(fuse_ino_t inode, std::string_view name) {
 fuse_entry_param make_entry(const pb::Attributes& attributes) {
   static_assert(kRootId == FUSE_ROOT_ID);
   fuse_entry_param entry{.ino = attributes.file_id()};
-  entry.attr_timeout = S_ISDIR(attributes.mode()) ? kDirectoryAttributeTimeoutSeconds : 0;
   struct stat& status = entry.attr;
   status.st_ino = attributes.file_id();
   status.st_mode = attributes.mode();

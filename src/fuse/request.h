@@ -1,4 +1,5 @@
-// One kernel request, and what its handlers share. Inode numbers are file ids.
+// One kernel request, and what its handlers share. Inode numbers are file ids; the kernel's node
+// ids are too, except for the aliases of node_table.h.
 //
 // A handler may block its thread; see request_loop.h. It either sends a reply and returns success,
 // or returns an error, which becomes the reply.
@@ -7,7 +8,11 @@
 #include <fuse_lowlevel.h>
 
 #include "client/session/context.h"
+#include "common/precondition.h"
+#include "fuse/active_request.h"
 #include "fuse/lookup_cache.h"
+#include "fuse/lost_locks.h"
+#include "fuse/node_table.h"
 #include "fuse/open_files.h"
 #include "fuse/request_loop.h"
 #include "fuse/stale_retries.h"
@@ -20,13 +25,36 @@ struct FileSystem {
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
+  LostLocks lost_locks{context, session, open_files};
+  NodeTable nodes;
   LookupCache lookup_cache;
   StaleRetries stale_retries{context.get_runtime()};
 };
 
+// Keeps a request from taking effect after a signal has ended its call, or after its caller has
+// lost a lock.
+class CallerCheck final : public Precondition {
+ public:
+  explicit CallerCheck(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Call it before each run of the handler.
+  Status admit_caller();
+  Status check_attempt(bool is_resend) override;
+  // True if an attempt was refused only because locks have been lost since admit_caller().
+  [[nodiscard]] bool must_restart() const { return must_restart_; }
+
+ private:
+  [[nodiscard]] bool depends_on_locks() const;
+
+  FileSystem& file_system_;
+  ActiveRequest& request_ = ActiveRequest::get_current();
+  uint64_t lock_loss_count_ = 0;
+  bool must_restart_ = false;
+};
+
 class Request {
  public:
-  explicit Request(fuse_req_t raw);
+  Request(fuse_req_t raw, Precondition& precondition);
 
   [[nodiscard]] fuse_req_t get_raw() const { return raw_; }
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
@@ -38,7 +66,7 @@ class Request {
 
   template <typename T>
   T run_task(Task<T> task) const {
-    return file_system_.context.run_task(std::move(task));
+    return file_system_.context.run_task(std::move(task), &precondition_);
   }
   // Sends `message` to the metadata server with the caller's credentials.
   template <typename Message>
@@ -60,14 +88,20 @@ class Request {
  private:
   fuse_req_t raw_;
   FileSystem& file_system_;
+  Precondition& precondition_;
   std::optional<pb::Attributes> preceding_lookup_;
 };
 
 // The libfuse callback for `handler`.
 template <auto handler, typename... Arguments>
 void dispatch_request(fuse_req_t raw, Arguments... arguments) {
-  const Request request(raw);
-  const Status status = handler(request, arguments...);
+  CallerCheck caller_check(*static_cast<FileSystem*>(fuse_req_userdata(raw)));
+  const Request request(raw, caller_check);
+  Status status;
+  do {
+    status = caller_check.admit_caller();
+    if (status) status = handler(request, arguments...);
+  } while (!status && caller_check.must_restart());
   if (!status) request.reply_error(status.error());
 }
 

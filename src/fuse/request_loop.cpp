@@ -22,8 +22,12 @@ constexpr Duration kBusyPollDuration = 100us;
 
 }  // namespace
 
-RequestLoop::RequestLoop(fuse_session* session, const Runtime& runtime)
-    : session_(session), runtime_(runtime), stop_event_(eventfd(0, EFD_CLOEXEC)) {}
+RequestLoop::RequestLoop(fuse_session* session, const Runtime& runtime,
+                         InterruptMonitor& interrupt_monitor)
+    : session_(session),
+      runtime_(runtime),
+      interrupt_monitor_(interrupt_monitor),
+      stop_event_(eventfd(0, EFD_CLOEXEC)) {}
 
 Status RequestLoop::run() {
   if (stop_event_.get_number() < 0 || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
@@ -65,10 +69,6 @@ void RequestLoop::reply_write_at(fuse_req_t request, size_t byte_count, LocalTim
 
 void RequestLoop::run_worker() {
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as most deferrals.
-  bool is_reader = true;
-  Callback resign = [&] {
-    if (std::exchange(is_reader, false)) resign_reader();
-  };
   fuse_buf buffer{};
   std::optional<LocalTime> busy_since;
   LocalTime busy_poll_end;
@@ -96,10 +96,7 @@ void RequestLoop::run_worker() {
       const std::scoped_lock lock(mutex_);
       if (polling_count_ == 0) add_reader();
     }
-    set_blocking_hook(&resign);
-    fuse_session_process_buf(session_, &buffer);
-    set_blocking_hook(nullptr);
-    if (std::exchange(is_reader, true)) {
+    if (!serve_request(buffer, size)) {
       busy_poll_end = now + kBusyPollDuration;
     } else {
       busy_since.reset();
@@ -110,6 +107,22 @@ void RequestLoop::run_worker() {
   std::free(buffer.mem);
   const std::scoped_lock lock(mutex_);
   if (--thread_count_ == 0) thread_exited_.notify_one();
+}
+
+bool RequestLoop::serve_request(const fuse_buf& buffer, size_t size) {
+  ActiveRequest request({static_cast<const char*>(buffer.mem), size});
+  bool has_blocked = false;
+  Callback on_blocking = [&] {
+    if (std::exchange(has_blocked, true)) return;
+    resign_reader();
+    interrupt_monitor_.add_blocked_request(request);
+  };
+  set_blocking_hook(&on_blocking);
+  interrupt_monitor_.admit_request(request);
+  fuse_session_process_buf(session_, &buffer);
+  set_blocking_hook(nullptr);
+  if (has_blocked) interrupt_monitor_.remove_blocked_request(request);
+  return has_blocked;
 }
 
 void RequestLoop::send_due_replies() {

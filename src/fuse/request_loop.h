@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "common/real_runtime.h"
+#include "fuse/interrupt_monitor.h"
 #include "system/files.h"
 
 namespace leasefs::fuse {
@@ -18,7 +19,7 @@ namespace leasefs::fuse {
 // it has ended. The number of blocked handlers has no limit.
 class RequestLoop {
  public:
-  RequestLoop(fuse_session* session, const Runtime& runtime);
+  RequestLoop(fuse_session* session, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
 
   // Returns when the file system is unmounted or fuse_session_exit() has been called by a signal
   // handler, and every handler has returned.
@@ -33,6 +34,8 @@ class RequestLoop {
   };
 
   void run_worker();
+  // Returns true if the handler has blocked, so that the calling thread is no reader.
+  bool serve_request(const fuse_buf& buffer, size_t size);
   void send_due_replies();
   // Returns false if the calling thread, which is then no reader, should exit.
   bool wait_for_work();
@@ -43,6 +46,7 @@ class RequestLoop {
 
   fuse_session* session_;
   const Runtime& runtime_;
+  InterruptMonitor& interrupt_monitor_;
   system::FileDescriptor stop_event_;
 
   std::mutex mutex_;  // Guards the following members.

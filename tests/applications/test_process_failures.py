@@ -23,7 +23,9 @@ def test_killed_process_loses_no_write(cluster, signal_number):
         execute_successfully(interpreter, *MIXED_WRITES)
         interpreter.send_signal(signal_number)
         assert interpreter.wait() == -signal_number
-    assert other_path.read_bytes() == b"abc"
+    # The commit may outlast the process. A writable descriptor waits for it.
+    with open_descriptor(other_path) as descriptor:
+        assert os.read(descriptor, 4) == b"abc"
 
 
 def test_crash_of_the_mount_loses_only_a_suffix_of_the_writes(start_cluster):

@@ -183,6 +183,10 @@ class OpenFile final : public File {
     CO_ASSIGN_OR_RETURN(auto reply, co_await session_.call<pb::TestLock>(
                                         make_lock_request<pb::TestLock>(std::move(lock))));
     if (!reply.has_conflict()) co_return std::nullopt;
+    // On this machine, the id from another one would name an unrelated process.
+    if (!session_.get_locks().has_locks(get_file_id(), reply.conflict())) {
+      reply.mutable_conflict()->clear_process_id();
+    }
     co_return std::move(*reply.mutable_conflict());
   }
 

@@ -9,8 +9,8 @@ import signal
 import struct
 import subprocess
 
-from applications.system_calls import (expect_error, open_descriptor, start_script,
-                                       wait_for_scripts)
+from applications.system_calls import (expect_error, fork_function, open_descriptor, start_script,
+                                       wait_for_children, wait_for_scripts)
 
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 FLOCK_LAYOUT = "hhqqi4x"
@@ -34,6 +34,17 @@ def check_record_lock_ranges(first, second):
         assert get_conflict(contender)[:4] == (fcntl.F_WRLCK, os.SEEK_SET, 100, 10)
         fcntl.lockf(holder, fcntl.LOCK_UN, 1, 109)
         fcntl.lockf(contender, TRY_EXCLUSIVE, 1, 109)
+
+
+def check_conflict_names_only_a_process_of_the_same_machine(first, second):
+    def check_process_id(directory, expected_id):
+        with open_descriptor(directory / "file") as contender:
+            assert get_conflict(contender)[4] == expected_id
+
+    with open_descriptor(first / "file") as holder:
+        fcntl.lockf(holder, TRY_EXCLUSIVE)
+        wait_for_children(fork_function(check_process_id, first, os.getpid()),
+                          fork_function(check_process_id, second, 0))
 
 
 def check_locks_are_free_when_close_returns(first, second):

@@ -1,0 +1,59 @@
+// What the request loop knows about the request that a thread is serving.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "common/result.h"
+
+namespace leasefs::fuse {
+
+// A request is *abandoned* when the kernel has got an error for it although its handler still runs;
+// see interrupt_monitor.h. The kernel rejects that handler's own reply.
+class ActiveRequest {
+ public:
+  // `message` is the request as read from /dev/fuse. The object is the calling thread's current
+  // request until it is destroyed.
+  explicit ActiveRequest(std::span<const char> message);
+  ActiveRequest(const ActiveRequest&) = delete;
+  ActiveRequest& operator=(const ActiveRequest&) = delete;
+  ~ActiveRequest();
+
+  static ActiveRequest& get_current();
+
+  // Call it before each step that takes effect for the caller. Fails once it is abandoned.
+  Status begin_effect();
+  // Returns the errno value that describes the outcome. Thread-safe.
+  int abandon();
+  [[nodiscard]] bool has_begun_effect() const { return (state_ & kEffectBegun) != 0; }
+  [[nodiscard]] bool is_abandoned() const { return (state_ & kAbandoned) != 0; }
+
+  [[nodiscard]] bool is_lock_request() const;
+  // True if the request refers to no inode but its directories.
+  [[nodiscard]] bool is_for_directory_entries() const;
+  // True if the request waits for data servers.
+  [[nodiscard]] bool is_transfer() const;
+  // True if the request could overtake `earlier`, which is abandoned, with a wrong result.
+  [[nodiscard]] bool must_wait_for(const ActiveRequest& earlier) const;
+
+  uint32_t opcode = 0;
+  uint64_t id = 0;  // Increases with each request.
+  uint64_t node_id = 0;
+  uint64_t handle_address = 0;  // Set for WRITE.
+  pid_t thread_id = 0;
+  uint64_t interrupted_id = 0;  // The request to which an INTERRUPT refers.
+  bool is_modifying = false;    // It changes data, names or attributes.
+  bool is_append = false;
+  bool is_for_page_cache = false;
+
+ private:
+  static constexpr unsigned kEffectBegun = 1;
+  static constexpr unsigned kAbandoned = 2;
+
+  std::atomic<unsigned> state_ = 0;
+};
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,156 @@
+#include "fuse/interrupt_monitor.h"
+
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/combining_lock.h"
+#include "common/units.h"
+
+namespace leasefs::fuse {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+// A call that ends within this time gets its true result.
+constexpr Duration kGraceDuration = 500ms;
+// The handler of a lock wait answers a signal by itself after each reply of the metadata server,
+// which comes every second, and then knows that the lock is not held.
+constexpr Duration kLockWaitGraceDuration = 2s;
+
+}  // namespace
+
+InterruptMonitor::InterruptMonitor(int device, std::function<uint64_t()> count_transfers)
+    : device_(device),
+      count_transfers_(std::move(count_transfers)),
+      thread_(start_background_thread("leasefs-signals", [this] { run_monitor(); })) {}
+
+InterruptMonitor::~InterruptMonitor() {
+  {
+    const MutexLock lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeup_.notify_one();
+  thread_.join();
+}
+
+void InterruptMonitor::admit_request(const ActiveRequest& request) {
+  if (request.opcode == FUSE_INTERRUPT) record_interrupt(request.interrupted_id);
+  if (abandoned_count_ == 0) return;
+  const auto is_predecessor = [&](const auto& pair) {
+    const ActiveRequest& other = *pair.second.request;
+    return other.id < request.id && other.is_abandoned() && request.must_wait_for(other);
+  };
+  MutexLock lock(mutex_);
+  if (std::ranges::none_of(entries_, is_predecessor)) return;
+  lock.unlock();
+  announce_blocking();
+  lock.lock();
+  while (std::ranges::any_of(entries_, is_predecessor)) abandoned_request_ended_.wait(lock);
+}
+
+void InterruptMonitor::add_blocked_request(ActiveRequest& request) {
+  const MutexLock lock(mutex_);
+  const bool is_killed = killed_threads_.contains(request.thread_id);
+  entries_[request.id] = {.request = &request,
+                          .due_time = Clock::now() + (is_killed ? 0s : kGraceDuration),
+                          .is_interrupted = std::ranges::count(early_interrupts_, request.id) > 0};
+  is_check_due_ = is_check_due_ || is_killed;
+  if (std::exchange(is_idle_, false) || is_killed) wakeup_.notify_one();
+}
+
+void InterruptMonitor::remove_blocked_request(const ActiveRequest& request) {
+  const MutexLock lock(mutex_);
+  entries_.erase(request.id);
+  if (!request.is_abandoned()) return;
+  --abandoned_count_;
+  abandoned_request_ended_.notify_all();
+}
+
+void InterruptMonitor::record_interrupt(uint64_t request_id) {
+  const MutexLock lock(mutex_);
+  if (const auto position = entries_.find(request_id); position != entries_.end()) {
+    position->second.is_interrupted = true;
+  } else {
+    early_interrupts_[early_interrupt_count_++ % early_interrupts_.size()] = request_id;
+  }
+}
+
+void InterruptMonitor::run_monitor() {
+  MutexLock lock(mutex_);
+  while (!is_stopping_) {
+    is_idle_ = entries_.empty() && killed_threads_.empty();
+    while (is_idle_ && !is_stopping_) wakeup_.wait(lock);
+    if (!is_check_due_ && !is_stopping_) wakeup_.wait_for(lock, kCheckInterval);
+    is_check_due_ = false;
+    std::erase_if(killed_threads_,
+                  [](const auto& pair) { return pair.second + kGraceDuration < Clock::now(); });
+    lock.unlock();
+    check_requests();
+    lock.lock();
+  }
+}
+
+void InterruptMonitor::check_requests() {
+  std::vector<std::pair<uint64_t, pid_t>> candidates;  // Request id and thread id.
+  {
+    const MutexLock lock(mutex_);
+    const Clock::time_point now = Clock::now();
+    for (const auto& [request_id, entry] : entries_) {
+      const ActiveRequest& request = *entry.request;
+      // No thread waits for a release. The kernel does not repeat a failed write-back.
+      const bool is_background = request.opcode == FUSE_RELEASE ||
+                                 request.opcode == FUSE_RELEASEDIR ||
+                                 (request.is_for_page_cache && request.is_modifying);
+      if (!is_background && !request.is_abandoned() &&
+          (entry.is_interrupted || now >= entry.due_time)) {
+        candidates.emplace_back(request_id, request.thread_id);
+      }
+    }
+  }
+  if (candidates.empty()) return;
+  if (const uint64_t count = count_transfers_(); std::exchange(transfer_count_, count) != count) {
+    progress_time_ = Clock::now();
+  }
+  for (const auto& [request_id, thread_id] : candidates) {
+    const std::optional<SignalState> state = get_signal_state(thread_id);
+    const MutexLock lock(mutex_);
+    const auto position = entries_.find(request_id);
+    if (position != entries_.end()) apply_signal_state(position->second, state);
+  }
+}
+
+void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalState> state) {
+  ActiveRequest& request = *entry.request;
+  const Clock::time_point now = Clock::now();
+  if (state == SignalState::kKilled) {
+    if (now < entry.due_time) return;
+    killed_threads_[request.thread_id] = now;
+    abandon_request(request);
+    return;
+  }
+  // The signal of a thread that /proc does not show may be SIGKILL.
+  if (!entry.is_interrupted || state == SignalState::kNone) return;
+  // The thread goes on. A failed page fault would raise SIGBUS, and the kernel would report the
+  // failure of a later part of an append as a short count, after which the program repeats it.
+  if (request.is_for_page_cache || (request.is_append && request.has_begun_effect())) return;
+  if (!entry.signal_time) entry.signal_time = now;
+  // A program that saves its state on SIGTERM must not lose a write that is merely slow.
+  const Clock::time_point stall_time =
+      request.is_transfer() ? std::max(*entry.signal_time, progress_time_) : *entry.signal_time;
+  const Duration grace = request.opcode == FUSE_SETLKW ? kLockWaitGraceDuration : kGraceDuration;
+  if (now - stall_time >= grace) abandon_request(request);
+}
+
+void InterruptMonitor::abandon_request(ActiveRequest& request) {
+  ++abandoned_count_;
+  const fuse_out_header reply{
+      .len = sizeof(reply), .error = -request.abandon(), .unique = request.id};
+  // ENOENT means that the handler has just replied.
+  if (write(device_, &reply, sizeof(reply)) < 0) return;
+  spdlog::info("a signal has ended a blocked call of thread {}: opcode {}, node {}",
+               request.thread_id, request.opcode, request.node_id);
+}
+
+}  // namespace leasefs::fuse

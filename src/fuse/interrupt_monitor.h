@@ -1,0 +1,77 @@
+// Ends blocked system calls whose thread has received a signal. See journal/fuse-signals.md.
+//
+// The kernel waits for the reply to a request that the mount has read, even after SIGKILL. It
+// reports only the first signal of a call, and not which one, so the monitor reads /proc. It
+// answers in place of the handler, which runs on, so that commits complete and handles are
+// released.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "common/mutex.h"
+#include "fuse/active_request.h"
+#include "fuse/process_inspection.h"
+
+namespace leasefs::fuse {
+
+// Thread-safe.
+class InterruptMonitor {
+ public:
+  // `device` is the descriptor of /dev/fuse. The result of `count_transfers` changes while data
+  // servers make progress.
+  InterruptMonitor(int device, std::function<uint64_t()> count_transfers);
+  ~InterruptMonitor();
+
+  // Call it before the handler. May block until abandoned requests have ended.
+  void admit_request(const ActiveRequest& request);
+  // Call them when the handler first blocks, and if it has, when it returns.
+  void add_blocked_request(ActiveRequest& request);
+  void remove_blocked_request(const ActiveRequest& request);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Entry {
+    ActiveRequest* request;
+    Clock::time_point due_time;  // Until then, no signal ends the call.
+    bool is_interrupted = false;
+    // When the thread was first seen with a termination request.
+    std::optional<Clock::time_point> signal_time;
+  };
+
+  void record_interrupt(uint64_t request_id);
+  void run_monitor();
+  void check_requests();
+  void apply_signal_state(Entry& entry, std::optional<SignalState> state)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void abandon_request(ActiveRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  int device_;
+  std::function<uint64_t()> count_transfers_;
+  // Used only by `thread_`.
+  uint64_t transfer_count_ = 0;
+  Clock::time_point progress_time_;
+
+  Mutex mutex_;
+  std::map<uint64_t, Entry> entries_ ABSL_GUARDED_BY(mutex_);  // By request id.
+  // An INTERRUPT can arrive before its request blocks.
+  std::array<uint64_t, 64> early_interrupts_ ABSL_GUARDED_BY(mutex_) = {};
+  size_t early_interrupt_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // A killed thread closes its files one by one, and should wait only for the first.
+  std::map<pid_t, Clock::time_point> killed_threads_ ABSL_GUARDED_BY(mutex_);
+  bool is_idle_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_check_due_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::atomic<size_t> abandoned_count_ = 0;  // Among `entries_`.
+  std::condition_variable_any wakeup_;
+  std::condition_variable_any abandoned_request_ended_;
+  std::thread thread_;
+};
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,122 @@
+#include "fuse/process_inspection.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <sstream>
+#include <string>
+
+namespace leasefs::fuse {
+namespace {
+
+template <int... signal_numbers>
+constexpr uint64_t kSignalMask = ((uint64_t{1} << (signal_numbers - 1)) | ...);
+
+constexpr uint64_t kNonTerminatingSignals =
+    kSignalMask<SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH>;
+constexpr uint64_t kTerminationRequests = kSignalMask<SIGINT, SIGTERM, SIGHUP, SIGQUIT>;
+
+// The fields of /proc/ID/status. Empty if /proc does not show the thread.
+std::map<std::string, std::string> read_status(pid_t thread_id) {
+  std::ifstream file(fmt::format("/proc/{}/status", thread_id));
+  std::map<std::string, std::string> fields;
+  for (std::string name, value; std::getline(file, name, ':') && std::getline(file, value);) {
+    fields[name] = value;
+  }
+  return fields;
+}
+
+uint64_t parse_number(const std::string& text, int base) {
+  return std::strtoull(text.c_str(), nullptr, base);
+}
+
+// For exiting threads only: the file waits for an exec(), which may itself wait for the mount.
+bool is_exit_caused_by_signal(pid_t thread_id) {
+  constexpr int kExitCodeField = 52;
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
+  std::string text;
+  std::getline(file, text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));  // It ends the second field.
+  std::string field;
+  for (int number = 3; number <= kExitCodeField; ++number) fields >> field;
+  return fields && WIFSIGNALED(parse_number(field, 10));
+}
+
+// `directory` lists the descriptors of a process. Returns nothing if the caller may not read it.
+std::optional<bool> has_descriptor(const std::filesystem::path& directory, FileIdentity file) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const Result<FileIdentity> identity = get_cached_identity(entry->path().c_str());
+    if (identity && *identity == file) return true;
+  }
+  if (error == std::errc::permission_denied) return std::nullopt;
+  return false;
+}
+
+}  // namespace
+
+std::optional<SignalState> get_signal_state(pid_t thread_id) {
+  auto fields = read_status(thread_id);
+  if (fields.empty()) return std::nullopt;
+  const auto get_mask = [&](const char* name) { return parse_number(fields[name], 16); };
+  // A thread without memory is closing its files. It handles no more signals.
+  if (!fields.contains("VmSize")) {
+    const bool is_killed =
+        (get_mask("ShdPnd") & kSignalMask<SIGKILL>) != 0 || is_exit_caused_by_signal(thread_id);
+    return is_killed ? SignalState::kKilled : SignalState::kNone;
+  }
+  const uint64_t pending =
+      (get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");
+  if ((pending & ~get_mask("SigCgt") & ~kNonTerminatingSignals) != 0) return SignalState::kKilled;
+  return (pending & kTerminationRequests) != 0 ? SignalState::kTerminationRequest
+                                               : SignalState::kNone;
+}
+
+std::vector<pid_t> list_lineage(pid_t thread_id) {
+  std::vector<pid_t> process_ids;
+  for (auto fields = read_status(thread_id); !fields.empty();
+       fields = read_status(static_cast<pid_t>(parse_number(fields["PPid"], 10)))) {
+    process_ids.push_back(static_cast<pid_t>(parse_number(fields["Tgid"], 10)));
+  }
+  return process_ids;
+}
+
+Result<FileIdentity> get_cached_identity(const char* path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return make_system_error(errno, path);
+  return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+}
+
+ProcessReference::ProcessReference(pid_t process_id)
+    : directory_(open(fmt::format("/proc/{}", process_id).c_str(), O_PATH | O_CLOEXEC)) {}
+
+bool ProcessReference::may_have_open(dev_t device, uint64_t inode_number) const {
+  return has_descriptor(fmt::format("/proc/self/fd/{}/fd", directory_.get_number()),
+                        {device, inode_number})
+      .value_or(true);
+}
+
+std::vector<pid_t> list_processes_with_open_file(dev_t device, uint64_t inode_number) {
+  std::vector<pid_t> process_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    const auto process_id = static_cast<pid_t>(parse_number(entry->path().filename(), 10));
+    if (process_id > 0 &&
+        has_descriptor(entry->path() / "fd", {device, inode_number}).value_or(false)) {
+      process_ids.push_back(process_id);
+    }
+  }
+  return process_ids;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,51 @@
+// The signals, ancestors and descriptors of other processes, from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "system/files.h"
+
+namespace leasefs::fuse {
+
+enum class SignalState : uint8_t {
+  kNone,                // No signal, or only such as timers and child processes send.
+  kTerminationRequest,  // SIGINT, SIGTERM, SIGHUP or SIGQUIT waits for its handler.
+  kKilled,              // A signal terminates the thread.
+};
+
+// Returns nothing if /proc does not show the thread.
+std::optional<SignalState> get_signal_state(pid_t thread_id);
+
+// Returns the thread's process and then its ancestors, as far as /proc shows them.
+std::vector<pid_t> list_lineage(pid_t thread_id);
+
+struct FileIdentity {
+  dev_t device = 0;
+  uint64_t inode_number = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+// Like stat(), but asks no server or FUSE daemon about the last component of `path`.
+Result<FileIdentity> get_cached_identity(const char* path);
+
+// Refers to one process, also after its id has been reused.
+class ProcessReference {
+ public:
+  explicit ProcessReference(pid_t process_id);
+
+  // True if the process has a descriptor of the file, or exists and hides its descriptors.
+  [[nodiscard]] bool may_have_open(dev_t device, uint64_t inode_number) const;
+
+ private:
+  system::FileDescriptor directory_;
+};
+
+// Leaves out the processes whose descriptors the caller may not list.
+std::vector<pid_t> list_processes_with_open_file(dev_t device, uint64_t inode_number);
+
+}  // namespace leasefs::fuse
