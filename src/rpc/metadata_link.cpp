@@ -86,7 +86,8 @@ void MetadataLink::reconnect() {
 }
 
 MetadataLink::Attempts MetadataLink::start_attempts(Duration timeout) const {
-  return {.deadline = timeout == kNoTimeout ? LocalTime::max() : runtime_.get_time() + timeout,
+  return {.timeout = timeout,
+          .deadline = timeout == kNoTimeout ? LocalTime::max() : runtime_.get_time() + timeout,
           .backoff = Backoff(runtime_, kMinRetryDelay, kMaxRetryDelay)};
 }
 
@@ -118,6 +119,7 @@ Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) 
 Task<Status> MetadataLink::prepare_retry(Attempts& attempts, ChannelPointer channel, Error error) {
   if (error.code == ErrorCode::kRetryLater) {
     attempts.last_cause = error.message;
+    if (error.is_progressing) attempts.deadline = start_attempts(attempts.timeout).deadline;
     const Duration delay = attempts.backoff.get_next_delay();
     co_await sleep_for(runtime_, std::min(delay, get_remaining_time(attempts)));
   } else if (error.code == ErrorCode::kNotActive || error.code == ErrorCode::kDisconnected) {

@@ -67,6 +67,7 @@ class MetadataLink {
 
  private:
   struct Attempts {
+    Duration timeout;
     LocalTime deadline;
     Backoff backoff;
     std::string last_cause;

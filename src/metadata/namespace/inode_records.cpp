@@ -46,6 +46,21 @@ pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingO
   return striping;
 }
 
+// A commit waits for a server that is down, but would wait in vain for one that does not exist.
+Status check_domain_count(const State& state, const DataServers& servers, uint32_t mirror_count) {
+  absl::btree_set<uint32_t> domain_indexes;
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (!state.get_server(server.id).is_draining()) domain_indexes.insert(server.domain_index);
+    if (domain_indexes.size() >= mirror_count) return {};
+  }
+  if (state.servers.empty()) return {};  // A new cluster.
+  return make_error(
+      ErrorCode::kNoSpace,
+      "{0} mirrors need {0} failure domains, but the data servers that are not "
+      "draining have {1}; add a data server, set `failure_domain`, or lower `mirrors`",
+      mirror_count, domain_indexes.size());
+}
+
 Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
                   stored::File& file) {
   if (servers.is_awaiting_registrations()) {
@@ -55,14 +70,15 @@ Status place_file(Term& term, const DataServers& servers, pb::StripingOptions st
   if (striping.stripe_unit() == 0) striping.set_stripe_unit(term.options.stripe_unit);
   if (striping.mirror_count() == 0) striping.set_mirror_count(term.options.mirror_count);
   std::vector<Candidate> candidates = servers.get_candidates();
-  if (candidates.size() < striping.mirror_count()) {
+  if (count_domains(candidates) < striping.mirror_count()) {
+    RETURN_IF_ERROR(check_domain_count(term.state, servers, striping.mirror_count()));
     const size_t full_count = std::ranges::count_if(servers.get_servers(), [](const auto& server) {
       return server.is_up() && server.report.is_full();
     });
     if (full_count > 0) {
       return make_error(ErrorCode::kNoSpace,
-                        "{} data servers are full; {} have room for the {} mirrors", full_count,
-                        candidates.size(), striping.mirror_count());
+                        "{} data servers are full; {} failure domains have room for the {} mirrors",
+                        full_count, count_domains(candidates), striping.mirror_count());
     }
     if (candidates.empty() || servers.count_servers(Health::kConnecting) > 0) {
       return make_error(ErrorCode::kRetryLater, "{} data servers can take a file with {} mirrors",
@@ -104,6 +120,9 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   const uint32_t mode = S_ISLNK(request.mode()) ? S_IFLNK | ACCESSPERMS : request.mode();
   RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
   RETURN_IF_ERROR(check_node_type(credentials, request));
+  if (S_ISDIR(mode) && request.striping().mirror_count() > 0) {
+    RETURN_IF_ERROR(check_domain_count(term.state, servers, request.striping().mirror_count()));
+  }
 
   stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
   stored::Attributes& attributes = *creation.mutable_attributes() =

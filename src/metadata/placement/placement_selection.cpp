@@ -13,11 +13,6 @@ constexpr double kMinFreeSpaceShare = 0.05;
 // Limits the bandwidth that a file leaves unused to 2%.
 constexpr size_t kServersPerSpare = 50;
 
-size_t count_domains(std::span<const Candidate> candidates) {
-  const std::vector<uint32_t> sizes = count_domain_sizes(candidates);
-  return sizes.size() - std::ranges::count(sizes, 0U);
-}
-
 // Drops suspected and nearly full servers, unless too few failure domains would remain.
 void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_count) {
   double total_free_bytes = 0;
@@ -73,6 +68,11 @@ std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates) 
     ++sizes[candidate.domain_index];
   }
   return sizes;
+}
+
+size_t count_domains(std::span<const Candidate> candidates) {
+  const std::vector<uint32_t> sizes = count_domain_sizes(candidates);
+  return sizes.size() - std::ranges::count(sizes, 0U);
 }
 
 Status check_striping(const pb::StripingOptions& striping) {

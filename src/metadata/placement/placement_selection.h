@@ -31,6 +31,7 @@ struct Candidate {
 
 // Returns the number of candidates for each domain index.
 std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates);
+size_t count_domains(std::span<const Candidate> candidates);
 
 // Fails with kInvalidArgument if a field that is not 0 is out of range.
 Status check_striping(const pb::StripingOptions& striping);
