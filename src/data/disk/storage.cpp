@@ -89,7 +89,9 @@ void Storage::record_disk_full() {
 }
 
 Status Storage::check_copy_space(uint64_t byte_count) {
-  return check_limit(byte_count, subtract_saturating(get_free_bytes(), granted_bytes_));
+  Status status = check_limit(byte_count, subtract_saturating(get_free_bytes(), granted_bytes_));
+  is_copy_blocked_ |= !status && byte_count <= get_free_bytes();
+  return status;
 }
 
 Status Storage::check_space(uint64_t byte_count) {

@@ -58,6 +58,9 @@ class Storage {
   // What the metadata server has granted to clients.
   void set_granted_bytes(uint64_t byte_count) { granted_bytes_ = byte_count; }
 
+  // Returns true if check_copy_space() has failed since the last call, only because of grants.
+  bool take_blocked_copy() { return std::exchange(is_copy_blocked_, false); }
+
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   // The space for file data, without the reserve.
@@ -80,6 +83,7 @@ class Storage {
   uint64_t used_bytes_ = 0;
   uint64_t refused_bytes_ = 1;
   uint64_t granted_bytes_ = 0;
+  bool is_copy_blocked_ = false;
   size_t running_operation_count_ = 0;
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;

@@ -22,8 +22,7 @@ constexpr int kMaxListedReplicaCount = 16384;
 constexpr size_t kListingPageSize = 128;
 constexpr Duration kListingInterval = 10s;
 
-constexpr Duration kSpacePollInterval = 1s;
-constexpr uint64_t kSpacePollsPerPruning = 10;
+constexpr Duration kFencePruningInterval = 10s;
 
 }  // namespace
 
@@ -50,7 +49,7 @@ ControlLoop::ControlLoop(ServerContext& server, Copier& copier, pb::DiskIdentity
                       return register_server(std::move(channel));
                     }});
   scope_.spawn(run_heartbeats());
-  scope_.spawn(run_housekeeping());
+  scope_.spawn(prune_fences_periodically());
   scope_.spawn(run_scrubs());
 }
 
@@ -158,11 +157,10 @@ Task<> ControlLoop::run_heartbeats() {
   }
 }
 
-Task<> ControlLoop::run_housekeeping() {
-  for (uint64_t poll_count = 1;; ++poll_count) {
-    co_await sleep_for(server_.runtime, kSpacePollInterval);
-    if (poll_count % kSpacePollsPerPruning == 0) server_.admission.prune_fences();
-    co_await server_.storage.refresh_space();
+Task<> ControlLoop::prune_fences_periodically() {
+  while (true) {
+    co_await sleep_for(server_.runtime, kFencePruningInterval);
+    server_.admission.prune_fences();
   }
 }
 
@@ -197,7 +195,8 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   request.set_capacity_bytes(storage.get_capacity_bytes());
   request.set_used_bytes(storage.get_used_bytes());
   request.set_free_bytes(storage.get_free_bytes());
-  request.set_is_full(storage.is_full());
+  request.set_is_full(storage.is_full() && !server_.compaction.is_running());
+  space_monitor_.encode_report(*request.mutable_space());
   request.set_disk_stall_ns(storage.get_stall_duration().count());
   *request.mutable_scrub() = scrub_progress_;
   request.set_written_bytes(server_.metrics.written_bytes.Value());
@@ -250,6 +249,7 @@ void ControlLoop::add_stored_files(pb::Heartbeat::Request& request) {
 void ControlLoop::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   for (const pb::Fence& fence : reply.fences()) server_.admission.apply_fence(fence);
   server_.admission.extend_service(reply.term(), reply.serve_until());
+  space_monitor_.apply_heartbeat_reply(reply);
   server_.write_load.set_copy_limit(reply.copy_bytes_per_second());
   server_.write_load.set_scrub_limit(reply.scrub_bytes_per_second());
   if (is_ready_ && reply.scrub_id() != 0 && reply.scrub_id() != requested_scrub_id_) {

@@ -4,6 +4,7 @@
 #include "data/copy/copier.h"
 #include "data/log/storage.pb.h"
 #include "data/server_context.h"
+#include "data/service/space_monitor.h"
 
 namespace leasefs::data {
 
@@ -34,7 +35,7 @@ class ControlLoop {
   Outcome<pb::UpdateReplicas> handle_update_replicas(rpc::Call<pb::UpdateReplicas> call);
 
   Task<> run_heartbeats();
-  Task<> run_housekeeping();
+  Task<> prune_fences_periodically();
   Task<> send_heartbeat(rpc::ChannelPointer channel);
   pb::Heartbeat::Request make_heartbeat();
   void add_reports(pb::Heartbeat::Request& request);
@@ -63,6 +64,7 @@ class ControlLoop {
   uint64_t requested_scrub_id_;
   pb::ScrubProgress scrub_progress_;
   Condition scrub_requested_;
+  SpaceMonitor space_monitor_{server_};
   rpc::Dispatcher dispatcher_;
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;

@@ -156,7 +156,9 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
     max_used_bytes =
         std::max(max_used_bytes, servers_.get_server(replica.server_id).report.used_bytes());
   }
-  const uint64_t needed_bytes = std::min(max_used_bytes, estimate_replica_bytes(file_, stripe));
+  const uint64_t needed_bytes =
+      std::max(std::min(max_used_bytes, estimate_replica_bytes(file_, stripe)),
+               term_.space_ledger.get_replica_bytes(file_.id, stripe));
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
   const auto has_space = [&](const Candidate& candidate) {

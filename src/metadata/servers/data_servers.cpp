@@ -174,6 +174,8 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
   if (request.copied_bytes() > server.report.copied_bytes()) {
     server.last_copy_time = term_.runtime.get_time();
   }
+  term_.space_ledger.record_heartbeat(id, request, term_.get_time());
+  request.mutable_space()->clear_resized_replicas();
   request.clear_reports();
   request.clear_stored_replicas();
   request.clear_stored_file_ids();
@@ -337,7 +339,7 @@ std::vector<Candidate> DataServers::get_candidates() const {
     candidates.push_back(
         {.server_id = server.id,
          .domain_index = server.domain_index,
-         .free_bytes = server.report.free_bytes(),
+         .free_bytes = term_.space_ledger.get_placeable_bytes(server.id),
          .is_suspected = now < std::max(server.suspected_until, server.slow_until)});
   }
   return candidates;

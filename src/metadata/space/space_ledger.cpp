@@ -9,6 +9,8 @@ namespace {
 
 // Smaller replicas are not tracked; a copy of one fits into a data server's reserve.
 constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
+// For the records and the file system's own blocks that a copy adds.
+constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // The presumed age of free_bytes in a heartbeat without a SpaceReport.
 constexpr Duration kUnreportedSampleAge = 1s;
 
@@ -194,6 +196,7 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
     share_bytes += byte_count / (file->replica_counts.size() - 1);
   }
   server.replacement_bytes = std::max(largest_bytes, share_bytes);
+  server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
 }
 
 uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) const {
@@ -205,17 +208,14 @@ uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) co
   return file.needs_replacement_space ? byte_count / 3 * 2 : byte_count;
 }
 
-uint64_t SpaceLedger::get_ungranted_bytes(ServerId id) const {
+uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
   const ServerSpace& server = get_server(id);
-  return subtract_saturating(server.free_bytes, server.granted_bytes + server.copy_bytes);
+  return subtract_saturating(server.free_bytes, server.copy_bytes);
 }
 
 uint64_t SpaceLedger::get_replica_bytes(FileId file_id, uint32_t stripe) const {
   const FileSpace* file = find_file(file_id);
-  if (file == nullptr) return 0;
-  const uint64_t* extra_bytes = find_value(file->extra_bytes, stripe);
-  return get_stored_bytes(*file, stripe) + file->base_bytes +
-         (extra_bytes != nullptr ? *extra_bytes : 0);
+  return file != nullptr ? get_stored_bytes(*file, stripe) : 0;
 }
 
 }  // namespace leasefs::metadata

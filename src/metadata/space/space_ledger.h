@@ -50,16 +50,16 @@ class SpaceLedger {
   // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
   void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
   void update_placement(const File& file);
-  // `now` must be the space_time of the heartbeat's reply.
+  // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
 
   [[nodiscard]] const FileSpace* find_file(FileId id) const { return find_value(files_, id); }
   [[nodiscard]] const ServerSpace& get_server(ServerId id) const;
   // The limit for the charges on the server, if a file like `file` is to be granted more.
   [[nodiscard]] uint64_t get_grantable_bytes(ServerId id, const FileSpace& file) const;
-  // The space that a new replica may take.
-  [[nodiscard]] uint64_t get_ungranted_bytes(ServerId id) const;
-  // The size that a replica of the stripe has once its grants are used; 0 without grants.
+  // The space for a new replica. Grants do not count: the copy waits for their recall.
+  [[nodiscard]] uint64_t get_placeable_bytes(ServerId id) const;
+  // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
 
  private:

@@ -149,15 +149,10 @@ void SpaceService::process_request(const Caller& caller, const pb::LayoutCommit:
   }
 }
 
-void SpaceService::process_request(const Caller& caller, const pb::Heartbeat::Request& request) {
-  if (const Result<ServerId> server_id = servers_.identify_server(*caller.channel)) {
-    ledger_.record_heartbeat(*server_id, request, term_.get_time());
-  }
-}
-
-void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Request& /*request*/,
+void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Request& request,
                                  pb::Heartbeat::Reply& reply) {
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
+  if (request.space().is_copy_blocked()) recall_grants(server_id);
   const Shortage* shortage = find_value(shortages_, server_id);
   reply.set_space_time(term_.get_time());
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
@@ -364,7 +359,7 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
         return replica.is_writable() && &replica != source &&
                servers_.get_server(replica.server_id).domain_index == target.domain_index;
       };
-      if (target.id == server_id || ledger_.get_ungranted_bytes(target.id) < min_bytes ||
+      if (target.id == server_id || ledger_.get_placeable_bytes(target.id) < min_bytes ||
           term_.state.get_server(target.id).is_draining() ||
           std::ranges::any_of(replicas, excludes_target)) {
         continue;

@@ -18,7 +18,6 @@ class SpaceService {
 
   // Called before the handler of a request that carries space accounting.
   void process_request(const Caller& caller, const pb::LayoutCommit::Request& request);
-  void process_request(const Caller& caller, const pb::Heartbeat::Request& request);
   // Called after such a handler has succeeded.
   void process_reply(const Caller& caller, const pb::Open::Request& request,
                      pb::Open::Reply& reply);
