@@ -4,6 +4,7 @@
 #include <array>
 
 #include "fuse/kernel_flags.h"
+#include "fuse/killed_process.h"
 #include "fuse/operations.h"
 
 namespace leasefs::fuse {
@@ -93,6 +94,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   Handle& handle = get_handle(info);
+  if (handle.is_writable) handle.is_unfinished = is_thread_killed(request.get_thread_id());
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {request.run_task(handle.file->flush()),
                                release_descriptor_locks(request, handle, info->lock_owner)};
@@ -127,8 +129,10 @@ void commit_local_writes(const Request& request, FileId file_id) {
 }
 
 void close_handle(FileSystem& file_system, Handle& handle) {
-  const std::array statuses = {release_handle_locks(file_system, handle),
-                               file_system.context.run_task(handle.file->close())};
+  const std::array statuses = {
+      release_handle_locks(file_system, handle),
+      file_system.context.run_task(handle.is_unfinished ? handle.file->close_unfinished()
+                                                        : handle.file->close())};
   for (const Status& status : statuses) {
     if (!status) spdlog::warn("close of file {}: {}", handle.file_id, status.error().message);
   }

@@ -90,6 +90,8 @@ Result<MountOptions> resolve_mount_point(MountOptions options) {
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
   ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_mount_point(options));
+  config.session.commits_by_age = true;
+  config.session.marks_lost_writes = true;
   client::Context context(std::move(config));
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());

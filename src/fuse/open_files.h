@@ -58,6 +58,8 @@ struct Handle : std::enable_shared_from_this<Handle> {
   bool is_writable = false;
   pid_t opening_thread_id = 0;
   bool is_synchronous = false;  // O_SYNC or O_DSYNC.
+  // The latest close() of its descriptors was that of a killed process.
+  std::atomic<bool> is_unfinished = false;
 
   std::atomic<bool> has_failed_write = false;
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.

@@ -67,6 +67,7 @@ class OpenFile final : public File {
     pb::Attributes attributes = attributes_;
     attributes.set_size(file_->get_size());
     attributes.set_change_count(file_->view.get_change_count());
+    attributes.set_is_incomplete(!file_->view.get_lost_ranges().is_empty());
     return attributes;
   }
 
