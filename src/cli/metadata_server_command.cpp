@@ -2,6 +2,7 @@
 #include "cli/metadata_settings.h"
 #include "etcd/store/store.h"
 #include "system/forked_computation.h"
+#include "system/users.h"
 
 namespace leasefs::cli {
 namespace {
@@ -21,6 +22,7 @@ class MetadataServerCommand {
     etcd::Store store(client);
     store.start_quota_monitor();
     options.ticket_key = process->get_ticket_key();
+    options.look_up_groups = system::look_up_groups;
     options.journal.start_capture =
         std::bind_front(system::compute_in_child_process, std::ref(process->get_runtime()));
     return process->run_server<metadata::MetadataServer>([&] {

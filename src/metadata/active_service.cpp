@@ -57,11 +57,20 @@ void ActiveService::send_reply(rpc::PendingReply reply, prometheus::Histogram& d
 template <typename M, typename Service, typename Function>
 Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Policy policy,
                                                          Service& service, Function function) {
-  const Result<Caller> caller =
-      admit_request(std::move(call.channel), get_context(call.request), policy);
+  const pb::RequestContext& context = get_context(call.request);
+  Result<Caller> caller = identify_caller(std::move(call.channel), context);
+  const bool is_confined = caller && caller->is_confined();
+  Status status = caller ? Status() : tl::unexpected(caller.error());
+  if (is_confined)
+    status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
+  if (status) status = admit_request(*caller, context, policy);
+  const bool is_admitted = status.has_value();
+  if (is_admitted && is_confined && !caller->outcome) {
+    status = confinement_.check_bases(*caller, list_locations(call.request));
+  }
   Result<typename M::Reply> reply;
-  if (!caller) {
-    reply = tl::unexpected(caller.error());
+  if (!status) {
+    reply = tl::unexpected(status.error());
     if (policy.is_result_durable) co_await term_.wait_until_durable();
   } else {
     auto result = (service.*function)(*caller, call.request);
@@ -70,14 +79,17 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     } else {
       reply = co_await result;
     }
-    sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
+  }
+  if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
+  if constexpr (requires { reply->mutable_attributes(); }) {
+    if (reply && is_confined) confinement_.add_access_proof(*caller, *reply->mutable_attributes());
   }
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   co_return rpc::Response<M>(std::move(*reply));
 }
 
-Result<Caller> ActiveService::admit_request(rpc::ChannelPointer channel,
-                                            const pb::RequestContext& context, Policy policy) {
+Status ActiveService::admit_request(Caller& caller, const pb::RequestContext& context,
+                                    Policy policy) {
   if (policy.is_refused_under_overload &&
       (term_.get_pending_bytes() > kMaxPendingJournalBytes ||
        dispatcher_.get_running_count() + pending_reply_count_ > kMaxRunningRequestCount)) {
@@ -85,9 +97,7 @@ Result<Caller> ActiveService::admit_request(rpc::ChannelPointer channel,
     return make_error(ErrorCode::kRetryLater, "metadata server {} is overloaded",
                       term_.options.name);
   }
-  ASSIGN_OR_RETURN(Caller caller, identify_caller(std::move(channel), context));
-  if (policy.needs_lease) RETURN_IF_ERROR(sessions_.start_request(caller, context));
-  return caller;
+  return policy.needs_lease ? sessions_.start_request(caller, context) : Status();
 }
 
 void ActiveService::add_handlers() {
@@ -146,6 +156,7 @@ Task<> ActiveService::run_maintenance() {
   while (true) {
     co_await sleep_for(term_.runtime, kMaintenanceInterval);
     term_.maintain_settings();
+    space_reporter_.report_usage();
     servers_.finish_removals();
   }
 }

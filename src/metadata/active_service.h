@@ -7,7 +7,9 @@
 #include "metadata/layout/lock_service.h"
 #include "metadata/layout/sync_read_service.h"
 #include "metadata/namespace/attribute_service.h"
+#include "metadata/namespace/confinement.h"
 #include "metadata/namespace/incomplete_file_service.h"
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
 #include "metadata/servers/control_service.h"
@@ -46,14 +48,15 @@ class ActiveService {
   // Errors reveal state too, so every reply passes through here unless is_result_durable is set.
   void send_when_durable(rpc::PendingReply reply, prometheus::Histogram& durations);
   void send_reply(rpc::PendingReply reply, prometheus::Histogram& durations) const;
-  Result<Caller> admit_request(rpc::ChannelPointer channel, const pb::RequestContext& context,
-                               Policy policy);
+  Status admit_request(Caller& caller, const pb::RequestContext& context, Policy policy);
   Task<> run_maintenance();
 
   rpc::Dispatcher& dispatcher_;
   size_t pending_reply_count_ = 0;
   Term term_;
   Sessions sessions_{term_};
+  Confinement confinement_{term_};
+  MetadataSpaceReporter space_reporter_{term_};
   DataServers servers_{term_};
   Grace grace_{term_};
   Fences fences_{term_, servers_};

@@ -27,6 +27,9 @@ struct MetadataServerOptions {
   Duration repair_delay = 30s;
   // A drain or rebalance waits this long for the writers of a file to close it.
   Duration move_delay = 60s;
+  // Returns the groups of a user who has a per-user key, the primary one first. It runs on a
+  // background thread and may block. If it is empty, such users are in no group.
+  std::function<Result<std::vector<uint32_t>>(uint32_t user_id)> look_up_groups;
   journal::JournalOptions journal;
 };
 

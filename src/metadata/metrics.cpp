@@ -16,6 +16,14 @@ Metrics::Metrics(prometheus::Registry& registry)
       clients(kFactory.add_gauge(registry, "clients", "Clients with a lease")),
       layouts(kFactory.add_gauge(registry, "layouts", "Layouts, one per open handle")),
       inodes(kFactory.add_gauge(registry, "inodes", "Inodes of all types")),
+      namespace_bytes(kFactory.add_gauge(registry, "namespace_bytes",
+                                         "Estimated stored size of all inodes and names")),
+      namespace_limit_bytes(kFactory.add_gauge(registry, "namespace_limit_bytes",
+                                               "The namespace_bytes at which growth is refused")),
+      etcd_used_bytes(kFactory.add_gauge(registry, "etcd_used_bytes",
+                                         "Bytes in use in the fullest etcd member")),
+      etcd_quota_bytes(
+          kFactory.add_gauge(registry, "etcd_quota_bytes", "The lowest quota of the etcd members")),
       incomplete_files(kFactory.add_gauge(registry, "incomplete_files",
                                           "Files with lost writes that no owner has accepted")),
       data_servers_up(kFactory.add_gauge(registry, "data_servers_up", "Data servers that are up")),
@@ -41,6 +49,8 @@ Metrics::Metrics(prometheus::Registry& registry)
       fences(kFactory.add_counter(registry, "fences", "Fences of an epoch or a client")),
       placement_changes(kFactory.add_counter(registry, "placement_changes",
                                              "Placement changes by repair, drain or rebalance")),
+      space_refusals(kFactory.add_counter(registry, "space_refusals",
+                                          "Requests refused because the metadata is full")),
       overload_refusals(kFactory.add_counter(registry, "overload_refusals",
                                              "Requests refused with a retry because of overload")),
       request_durations(
@@ -55,7 +65,8 @@ prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_
 
 void Metrics::reset_gauges() {
   for (prometheus::Gauge* gauge : {&is_active, &term, &in_grace, &clients, &layouts, &inodes,
-                                   &incomplete_files, &data_servers_up}) {
+                                   &namespace_bytes, &namespace_limit_bytes, &etcd_used_bytes,
+                                   &etcd_quota_bytes, &incomplete_files, &data_servers_up}) {
     gauge->Set(0);
   }
   for (ActiveGauge* gauge : {&data_servers_down, &degraded_stripes, &syncing_replicas}) {

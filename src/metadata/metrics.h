@@ -39,6 +39,10 @@ struct Metrics {
   prometheus::Gauge& clients;
   prometheus::Gauge& layouts;
   prometheus::Gauge& inodes;
+  prometheus::Gauge& namespace_bytes;
+  prometheus::Gauge& namespace_limit_bytes;
+  prometheus::Gauge& etcd_used_bytes;
+  prometheus::Gauge& etcd_quota_bytes;
   prometheus::Gauge& incomplete_files;
   prometheus::Gauge& data_servers_up;
   ActiveGauge data_servers_down;
@@ -54,6 +58,7 @@ struct Metrics {
   prometheus::Counter& revocations;
   prometheus::Counter& fences;
   prometheus::Counter& placement_changes;
+  prometheus::Counter& space_refusals;
   prometheus::Counter& overload_refusals;
 
   prometheus::Family<prometheus::Histogram>& request_durations;

@@ -15,9 +15,13 @@ struct Caller {
   // Set if an earlier attempt succeeded. The handler then only builds the reply from this id.
   std::optional<uint64_t> outcome;
   FileId outcome_file_id = 0;
+
+  // True for the holder of a per-user key; see Confinement.
+  [[nodiscard]] bool is_confined() const { return channel->get_peer().user_id.has_value(); }
 };
 
-// Fails with kNotPermitted if the peer's key may not act as the user in `context`.
+// Fails with kNotPermitted if the peer's key may not act as the user in `context`. The groups
+// are still those that the request claims.
 Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestContext& context);
 
 struct ClientSession {

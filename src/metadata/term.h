@@ -25,6 +25,7 @@ class Term {
   Task<> wait_until_durable() { return journal_.wait_until_durable(); }
   void run_when_durable(Callback callback) { journal_.run_when_durable(std::move(callback)); }
   [[nodiscard]] uint64_t get_pending_bytes() const { return journal_.get_pending_bytes(); }
+  [[nodiscard]] journal::StoreUsage get_store_usage() const { return journal_.get_store_usage(); }
   [[nodiscard]] bool has_leader_lease() const { return journal_.has_leader_lease(); }
   // Returns null unless the leader lease holds, so that the durable state is the current one.
   [[nodiscard]] const PendingChanges* find_pending_changes() const {

@@ -151,6 +151,9 @@ void add_session_commands(client::Context& context, CommandTable& table) {
   add_command("ReadDirectory", &SessionCommands::call_method<pb::ReadDirectory>);
   add_command("Remove", &SessionCommands::call_method<pb::Remove>);
   add_command("Rename", &SessionCommands::call_method<pb::Rename>);
+  add_command("Link", &SessionCommands::call_method<pb::Link>);
+  add_command("GetExtendedAttributes", &SessionCommands::call_method<pb::GetExtendedAttributes>);
+  add_command("SetExtendedAttribute", &SessionCommands::call_method<pb::SetExtendedAttribute>);
   add_command("SetAttributes", &SessionCommands::call_method<pb::SetAttributes>);
   add_command("disconnect", &SessionCommands::disconnect);
   add_command("open", &SessionCommands::open_file);

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kVersionTimeout = 200ms;
 // How long a CONFIRM waits for a copy.
 constexpr Duration kConfirmTimeout = 2s;
+// A stamp far in the future would outrank the later writes of every other client.
+constexpr Duration kMaxStampAfterExpiry = 10s;
 constexpr size_t kFileIdPageSize = 4096;
 
 // Checks byte ranges against the stripe and the segments of a ticket.
@@ -63,6 +65,10 @@ Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
   const RangeChecker checker(ticket, call.request.stripe(), pb::IOMODE_WRITE);
   for (const Extent& extent : extents) {
     RETURN_IF_ERROR(checker.check_range(extent.offset, extent.length));
+    if (extent.stamp > ticket.expiry() + kMaxStampAfterExpiry.count()) {
+      return make_error(ErrorCode::kBadTicket, "stamp {} is after the ticket's expiry {}",
+                        extent.stamp, ticket.expiry());
+    }
   }
   return extents;
 }
@@ -288,7 +294,11 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
   reply.set_exists(replica->has_log() || view.version > 0);
   reply.set_readable_version(view.version);
   reply.set_end_offset(view.index->get_end_offset());
-  reply.set_index_digest(view.index->compute_digest());
+  const auto digest = std::make_shared<uint32_t>();
+  co_await server_.storage.process_extents(
+      view.index->get_extent_count(),
+      [digest, index = view.index] { *digest = index->compute_digest(); });
+  reply.set_index_digest(*digest);
   reply.set_stored_bytes(replica->get_stored_bytes());
   co_return reply;
 }

@@ -23,7 +23,7 @@ Status check_segment_count(const Layout& layout, const SegmentSet& segments) {
                     layout.id, kMaxSegmentCount);
 }
 
-Result<const File*> check_existing_file(const State& state, const pb::Credentials& credentials,
+Result<const File*> check_existing_file(const State& state, const Caller& caller,
                                         const pb::Open::Request& request,
                                         const ResolvedPath& path) {
   if (request.must_create()) return make_error(ErrorCode::kExists, "\"{}\" exists", path.name);
@@ -33,11 +33,12 @@ Result<const File*> check_existing_file(const State& state, const pb::Credential
   ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *path.inode));
   int access = request.write() || request.truncate() ? W_OK : 0;
   if (request.execute()) {
-    access |= X_OK;
+    // The ticket permits reading, and a confined caller could use it for more than executing.
+    access |= caller.is_confined() ? X_OK | R_OK : X_OK;
   } else if (request.read()) {
     access |= R_OK;
   }
-  RETURN_IF_ERROR(check_access(credentials, *path.inode, access));
+  RETURN_IF_ERROR(check_access(caller.credentials, *path.inode, access));
   return file;
 }
 
@@ -90,8 +91,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
-    CO_ASSIGN_OR_RETURN(const File* file,
-                        check_existing_file(term_.state, caller.credentials, request, path));
+    CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_.state, caller, request, path));
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
     // If all ranks of a job open with `truncate`, each would recall the grant of the one before it.

@@ -9,17 +9,6 @@ constexpr Duration kWaitTimeout = 1s;
 constexpr Duration kClosingLockTimeout = 500ms;
 constexpr Duration kPositionRetention = 2s;
 
-bool has_open_handle(const State& state, const Client& client, const File& file) {
-  if (client.layout_ids.size() <= file.layout_ids.size()) {
-    return std::ranges::any_of(client.layout_ids, [&](LayoutId layout_id) {
-      return state.layouts.at(layout_id).file_id == file.id;
-    });
-  }
-  return std::ranges::any_of(file.layout_ids, [&](LayoutId layout_id) {
-    return state.layouts.at(layout_id).client_id == client.identity.client_id();
-  });
-}
-
 }  // namespace
 
 // A blocked request's entry in the queue of its file.
@@ -75,7 +64,7 @@ Task<Result<pb::SetLock::Reply>> LockService::set_lock(const Caller& caller,
                                                        const pb::SetLock::Request& request) {
   if (!caller.outcome) CO_RETURN_IF_ERROR(co_await acquire_lock(caller, request));
   pb::SetLock::Reply reply;
-  if (const File* file = term_.state.find_file(request.file_id())) {
+  if (const File* file = find_open_file(caller, request.file_id())) {
     *reply.mutable_view() = encode_view(*file);
     reply.set_epoch(file->placement.epoch);
   }
@@ -107,10 +96,17 @@ Status LockService::check_request(const Caller& caller, FileId file_id, const Lo
     return make_error(ErrorCode::kLimitExceeded, "client {} holds {} locks; the limit is {}",
                       caller.client_id, client.lock_count, kMaxLockCount);
   }
-  const File* file = term_.state.find_file(file_id);
-  if (is_unlock || (file != nullptr && has_open_handle(term_.state, client, *file))) return {};
+  if (is_unlock || find_open_file(caller, file_id) != nullptr) return {};
   return make_error(ErrorCode::kBadHandle, "client {} has no open handle of file {}",
                     caller.client_id, file_id);
+}
+
+const File* LockService::find_open_file(const Caller& caller, FileId file_id) const {
+  const File* file = term_.state.find_file(file_id);
+  const Client& client = term_.state.clients.at(caller.client_id);
+  const bool is_open =
+      file != nullptr && has_open_handle(term_.state, client, *file, caller.is_confined());
+  return is_open ? file : nullptr;
 }
 
 const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {

@@ -27,6 +27,8 @@ class LockService {
   };
 
   [[nodiscard]] Status check_request(const Caller& caller, FileId file_id, const Lock& lock) const;
+  // Returns null unless the caller has the file open; with a per-user key, for reading or writing.
+  [[nodiscard]] const File* find_open_file(const Caller& caller, FileId file_id) const;
   [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
   // Returns the lock that still conflicts at the timeout, if any. Enters `waiter` into the queue if
   // it has to wait.

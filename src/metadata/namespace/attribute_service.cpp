@@ -2,6 +2,7 @@
 
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 
 namespace leasefs::metadata {
@@ -174,6 +175,7 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
                    resolve_inode(term_.state, caller.credentials, request.location()));
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), W_OK));
   RETURN_IF_ERROR(check_extended_change(*inode, request));
+  if (request.has_value()) RETURN_IF_ERROR(check_metadata_space(term_));
   stored::Record record;
   stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();
   change.set_file_id(inode->get_id());

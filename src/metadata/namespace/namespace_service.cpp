@@ -1,6 +1,7 @@
 #include "metadata/namespace/namespace_service.h"
 
 #include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 
 namespace leasefs::metadata {
@@ -95,6 +96,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
   if (inode->link_count >= kMaxLinkCount) {
     return make_error(ErrorCode::kLimitExceeded, "inode {} has {} links", file_id, kMaxLinkCount);
   }
+  RETURN_IF_ERROR(check_metadata_space(term_));
   stored::Record record;
   add_entry(record, target, file_id);
   sessions_.write_outcome(caller, std::move(record), file_id);
@@ -145,6 +147,9 @@ Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
     return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory->get_id());
   }
   RETURN_IF_ERROR(check_access(caller.credentials, *directory, R_OK));
+  // Without the search permission, a directory reveals only names, ids and types.
+  const bool shows_attributes =
+      !caller.is_confined() || check_access(caller.credentials, *directory, X_OK);
   pb::ReadDirectory::Reply reply;
   reply.set_parent_id(directory->parent_id);
   auto position = directory->entries.upper_bound(request.start_after());
@@ -152,8 +157,13 @@ Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
        ++position) {
     pb::DirectoryEntry& entry = *reply.add_entries();
     entry.set_name(position->first);
-    *entry.mutable_attributes() =
-        encode_attributes(term_.state, term_.state.inodes.at(position->second));
+    const Inode& inode = term_.state.inodes.at(position->second);
+    if (shows_attributes) {
+      *entry.mutable_attributes() = encode_attributes(term_.state, inode);
+    } else {
+      entry.mutable_attributes()->set_file_id(inode.get_id());
+      entry.mutable_attributes()->set_mode(inode.attributes.mode() & S_IFMT);
+    }
   }
   reply.set_has_more(position != directory->entries.end());
   return reply;

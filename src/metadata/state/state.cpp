@@ -52,6 +52,17 @@ Status apply_serialized_record(State& state, std::string_view bytes) {
   return {};
 }
 
+bool has_open_handle(const State& state, const Client& client, const File& file,
+                     bool needs_data_access) {
+  const bool is_client_smaller = client.layout_ids.size() <= file.layout_ids.size();
+  return std::ranges::any_of(
+      is_client_smaller ? client.layout_ids : file.layout_ids, [&](LayoutId layout_id) {
+        const Layout& layout = state.layouts.at(layout_id);
+        return layout.file_id == file.id && layout.client_id == client.identity.client_id() &&
+               (!needs_data_access || layout.may_read || layout.may_write);
+      });
+}
+
 pb::FileView encode_view(const File& file) {
   pb::FileView view;
   view.set_change_count(file.change_count);

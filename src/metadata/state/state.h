@@ -48,6 +48,14 @@ struct Inode {
   [[nodiscard]] bool is_symlink() const { return S_ISLNK(attributes.mode()); }
 };
 
+// The names that an inode other than a directory has in one directory.
+struct FileLink {
+  FileId file_id = 0;
+  FileId directory_id = 0;
+
+  auto operator<=>(const FileLink&) const = default;
+};
+
 struct Stripe {
   uint64_t version = 0;
   // The latest records, which some writable replica has not reported durable.
@@ -162,6 +170,9 @@ struct State {
   uint64_t next_id = kRootId + 1;
   std::vector<stored::Server> servers;
   std::map<FileId, Inode> inodes;
+  absl::btree_map<FileLink, uint32_t> file_links;  // The number of such names.
+  // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
+  uint64_t namespace_bytes = 0;
   std::map<FileId, File> files;
   absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
   absl::btree_set<FileId> incomplete_file_ids;
@@ -215,6 +226,10 @@ struct Effects {
 // Fails with kCorrupt if `record` does not fit the state, which is then partly changed.
 Result<Effects> apply_record(State& state, const stored::Record& record);
 Status apply_serialized_record(State& state, std::string_view bytes);
+
+// True if `client` has a layout of `file`; with `needs_data_access`, one that may read or write.
+bool has_open_handle(const State& state, const Client& client, const File& file,
+                     bool needs_data_access);
 
 pb::FileView encode_view(const File& file);
 pb::Attributes encode_attributes(const State& state, const Inode& inode);

@@ -2,6 +2,26 @@
 #include "metadata/state/record_applier.h"
 
 namespace leasefs::metadata {
+namespace {
+
+// The estimates depend only on fields that never change, so a removal subtracts what was added.
+constexpr uint64_t kBytesPerInode = 96;
+constexpr uint64_t kBytesPerName = 20;
+constexpr uint64_t kBytesPerStripe = 2;
+constexpr uint64_t kBytesPerReplica = 2;
+
+uint64_t estimate_inode_bytes(const State& state, const Inode& inode) {
+  const File* file = state.find_file(inode.get_id());
+  if (file == nullptr) return kBytesPerInode + inode.attributes.symlink_target().size();
+  return kBytesPerInode +
+         file->stripes.size() * (kBytesPerStripe + file->mirror_count * kBytesPerReplica);
+}
+
+uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {}) {
+  return kBytesPerName + name.size() + value.size();
+}
+
+}  // namespace
 
 Status RecordApplier::create_inode(const stored::CreateInode& change) {
   const FileId file_id = change.attributes().file_id();
@@ -11,6 +31,7 @@ Status RecordApplier::create_inode(const stored::CreateInode& change) {
   Inode inode{.attributes = change.attributes()};
   if (inode.is_directory()) inode.link_count = 1;  // The entry ".".
   if (inode.is_regular()) RETURN_IF_ERROR(create_file(file_id, change.file()));
+  state_.namespace_bytes += estimate_inode_bytes(state_, inode);
   state_.inodes.emplace(file_id, std::move(inode));
   return {};
 }
@@ -37,7 +58,10 @@ Status RecordApplier::add_entry(const stored::Entry& entry) {
   if (inode->is_directory()) {
     inode->parent_id = entry.directory_id();
     ++directory->link_count;
+  } else {
+    ++state_.file_links[{entry.file_id(), entry.directory_id()}];
   }
+  state_.namespace_bytes += estimate_name_bytes(entry.name());
   update_change_time(*inode);
   update_modify_time(*directory);
   return {};
@@ -55,7 +79,11 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
   if (inode->is_directory()) {
     inode->parent_id = 0;
     --directory->link_count;
+  } else if (const FileLink link{inode->get_id(), entry.directory_id()};
+             --state_.file_links[link] == 0) {
+    state_.file_links.erase(link);
   }
+  state_.namespace_bytes -= estimate_name_bytes(entry.name());
   update_change_time(*inode);
   update_modify_time(*directory);
   deletion_candidates_.push_back(inode->get_id());
@@ -64,10 +92,12 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
 
 Status RecordApplier::set_extended_attribute(const stored::ExtendedAttribute& change) {
   ASSIGN_OR_RETURN(Inode * inode, get_inode(change.file_id()));
+  if (const auto previous = inode->extended_attributes.extract(change.name())) {
+    state_.namespace_bytes -= estimate_name_bytes(change.name(), previous.mapped());
+  }
   if (change.has_value()) {
     inode->extended_attributes[change.name()] = change.value();
-  } else {
-    inode->extended_attributes.erase(change.name());
+    state_.namespace_bytes += estimate_name_bytes(change.name(), change.value());
   }
   update_change_time(*inode);
   return {};
@@ -89,10 +119,13 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   if (!inode->entries.empty()) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
   }
-  if (File* file = find_value(state_.files, file_id)) {
-    if (!file->layout_ids.empty()) return {};
-    delete_file(*file);
+  File* file = find_value(state_.files, file_id);
+  if (file != nullptr && !file->layout_ids.empty()) return {};
+  state_.namespace_bytes -= estimate_inode_bytes(state_, *inode);
+  for (const auto& [name, value] : inode->extended_attributes) {
+    state_.namespace_bytes -= estimate_name_bytes(name, value);
   }
+  if (file != nullptr) delete_file(*file);
   if (auto table = state_.locks.extract(file_id)) {
     for (const Lock& lock : table.mapped().get_locks()) {
       update_lock_count(lock.client_id, file_id, 0);

@@ -42,6 +42,13 @@ TEST_F(DataServerTest, BytesAreVisibleOnlyAfterCommitAndSurvivePowerLoss) {
   EXPECT_TRUE(has_bytes(read_bytes(0, 10, 3), "abc"));
 }
 
+TEST_F(DataServerTest, StampFarBeyondTheTicketIsRefused) {
+  const ClusterTime expiry = make_ticket().expiry();
+  EXPECT_EQ(get_error_code(write_batch(0, {{1, 1, 0}, 0, "abc", expiry + Duration(1h).count()})),
+            ErrorCode::kBadTicket);
+  EXPECT_TRUE(write_batch(0, {{1, 1, 0}, 0, "abc", expiry}));
+}
+
 TEST_F(DataServerTest, HigherStampWinsRegardlessOfCommitOrder) {
   get_value(write_batch(0, {{2, 1, 0}, 0, "new", 20}));
   get_value(write_batch(0, {{3, 1, 0}, 0, "older", 10}));

@@ -34,9 +34,9 @@ TEST_F(BusyCompactionTest, ContinuousOverwritesDoNotFillSmallDisk) {
 
 TEST_F(BusyCompactionTest, BatchThatIsCommittedDuringCompactionIsKept) {
   limit_disk(64 * kMiB);
-  constexpr ClusterTime kLatestStamp = INT64_MAX / 2;
+  const ClusterTime latest_stamp = make_ticket().expiry();
   for (const size_t host : {0, 1}) {
-    get_value(write_batch(host, {{1, 1, 0}, 10, "abc", kLatestStamp}));
+    get_value(write_batch(host, {{1, 1, 0}, 10, "abc", latest_stamp}));
   }
   for (int count = 0; !hosts_[0].disk.take_snapshot().contains("9-0.log.tmp"); ++count) {
     ASSERT_LT(count, 60);

@@ -1,0 +1,51 @@
+#include "metadata/namespace/metadata_space.h"
+
+#include <spdlog/spdlog.h>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr uint64_t kWarningPercentage = 80;
+constexpr Duration kWarningInterval = 10min;
+// etcd gets this full only if snapshots fail or lag, or if it holds other keys.
+constexpr uint64_t kMaxStorePercentage = 75;
+
+}  // namespace
+
+Status check_metadata_space(const Term& term) {
+  const journal::StoreUsage usage = term.get_store_usage();
+  if (term.state.namespace_bytes >= usage.get_state_limit()) {
+    term.metrics.space_refusals.Increment();
+    return make_error(ErrorCode::kNoSpace,
+                      "the metadata is full: {} inodes take {}, and the limit is {}; delete files",
+                      term.state.inodes.size(), format_size(term.state.namespace_bytes),
+                      format_size(usage.get_state_limit()));
+  }
+  if (usage.used_bytes > usage.capacity_bytes / 100 * kMaxStorePercentage) {
+    term.metrics.space_refusals.Increment();
+    return make_error(ErrorCode::kNoSpace, "the metadata is full: etcd uses {} of its quota of {}",
+                      format_size(usage.used_bytes), format_size(usage.capacity_bytes));
+  }
+  return {};
+}
+
+void MetadataSpaceReporter::report_usage() {
+  const journal::StoreUsage usage = term_.get_store_usage();
+  const uint64_t namespace_bytes = term_.state.namespace_bytes;
+  Metrics& metrics = term_.metrics;
+  metrics.namespace_bytes.Set(static_cast<double>(namespace_bytes));
+  metrics.namespace_limit_bytes.Set(static_cast<double>(usage.get_state_limit()));
+  metrics.etcd_used_bytes.Set(static_cast<double>(usage.used_bytes));
+  metrics.etcd_quota_bytes.Set(static_cast<double>(usage.capacity_bytes));
+
+  const LocalTime now = term_.runtime.get_time();
+  if (namespace_bytes < usage.get_state_limit() / 100 * kWarningPercentage ||
+      (last_warning_time_ && now - *last_warning_time_ < kWarningInterval)) {
+    return;
+  }
+  last_warning_time_ = now;
+  spdlog::warn("the metadata takes {}; at {}, creating a file fails with ENOSPC",
+               format_size(namespace_bytes), format_size(usage.get_state_limit()));
+}
+
+}  // namespace leasefs::metadata
