@@ -4,7 +4,6 @@
 
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
-#include "fuse/ring_operations.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -28,7 +27,6 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   add_handle_operations(operations);
   add_transfer_operations(operations);
   add_lock_operations(operations);
-  add_ring_operations(operations);
 
   // The metadata server checks permissions too, but never sees the open of a FIFO or socket.
   std::string option_text = "-ofsname=leasefs,subtype=leasefs,noatime,default_permissions";
