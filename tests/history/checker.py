@@ -41,7 +41,7 @@ class Report:
         return "\n".join(lines)
 
 
-def check_history(operations, process_count=1):
+def check_history(operations, process_count=1, includes_previous_release=False):
     evictions = {}
     operations_by_path = collections.defaultdict(list)
     for operation in operations:
@@ -50,7 +50,8 @@ def check_history(operations, process_count=1):
                 operation.end, evictions.get(operation.client_id, operation.end))
         elif operation.path:
             operations_by_path[operation.path].append(operation)
-    arguments = operations_by_path.values(), itertools.repeat(evictions)
+    arguments = (operations_by_path.values(), itertools.repeat(evictions),
+                 itertools.repeat(includes_previous_release))
     if process_count == 1:
         results = list(map(_check_file, *arguments))
     else:
@@ -68,8 +69,9 @@ def list_existing_paths(operations):
     return opened_paths - {operation.path for operation in operations if operation.kind == "unlink"}
 
 
-def _check_file(operations, evictions):
-    history = FileHistory(list(split_vectored_calls(cut_at_unlink(operations))), evictions)
+def _check_file(operations, evictions, includes_previous_release):
+    history = FileHistory(list(split_vectored_calls(cut_at_unlink(operations))), evictions,
+                          includes_previous_release)
     return [violation for check_rule in FILE_RULES
             for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
 

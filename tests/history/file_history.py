@@ -4,9 +4,8 @@ Adds these attributes to the operations:
   write.committed_by  A time by which the write was certainly committed; infinite if unknown.
   write.is_saved      True if a sync, unlock, truncate or close of its handle succeeded after it.
   write.ordered_by    A time after which every write that starts outranks this one.
-  read.view_time      The start of the handle's last open, sync, lock or fstat.
+  read.view_time      The time before which every commit must be visible.
   read.is_writable    True if the handle is open for writing.
-  truncate.is_shrink  True if it certainly lowered the committed size.
   call.instance_id    Identifies the library client or the mount of the call's handle.
 """
 
@@ -18,9 +17,13 @@ REFRESH_KINDS = ("sync", "lock", "fstat")
 
 
 class FileHistory:
-    """`evictions` maps a client id to the time by which its lease had certainly ended."""
+    """`evictions` maps a client id to the time by which its lease had certainly ended.
 
-    def __init__(self, operations, evictions):
+    With `includes_previous_release`, the rules of that release apply: a read-only handle need not
+    see later commits, and a truncate that does not shrink need not affect uncommitted writes.
+    """
+
+    def __init__(self, operations, evictions, includes_previous_release=False):
         self.operations = operations
         self.writes = {write.id: write for write in self.select("write", "append")}
         self.reads = [read for read in self.select("read") if read.is_successful]
@@ -41,12 +44,12 @@ class FileHistory:
             _propagate_commits(handle_operations, evictions)
         self._apply_exclusive_layouts()
         for handle_operations in self.handles.values():
-            _assign_views(handle_operations)
+            _assign_views(handle_operations, includes_previous_release)
             _assign_order(handle_operations)
         self.committed_writes = [write for write in self.writes.values()
                                  if write.committed_by < math.inf and write.offset is not None]
         for truncate in self.truncates:
-            truncate.is_shrink = self._is_shrink(truncate)
+            truncate.affects_all_writes = not includes_previous_release or self._is_shrink(truncate)
 
     def select(self, *kinds):
         return [operation for operation in self.operations if operation.kind in kinds]
@@ -71,15 +74,12 @@ class FileHistory:
                     if truncate.end >= start and truncate.start <= end), default=math.inf)
 
     def is_discarded(self, write, offset, view_time):
-        """Returns true if a truncate before `view_time` has certainly removed byte `offset`.
-
-        Only a shrinking truncate must affect the uncommitted writes of other clients.
-        """
+        """Returns true if a truncate before `view_time` has certainly removed byte `offset`."""
         def precedes(truncate):
             if write.handle == truncate.handle:
                 return write.is_successful and write.id < truncate.id
             return (write.committed_by < truncate.start or precedes_locally(write, truncate)
-                    or (truncate.is_shrink and write.end < truncate.start))
+                    or (truncate.affects_all_writes and write.end < truncate.start))
 
         return any(truncate.end < view_time and truncate.size <= offset and precedes(truncate)
                    for truncate in self.truncates)
@@ -179,7 +179,7 @@ def _assign_order(handle_operations):
             write.ordered_by = write.committed_by if is_relaxed else write.end
 
 
-def _assign_views(handle_operations):
+def _assign_views(handle_operations, includes_previous_release):
     opening = handle_operations[0]
     view_time = opening.start
     for operation in handle_operations:
@@ -187,4 +187,5 @@ def _assign_views(handle_operations):
             view_time = operation.start
         elif operation.kind == "read":
             operation.is_writable = "w" in opening.access
-            operation.view_time = operation.start if operation.is_writable else view_time
+            may_be_stale = includes_previous_release and not operation.is_writable
+            operation.view_time = view_time if may_be_stale else operation.start

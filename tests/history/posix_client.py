@@ -15,9 +15,10 @@ class PosixClient:
         self._device = os.stat(mount_point).st_dev
         self.instance_id = f"{socket.gethostname()}:{self._device}"  # One for each mount.
 
-    def open_file(self, path, access="r", is_relaxed=False):
+    def open_file(self, path, access="r", is_relaxed=False, truncate=False):
         assert not is_relaxed, "a mount has no relaxed ordering"
-        return PosixFile(os.open(self.resolve_path(path), ACCESS_FLAGS[access], 0o644))
+        flags = ACCESS_FLAGS[access] | (os.O_TRUNC if truncate else 0)
+        return PosixFile(os.open(self.resolve_path(path), flags, 0o644))
 
     def get_size(self, path):
         return os.stat(self.resolve_path(path)).st_size

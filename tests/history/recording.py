@@ -98,7 +98,7 @@ class Recording:
         if result.returncode != 0 or not parse_json_output(result.stdout)["verified"]:
             self.checkpoint_failures.append(result.stdout + result.stderr[-1000:])
 
-    def finish_history(self):
+    def finish_history(self, includes_previous_release=False):
         """Stops the recorders and returns the checker's report, which has no violations."""
         self.wait_for_transfers()
         for process, _ in self.clients.values():
@@ -107,7 +107,7 @@ class Recording:
             self._wait_for_exit(name, 0)
         self._read_back_files()
         operations = load_operations([self._output])
-        report = checker.check_history(operations, min(CORE_COUNT, 8))
+        report = checker.check_history(operations, min(CORE_COUNT, 8), includes_previous_release)
         print(report.format_text())
         assert not report.violations, report.format_text()
         for kind in self._required_coverage:

@@ -95,21 +95,10 @@ def sync_reports_success_for_a_lost_write(history, is_wrong):
 
 
 @violates("saved-write")
-def lock_does_not_refresh(history, is_wrong):
+def read_only_handle_misses_a_later_commit(history, is_wrong):
     handle = history.open("r")
-    history.save()
-    if is_wrong:
-        history.add("lock", handle)
-    history.read(handle=handle)
-
-
-@violates("saved-write")
-def fstat_does_not_refresh(history, is_wrong):
-    handle = history.open("r")
-    history.save()
-    if is_wrong:
-        history.add("fstat", handle)
-    history.read(handle=handle)
+    write_id = history.save()
+    history.read(content.HOLE if is_wrong else write_id, handle=handle)
 
 
 @violates("saved-write")
@@ -243,7 +232,7 @@ def read_misses_a_write_of_the_same_client(history, is_wrong):
 def truncate_keeps_a_write_of_the_same_client(history, is_wrong):
     handle = history.open("w", instance_id="first")
     write_id = history.write(handle)
-    history.add("truncate", history.open("w", instance_id="first" if is_wrong else "other"), size=0)
+    history.add("truncate", history.open("w", instance_id="first"), size=0 if is_wrong else 8)
     history.add("close", handle)
     history.read(write_id)
 
@@ -303,7 +292,7 @@ def writable_handle_misses_a_returned_write(history, is_wrong):
 def handle_returns_to_older_bytes(history, is_wrong):
     old_id = history.save()
     handle = history.open("r")
-    new_id = history.save()
+    new_id = history.write(history.open("w"))
     for write_id in (new_id, old_id) if is_wrong else (old_id, new_id):
         history.read(write_id, handle=handle)
 
@@ -345,19 +334,16 @@ def truncated_bytes_return(history, is_wrong):
 def uncommitted_write_survives_a_truncate_of_its_handle(history, is_wrong):
     handle = history.open("w")
     write_id = history.write(handle)
-    history.add("truncate", handle if is_wrong else history.open("w"), size=0)
+    history.add("truncate", handle, size=0 if is_wrong else 8)
     history.add("close", handle)
     history.read(write_id)
 
 
 @violates("truncated-data")
-def uncommitted_write_survives_a_shrinking_truncate(history, is_wrong):
-    history.save()
-    if not is_wrong:
-        history.add("truncate", history.open("w"), size=0)
+def uncommitted_write_survives_a_truncate_to_the_committed_size(history, is_wrong):
     handle = history.open("w")
     write_id = history.write(handle)
-    history.add("truncate", history.open("w"), size=0)
+    history.add("truncate", history.open("w"), size=0, **({} if is_wrong else {"start": 0}))
     history.add("close", handle)
     history.read(write_id)
 

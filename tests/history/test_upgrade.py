@@ -66,7 +66,7 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
             upgrade_servers(cluster)
             time.sleep(STEP_DURATION)
     cluster.run_command("scrub", "--wait")
-    report = recording.finish_history()
+    report = recording.finish_history(includes_previous_release=True)
     for binary, seed in itertools.product([previous_binary, BINARY], kept_seeds):
         recording.run_checkpoint(binary, f"--seed={seed}", "--verify-only")
     assert not list_application_errors(report), report.format_text()
