@@ -288,7 +288,7 @@ def writable_handle_misses_a_returned_write(history, is_wrong):
     history.add("close", handle)
 
 
-@violates("monotonic-read")
+@violates("atomic-commit")
 def handle_returns_to_older_bytes(history, is_wrong):
     old_id = history.save()
     handle = history.open("r")
@@ -523,6 +523,18 @@ def ticket_is_accepted_after_the_recall(history, is_wrong):
 def ticket_is_accepted_after_its_expiry(history, is_wrong):
     ticket_id = history.add("ticket", history.open("w"))
     history.add("replay", ticket_id=ticket_id, lease_ns=1 if is_wrong else 1000, error_codes=[0])
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_read_only_handle_of_the_previous_release_may_lag_but_not_go_back(is_wrong):
+    history = HistoryBuilder()
+    old_id = history.save()
+    handle = history.open("r")
+    new_id = history.save()
+    for write_id in (new_id, old_id) if is_wrong else (old_id, new_id):
+        history.read(write_id, handle=handle)
+    report = check_history(history.operations, includes_previous_release=True)
+    assert {rule for rule, _ in report.violations} == ({"monotonic-read"} if is_wrong else set())
 
 
 @pytest.mark.parametrize(("scenario", "rule"), SCENARIOS)

@@ -140,8 +140,13 @@ void Node::crash() {
   }
 }
 
+void Node::stop_clock(Duration duration) {
+  clock_restart_time_ = std::max(clock_restart_time_, simulator_.now_) + duration;
+  stopped_duration_ += duration;
+}
+
 LocalTime Node::get_time() const {
-  const Duration now = simulator_.now_;
+  const Duration now = std::max(simulator_.now_, clock_restart_time_) - stopped_duration_;
   const auto drift = static_cast<int64_t>(__int128_t{now.count()} * drift_ppm_ / kMillion);
   return LocalTime(clock_offset_ + now + Duration(drift));
 }

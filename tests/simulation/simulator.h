@@ -128,6 +128,8 @@ class Node : public Runtime {
   // As SIGSTOP and SIGCONT: the clock keeps running, and callbacks are deferred.
   void set_paused(bool is_paused);
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // The clock stands still for `duration` from now, and never catches up. Callbacks keep running.
+  void stop_clock(Duration duration);
   // Drops every pending callback and ends a pause. Destroy the objects of the process first.
   void crash();
 
@@ -153,6 +155,8 @@ class Node : public Runtime {
   Duration clock_offset_;
   int64_t drift_ppm_;
   Duration wall_clock_error_;
+  SimulatedTime clock_restart_time_{};
+  Duration stopped_duration_{};  // In total, up to clock_restart_time_.
   bool is_paused_ = false;
   Simulator::EventQueue deferred_events_;
 };

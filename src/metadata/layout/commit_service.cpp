@@ -93,6 +93,12 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
         co_await replicas_changed_.wait(file.id, timeout);
         continue;
       }
+      if (request.last_stamp() >= term_.get_time()) {
+        co_return make_error(ErrorCode::kRetryLater,
+                             "last_stamp {} is ahead of the cluster time {}", request.last_stamp(),
+                             term_.get_time());
+      }
+      if (!co_await encoder_.get_view_leases().try_revoke(file.id)) continue;
     }
     write_commit(caller, *layout, request);
     break;

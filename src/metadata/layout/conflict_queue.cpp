@@ -90,6 +90,7 @@ AccessRequest AccessRequest::for_grant(FileId file_id, ByteRange range, pb::Iomo
 AccessRequest AccessRequest::for_growth(const File& file, uint64_t size, LayoutId layout_id) {
   // An appender and an only writer rely on the size that came with their grant.
   AccessRequest access = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
+  access.changes_size = true;
   access.needs_fence = false;
   return access;
 }
@@ -100,6 +101,7 @@ AccessRequest AccessRequest::for_truncate(const File& file, uint64_t size, Layou
           .iomode = pb::IOMODE_EXCLUSIVE,
           .tolerated_iomode = pb::IOMODE_READ,
           .recalls_only_writer = size > file.size,
+          .changes_size = true,
           .exempt_layout_id = layout_id};
 }
 
@@ -136,6 +138,9 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
       co_await sleep_for(conflict_queue_.term_.runtime, 0s);
     }
     co_return false;
+  }
+  if (access.changes_size) {
+    co_return co_await conflict_queue_.recalls_.get_view_leases().try_revoke(file.id);
   }
   if (!access.needs_fence) co_return true;
   if (conflict_queue_.get_unfenced_range(file, access.iomode).overlaps(access.range)) {

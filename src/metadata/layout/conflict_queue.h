@@ -14,6 +14,7 @@ struct AccessRequest {
   // The highest iomode that other layouts may hold in `range`.
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
   bool recalls_only_writer = false;
+  bool changes_size = false;      // Revokes the view leases.
   bool needs_fence = false;       // Against the tickets of released ranges that conflict.
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.

@@ -3,9 +3,13 @@
 #include "metadata/layout/serialized_field.h"
 namespace leasefs::metadata {
 
-LayoutEncoder::LayoutEncoder(Term& term, const Sessions& sessions, const Recalls& recalls,
+LayoutEncoder::LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls,
                              const Grace& grace)
-    : term_(term), sessions_(sessions), recalls_(recalls), grace_(grace) {
+    : term_(term),
+      sessions_(sessions),
+      recalls_(recalls),
+      grace_(grace),
+      view_leases_(recalls.get_view_leases()) {
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.new_epochs) shared_parts_.erase(change.file_id);
     for (const auto& change : effects.changed_stripes) shared_parts_.erase(change.file_id);
@@ -59,6 +63,8 @@ void LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
 
 void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message) {
   encode_state(layout, message);
+  message.set_view_lease_ns(view_leases_.grant_lease(layout, message.ticket_expiry()).count());
+  message.set_time(term_.get_time());
   const File& file = term_.state.files.at(layout.file_id);
   SharedParts uncached_parts;
   SharedParts& parts = file.layout_ids.size() > 1 ? shared_parts_[file.id] : uncached_parts;

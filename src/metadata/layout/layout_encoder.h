@@ -3,21 +3,25 @@
 
 #include "metadata/layout/grace.h"
 #include "metadata/layout/recalls.h"
+#include "metadata/layout/view_leases.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
 class LayoutEncoder {
  public:
-  LayoutEncoder(Term& term, const Sessions& sessions, const Recalls& recalls, const Grace& grace);
+  LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls, const Grace& grace);
+
+  // Those that encode_layout() grants.
+  ViewLeases& get_view_leases() { return view_leases_; }
 
   // Sets everything but the placement and the view.
   void encode_state(const Layout& layout, pb::Layout& message);
   // Adds the result of encode_state() to `lease` in serialized form, so only the receiver sees it
   // in layouts().
   void append_state(const Layout& layout, pb::Lease& lease);
-  // Also adds the view, and the placement unless `known_epoch` is the current one. Both are in
-  // serialized form.
+  // Also adds the view with its lease, and the placement unless `known_epoch` is the current one.
+  // Both are in serialized form.
   void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
 
   // Returns a reply whose `layout` is the current state of one of the caller's layouts.
@@ -44,6 +48,7 @@ class LayoutEncoder {
   const Sessions& sessions_;
   const Recalls& recalls_;
   const Grace& grace_;
+  ViewLeases& view_leases_;
   // Reused, so that RENEW does not allocate for each layout. Both messages hold `segments_`.
   pb::Ticket ticket_;
   pb::Layout state_;

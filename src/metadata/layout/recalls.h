@@ -3,6 +3,7 @@
 #pragma once
 
 #include "metadata/keyed_condition.h"
+#include "metadata/layout/view_leases.h"
 #include "metadata/sessions.h"
 
 namespace leasefs::metadata {
@@ -42,6 +43,8 @@ class Recalls {
   // Makes the holders fetch the file's state and view, also if they have its epoch.
   void announce_epoch(const Effects::NewEpoch& change);
 
+  ViewLeases& get_view_leases() { return view_leases_; }
+
   // Increases with each grant, return, recall and epoch change in this term.
   [[nodiscard]] uint64_t get_seqid(const Layout& layout, const File& file) const;
   // Lowers `expiry` to the earliest deadline of the layout's recalls.
@@ -58,6 +61,7 @@ class Recalls {
 
   Term& term_;
   Sessions& sessions_;
+  ViewLeases view_leases_{term_, sessions_};
   absl::flat_hash_map<LayoutId, uint64_t> change_counts_;  // Absent: 0.
   absl::flat_hash_map<LayoutId, std::vector<std::shared_ptr<Recall>>> running_recalls_;
   KeyedCondition finished_;  // By layout id.

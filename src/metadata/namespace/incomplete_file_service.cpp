@@ -14,21 +14,24 @@ constexpr Duration kMinAnnouncementInterval = 500ms;
 
 }  // namespace
 
-Result<pb::MarkIncomplete::Reply> IncompleteFileService::mark_incomplete(
+Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
     const Caller& /*caller*/, const pb::MarkIncomplete::Request& request) {
-  ASSIGN_OR_RETURN(const pb::Ticket ticket,
-                   verify_ticket(request.ticket(), term_.options.ticket_key));
+  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
+                      verify_ticket(request.ticket(), term_.options.ticket_key));
   if (!SegmentSet::decode_segments(ticket.segments()).overlaps(kWholeFile, pb::IOMODE_WRITE)) {
-    return make_error(ErrorCode::kBadTicket, "the ticket of layout {} has no writable segment",
-                      ticket.layout_id());
+    co_return make_error(ErrorCode::kBadTicket, "the ticket of layout {} has no writable segment",
+                         ticket.layout_id());
   }
   if (std::cmp_greater(request.lost_ranges_size(), kMaxLostRangeCount)) {
-    return make_error(ErrorCode::kLimitExceeded, "lost_ranges has {} entries; the limit is {}",
-                      request.lost_ranges_size(), kMaxLostRangeCount);
+    co_return make_error(ErrorCode::kLimitExceeded, "lost_ranges has {} entries; the limit is {}",
+                         request.lost_ranges_size(), kMaxLostRangeCount);
   }
   pb::MarkIncomplete::Reply reply;
+  while (term_.state.find_file(ticket.file_id()) != nullptr &&
+         !co_await recalls_.get_view_leases().try_revoke(ticket.file_id())) {
+  }
   const File* file = term_.state.find_file(ticket.file_id());
-  if (file == nullptr) return reply;
+  if (file == nullptr) co_return reply;
   if (request.last_stamp() >= file->truncate_time) {
     RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
     if (file->lost_ranges.is_empty() && !ranges.is_empty()) {
@@ -40,7 +43,7 @@ Result<pb::MarkIncomplete::Reply> IncompleteFileService::mark_incomplete(
   }
   *reply.mutable_view() = encode_view(*file);
   reply.set_epoch(file->placement.epoch);
-  return reply;
+  co_return reply;
 }
 
 Result<pb::AcceptLoss::Reply> IncompleteFileService::accept_loss(

@@ -17,8 +17,8 @@ class IncompleteFileService {
   IncompleteFileService(Term& term, Sessions& sessions, Recalls& recalls, NamespaceService& names)
       : term_(term), sessions_(sessions), recalls_(recalls), names_(names) {}
 
-  Result<pb::MarkIncomplete::Reply> mark_incomplete(const Caller& caller,
-                                                    const pb::MarkIncomplete::Request& request);
+  Task<Result<pb::MarkIncomplete::Reply>> mark_incomplete(
+      const Caller& caller, const pb::MarkIncomplete::Request& request);
   Result<pb::AcceptLoss::Reply> accept_loss(const Caller& caller,
                                             const pb::AcceptLoss::Request& request);
   // Has the source's writers on other clients commit or mark their writes. Fails with kDataLost if

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <span>
 
@@ -112,6 +113,46 @@ bool has_marked_write(const Mutations& mutations, Tick open_time) {
   });
 }
 
+// True if `observation` shows so many consecutive random bytes of `write` that no other mutation
+// can be their source.
+bool is_witnessed(const Mutation& write, const Observation& observation) {
+  constexpr size_t kMinMatchLength = 8;
+  for (const auto& piece : observation.pieces) {
+    const ByteRange range =
+        get_range(piece).intersect(get_range(write)).intersect({0, observation.min_size});
+    size_t match_length = 0;
+    for (uint64_t offset = range.offset; offset < range.end; ++offset) {
+      const bool matches = piece.bytes[offset - piece.offset] == get_byte(write, offset);
+      match_length = matches ? match_length + 1 : 0;
+      if (match_length == kMinMatchLength) return true;
+    }
+  }
+  return false;
+}
+
+// A read returns all or none of a commit, which holds a prefix of its handle's write calls.
+void add_witnessed_commits(const Observation& observation, const Mutations& started,
+                           Mutations& required) {
+  std::map<uint64_t, const Mutation*> last_witnessed;  // By handle id.
+  for (const Mutation* write : started) {
+    if (write->kind == Kind::kWrite && !is_required(*write, observation) &&
+        is_witnessed(*write, observation)) {
+      last_witnessed[write->call.handle_id] = write;
+    }
+  }
+  for (const Mutation* write : started) {
+    const auto entry = last_witnessed.find(write->call.handle_id);
+    if (entry == last_witnessed.end() || !has_data(*write) || is_required(*write, observation)) {
+      continue;
+    }
+    const Tick witnessed_start = entry->second->call.start;
+    if (write->call.end < witnessed_start ||
+        (write->call.start == witnessed_start && write->is_atomic)) {
+      required.push_back(write);
+    }
+  }
+}
+
 std::string format_call(const Call& call) {
   return fmt::format("tick {} (file {}, handle {})", call.start, call.file_id, call.handle_id);
 }
@@ -164,6 +205,7 @@ void FileHistory::check_observation(const Observation& observation, Report& repo
     started.push_back(&mutation);
     if (is_required(mutation, observation)) required.push_back(&mutation);
   }
+  add_witnessed_commits(observation, started, required);
   report.increment_counter(observation.pieces.empty() ? "sizes checked" : "reads checked");
   const auto [lowest, highest] = compute_size_bounds(started, required);
   const bool may_be_short =

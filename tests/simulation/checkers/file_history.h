@@ -31,6 +31,7 @@ struct Mutation {
   uint32_t piece_index = 0;
   bool is_relaxed = false;
   Tick commit_time = kNever;  // The end of the sync, flush or close that covered it.
+  bool is_atomic = false;     // The call was too short for an urgent commit to split it.
   Tick mark_time = kNever;    // By then it was committed, or its loss was marked in the file.
 };
 

@@ -222,7 +222,7 @@ class RandomRun {
   Simulator simulator_;
   Random& random_;
   RunKind kind_;
-  Recorder recorder_;
+  Recorder recorder_{simulator_};
   Cluster cluster_;
   Workload workload_;
   std::optional<FaultInjector> injector_;

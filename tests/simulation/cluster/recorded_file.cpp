@@ -5,6 +5,9 @@
 namespace leasefs::simulation {
 namespace {
 
+// An urgent commit may split a write call after 100 ms of the client's clock.
+constexpr Duration kMaxAtomicWriteDuration = 99ms;
+
 Observation make_size_observation(const Call& call, uint64_t size) {
   spdlog::debug("tick {}: file {} has size {}", call.start, call.file_id, size);
   return {.call = call, .view_time = call.start, .min_size = size, .max_size = size};
@@ -81,7 +84,6 @@ Task<Result<RecordedFile>> RecordedFile::open_file(RecordedSession session,
   file.open_call_ = call;
   file.is_writable_ = request.write();
   file.is_relaxed_ = options.relaxed_ordering;
-  file.view_time_ = start;
   co_return file;
 }
 
@@ -99,9 +101,13 @@ Task<Status> RecordedFile::write_pieces(std::vector<Write> writes) {
                                  static_cast<uint32_t>(pieces.size()), is_relaxed_}));
     pieces.push_back({write.offset, write.bytes});
   }
+  const SimulatedTime start_time = recorder_->get_time();
   CO_RETURN_IF_ERROR(co_await file_->write(pieces));
   const Tick end = end_call(call);
-  for (Mutation* mutation : mutations) mutation->call.end = end;
+  for (Mutation* mutation : mutations) {
+    mutation->call.end = end;
+    mutation->is_atomic = recorder_->get_time() - start_time < kMaxAtomicWriteDuration;
+  }
   co_return {};
 }
 
@@ -126,7 +132,7 @@ Task<Status> RecordedFile::read_ranges(std::vector<ByteRange> ranges) {
   pieces.reserve(ranges.size());
   for (auto& piece : observation.pieces) pieces.push_back({piece.offset, piece.bytes});
   observation.call = start_call(description);
-  observation.view_time = is_writable_ ? observation.call.start : view_time_;
+  observation.view_time = observation.call.start;
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file_->read(pieces));
   observation.call.end = end_call(observation.call);
   observation.min_size = find_lowest_size(ranges, byte_count);
@@ -147,15 +153,15 @@ Task<Status> RecordedFile::truncate_file(uint64_t size, bool grow_only) {
 }
 
 Task<Status> RecordedFile::sync_file() {
-  return record_commit("sync", file_->sync(), true);
+  return record_commit("sync", file_->sync());
 }
 
 Task<Status> RecordedFile::flush_file() {
-  return record_commit("flush", file_->flush(), false);
+  return record_commit("flush", file_->flush());
 }
 
 Task<Status> RecordedFile::close_file() {
-  return record_commit("close", file_->close(), false);
+  return record_commit("close", file_->close());
 }
 
 Task<Status> RecordedFile::run_locked(ByteRange range, bool is_exclusive, bool wait,
@@ -168,7 +174,6 @@ Task<Status> RecordedFile::run_locked(ByteRange range, bool is_exclusive, bool w
   Status status = co_await file_->set_lock(lock, wait, {});
   if (!wait && has_error(status, ErrorCode::kWouldBlock)) co_return {};
   if (status) {
-    view_time_ = std::max(view_time_, call.start);
     call.start = end_call(call);
     status = co_await body;
   }
@@ -201,12 +206,11 @@ Tick RecordedFile::end_call(const Call& call) {
   return end;
 }
 
-Task<Status> RecordedFile::record_commit(const char* name, Task<Status> task, bool refreshes_view) {
+Task<Status> RecordedFile::record_commit(const char* name, Task<Status> task) {
   Call call = start_call(name);
   CO_RETURN_IF_ERROR(co_await task);
   call.end = end_call(call);
   history_->add_commit(call);
-  if (refreshes_view) view_time_ = std::max(view_time_, call.start);
   co_return {};
 }
 

@@ -10,6 +10,9 @@ namespace leasefs::simulation {
 // Shared by all applications of a run.
 class Recorder {
  public:
+  explicit Recorder(const Simulator& simulator) : simulator_(simulator) {}
+
+  [[nodiscard]] SimulatedTime get_time() const { return simulator_.get_time(); }
   Tick advance_tick() { return ++tick_; }
   FileHistory& get_history(const std::string& path) {
     return histories_.try_emplace(path, path).first->second;
@@ -21,6 +24,7 @@ class Recorder {
   bool marks_lost_writes = false;  // As in the sessions' options.
 
  private:
+  const Simulator& simulator_;
   Tick tick_ = 0;
   std::map<std::string, FileHistory> histories_;
 };
@@ -67,7 +71,7 @@ class RecordedFile {
 
   Call start_call(std::string_view description);
   Tick end_call(const Call& call);
-  Task<Status> record_commit(const char* name, Task<Status> task, bool refreshes_view);
+  Task<Status> record_commit(const char* name, Task<Status> task);
 
   Recorder* recorder_;
   FileHistory* history_;
@@ -75,7 +79,6 @@ class RecordedFile {
   Call open_call_;
   bool is_writable_ = false;
   bool is_relaxed_ = false;
-  Tick view_time_ = 0;
 };
 
 }  // namespace leasefs::simulation

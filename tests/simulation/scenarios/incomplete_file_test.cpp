@@ -9,8 +9,6 @@ namespace {
 
 using rpc::FrameKind;
 
-constexpr const char* kPath = "/shared";
-
 class IncompleteFileScenario : public Scenario {
  protected:
   IncompleteFileScenario() { cluster.get_session_options().marks_lost_writes = true; }

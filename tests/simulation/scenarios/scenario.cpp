@@ -3,8 +3,6 @@
 namespace leasefs::simulation {
 namespace {
 
-constexpr const char* kPath = "/shared";
-
 Task<> forward_result(Task<Status> task, Promise<Status> promise) {
   promise.set_value(co_await task);
 }

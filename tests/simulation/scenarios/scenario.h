@@ -22,6 +22,7 @@ MATCHER_P(fails_with, code, "") {
 class Scenario : public testing::Test {
  protected:
   static constexpr Duration kLease = 10s;
+  static constexpr const char* kPath = "/shared";
 
   // A client with one handle of the shared file.
   struct Client {
@@ -75,7 +76,7 @@ class Scenario : public testing::Test {
   Task<Status> recall_file();
 
   Simulator simulator{1};
-  Recorder recorder;
+  Recorder recorder{simulator};
   Cluster cluster;
 
  private:

@@ -27,7 +27,7 @@ class FileHistoryTest : public testing::Test {
     FileHistory copy = history;
     const Call call = make_call();
     copy.add_observation(
-        {call, call.start, is_writable, content.size(), content.size(), {{0, content}}});
+        {call, call.start, is_writable, false, content.size(), content.size(), {{0, content}}});
     Report report(simulator);
     copy.check_history(report);
     return report.get_violations();
@@ -69,6 +69,24 @@ TEST_F(FileHistoryTest, TruncatedBytesDoNotReturn) {
   add_mutation(Kind::kGrow, 3);
   EXPECT_THAT(check_content(std::string("o\0\0", 3)), IsEmpty());
   EXPECT_THAT(check_content("old"), ElementsAre(HasSubstr("at offset 1")));
+}
+
+TEST_F(FileHistoryTest, TruncateRemovesAnEarlierWriteThatIsCommittedLater) {
+  add_mutation(Kind::kWrite, 0, "old").commit_time = 100;
+  add_mutation(Kind::kTruncate, 0);
+  EXPECT_THAT(check_content(""), IsEmpty());
+  EXPECT_THAT(check_content("old"), testing::Contains(HasSubstr("saw a size")));
+}
+
+TEST_F(FileHistoryTest, RejectsHalfOfACommit) {
+  add_mutation(Kind::kWrite, 0, "0123456789");
+  Mutation& write = add_mutation(Kind::kWrite, 0, "abcdefghijkl");
+  write.commit_time = kNever;
+  write.is_atomic = true;
+  EXPECT_THAT(check_content("0123456789"), IsEmpty());
+  EXPECT_THAT(check_content("abcdefghijkl"), IsEmpty());
+  EXPECT_THAT(check_content("abcdefgh89kl"), ElementsAre(HasSubstr("at offset 8")));
+  EXPECT_THAT(check_content("abcdefghij"), ElementsAre(HasSubstr("saw a size")));
 }
 
 TEST_F(FileHistoryTest, RejectsOverlappingAppends) {

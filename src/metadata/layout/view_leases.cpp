@@ -1,0 +1,125 @@
+#include "metadata/layout/view_leases.h"
+
+#include <algorithm>
+
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCallbackRetryDelay = 10ms;
+constexpr Duration kRemovalInterval = 1s;
+// Stands for a client that the previous term has evicted, and whose files are no longer known.
+constexpr ClientId kUnknownHolderId = 0;
+
+}  // namespace
+
+ViewLeases::ViewLeases(Term& term, Sessions& sessions)
+    : term_(term),
+      sessions_(sessions),
+      has_inherited_eviction_(std::ranges::any_of(
+          term.state.fences, [](const stored::Fence& fence) { return fence.client_id() != 0; })),
+      revoked_(term.runtime) {
+  term.add_observer([this](const Effects& effects) {
+    // Only an eviction both fences and removes layouts. Others end by consent or with their
+    // tickets.
+    if (!effects.has_new_fence) return;
+    for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+      if (removed.was_writer) add_holder(removed.file_id, removed.client_id, kDuration);
+    }
+  });
+  scope_.spawn(remove_expired_leases());
+}
+
+Duration ViewLeases::grant_lease(const Layout& layout, ClusterTime ticket_expiry) {
+  const Duration duration = std::min(kDuration, Duration(ticket_expiry - term_.get_time()));
+  if (duration <= 0s || is_revoking(layout.file_id)) return 0s;
+  if (layout.may_write) return duration;
+  if (term_.state.files.at(layout.file_id).open_transaction_count > 0) return 0s;
+  add_holder(layout.file_id, layout.client_id, duration);
+  return duration;
+}
+
+Task<> ViewLeases::hold_view(FileId file_id, ClientId client_id, Duration duration) {
+  while (is_revoking(file_id)) {
+    co_await revoked_.wait(file_id);
+    co_await sleep_for(term_.runtime, 0s);  // The changes that have waited go first.
+  }
+  add_holder(file_id, client_id, std::min(duration, term_.options.lease / 2));
+}
+
+Task<bool> ViewLeases::try_revoke(FileId file_id) {
+  if (term_.get_age() < kDuration) add_inherited_holders(file_id);
+  const auto position = holders_.find(file_id);
+  if (position == holders_.end()) co_return true;
+  if (!std::exchange(position->second.is_revoking, true)) {
+    // A task may remove its own holder at once.
+    for (const auto& [client_id, expiry] : absl::btree_map(position->second.expiries)) {
+      scope_.spawn(revoke_lease(file_id, client_id));
+    }
+    if (!holders_.contains(file_id)) co_return true;
+  }
+  co_await revoked_.wait(file_id);
+  co_return false;
+}
+
+bool ViewLeases::is_revoking(FileId file_id) const {
+  const Holders* holders = find_value(holders_, file_id);
+  return holders != nullptr && holders->is_revoking;
+}
+
+void ViewLeases::add_holder(FileId file_id, ClientId client_id, Duration duration) {
+  Holders& holders = holders_[file_id];
+  const auto [position, is_new] = holders.expiries.try_emplace(client_id);
+  position->second = std::max(position->second, term_.runtime.get_time() + duration);
+  if (is_new && holders.is_revoking) scope_.spawn(revoke_lease(file_id, client_id));
+}
+
+// The previous term has answered only requests that were sent before this one began.
+void ViewLeases::add_inherited_holders(FileId file_id) {
+  if (!inherited_file_ids_.insert(file_id).second) return;
+  const Duration duration = kDuration - term_.get_age();
+  if (has_inherited_eviction_) add_holder(file_id, kUnknownHolderId, duration);
+  for (LayoutId layout_id : term_.state.files.at(file_id).layout_ids) {
+    const Layout& layout = term_.state.layouts.at(layout_id);
+    if (!layout.may_write) add_holder(file_id, layout.client_id, duration);
+  }
+}
+
+Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
+  pb::RevokeView::Request request;
+  request.set_file_id(file_id);
+  // A client without a record has disconnected.
+  while (client_id == kUnknownHolderId || term_.state.find_client(client_id) != nullptr) {
+    const Duration remaining =
+        holders_.at(file_id).expiries.at(client_id) - term_.runtime.get_time();
+    if (remaining <= 0s) break;
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+      const auto response = co_await channel->call<pb::RevokeView>(request, remaining);
+      // A client without this method uses no view leases.
+      if (response || has_error(response, ErrorCode::kNotSupported)) break;
+    }
+    co_await sleep_for(term_.runtime, kCallbackRetryDelay);
+  }
+  Holders& holders = holders_.at(file_id);
+  holders.expiries.erase(client_id);
+  if (!holders.expiries.empty()) co_return;
+  holders_.erase(file_id);
+  revoked_.notify_key(file_id);
+}
+
+Task<> ViewLeases::remove_expired_leases() {
+  while (true) {
+    co_await sleep_for(term_.runtime, kRemovalInterval);
+    inherited_file_ids_ = {};
+    const LocalTime now = term_.runtime.get_time();
+    absl::erase_if(holders_, [&](auto& entry) {
+      Holders& holders = entry.second;
+      if (holders.is_revoking) return false;
+      absl::erase_if(holders.expiries, [&](const auto& holder) { return holder.second <= now; });
+      return holders.expiries.empty();
+    });
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,55 @@
+// Short leases under which a client relies on its view of a file without a request. They are not
+// journaled. See journal/view-leases.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "metadata/keyed_condition.h"
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+// A read-only layout gets a lease only while no handle is open for writing, so readers do not delay
+// a checkpoint's commits. The lease of a writable layout says only that its rights are intact; it
+// is recorded if an eviction removes them.
+class ViewLeases {
+ public:
+  // The longest time for which an unreachable holder delays a change.
+  static constexpr Duration kDuration = 500ms;
+
+  ViewLeases(Term& term, Sessions& sessions);
+
+  // Returns the duration of the lease that goes with a reply to `layout`; zero for none.
+  Duration grant_lease(const Layout& layout, ClusterTime ticket_expiry);
+  // Waits for the changes in progress. Then delays further ones until `client_id` answers their
+  // callback, for at most `duration` and half a client lease.
+  Task<> hold_view(FileId file_id, ClientId client_id, Duration duration);
+  // Returns true, without suspending, if the file's size or bytes may change now. Otherwise revokes
+  // its leases and returns false; the caller then validates its request again and repeats the call.
+  Task<bool> try_revoke(FileId file_id);
+
+ private:
+  struct Holders {
+    absl::btree_map<ClientId, LocalTime> expiries;
+    bool is_revoking = false;
+  };
+
+  [[nodiscard]] bool is_revoking(FileId file_id) const;
+  void add_holder(FileId file_id, ClientId client_id, Duration duration);
+  void add_inherited_holders(FileId file_id);
+  Task<> revoke_lease(FileId file_id, ClientId client_id);
+  Task<> remove_expired_leases();
+
+  Term& term_;
+  Sessions& sessions_;
+  absl::flat_hash_map<FileId, Holders> holders_;
+  // The files whose possible holders from the previous term have been added.
+  absl::flat_hash_set<FileId> inherited_file_ids_;
+  bool has_inherited_eviction_;
+  KeyedCondition revoked_;  // By file id.
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

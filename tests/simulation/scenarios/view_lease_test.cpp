@@ -1,0 +1,113 @@
+// What a reader or an appender sees of other clients' commits.
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+// Spans every stripe.
+constexpr size_t kFileSize = 1024;
+
+Task<Status> overwrite_until_stopped(RecordedFile& file, const bool& is_stopped) {
+  char value = 0;
+  while (!is_stopped) {
+    value = static_cast<char>(value % 100 + 1);
+    CO_RETURN_IF_ERROR(co_await file.write_pieces({{0, std::string(kFileSize, value)}}));
+    CO_RETURN_IF_ERROR(co_await file.flush_file());
+  }
+  co_return {};
+}
+
+class ViewLeaseScenario : public Scenario {
+ protected:
+  Client& add_reader() {
+    Client& client = connect_client();
+    client.file = run_task(RecordedFile::open_file({recorder, *client.machine.get_session()},
+                                                   make_open_request(kPath, false)))
+                      .value();
+    return client;
+  }
+  void write_file(Client& writer, std::string text) {
+    ASSERT_THAT(run_task(open_file(writer)), is_ok());
+    ASSERT_THAT(run_task(writer.write_text(0, std::move(text))), is_ok());
+    ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
+  }
+  Task<Result<uint64_t>> read_into(Client& client, std::string& buffer) {
+    const std::array pieces{client::ReadPiece{0, buffer}};
+    co_return co_await client.file->get_file().read(pieces);
+  }
+  std::string read_text(Client& client) {
+    std::string text(kFileSize, '?');
+    text.resize(run_task(read_into(client, text)).value());
+    return text;
+  }
+};
+
+TEST_F(ViewLeaseScenario, ReaderSeesEachCommitAndTruncateWithoutASync) {
+  Client& writer = connect_client();
+  write_file(writer, "12345678");
+  Client& reader = add_reader();
+  EXPECT_EQ(read_text(reader), "12345678");
+  write_file(writer, "abcdefghijklmnop");
+  EXPECT_EQ(read_text(reader), "abcdefghijklmnop");
+  ASSERT_THAT(run_task(truncate_path({recorder, *writer.machine.get_session()}, kPath, 17)),
+              is_ok());
+  EXPECT_EQ(read_text(reader), std::string("abcdefghijklmnop\0", 17));
+}
+
+TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedNoMetadataServer) {
+  write_file(connect_client(), "data");
+  Client& reader = add_reader();
+  set_blocked_from_metadata_servers(reader.machine, true);
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
+  set_blocked_from_metadata_servers(reader.machine, false);
+}
+
+TEST_F(ViewLeaseScenario, CommitWaitsForTheLeaseOfAnUnreachableReader) {
+  Client& writer = connect_client();
+  write_file(writer, "");
+  Client& reader = add_reader();
+  set_blocked_from_metadata_servers(reader.machine, true);
+  const SimulatedTime start_time = simulator.get_time();
+  write_file(writer, "data");
+  EXPECT_LT(simulator.get_time() - start_time, 600ms);
+  auto read = start_task(reader.file->read_ranges({{0, 4}}));
+  EXPECT_FALSE(read.is_ready());
+  set_blocked_from_metadata_servers(reader.machine, false);
+  EXPECT_THAT(run_task(std::move(read)), is_ok());
+}
+
+TEST_F(ViewLeaseScenario, ReadsReturnWholeCommitsWhileWritersCommitContinuously) {
+  write_file(connect_client(), std::string(kFileSize, 'x'));
+  Client& reader = add_reader();
+  bool is_stopped = false;
+  std::vector<Future<Status>> writes;
+  writes.reserve(3);
+  for (int index = 0; index < 3; ++index) {
+    writes.push_back(start_task(overwrite_until_stopped(*add_client().file, is_stopped), 1ms));
+  }
+  for (int index = 0; index < 100; ++index) {
+    const std::string text = read_text(reader);
+    EXPECT_EQ(text, std::string(kFileSize, text.front()));
+  }
+  is_stopped = true;
+  for (auto& write : writes) EXPECT_THAT(run_task(std::move(write)), is_ok());
+}
+
+TEST_F(ViewLeaseScenario, EvictedClientDoesNotAppendAtAStaleOffset) {
+  Client& evicted = add_client();
+  ASSERT_THAT(run_task(evicted.file->append_bytes('a', 10)), is_ok());
+  ASSERT_THAT(run_task(evicted.file->sync_file()), is_ok());
+  pb::Evict::Request request;
+  request.set_client_id(evicted.machine.get_session()->get_client_id());
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::Evict>(request)), is_ok());
+  Client& other = add_client();
+  ASSERT_THAT(run_task(other.file->append_bytes('b', 10)), is_ok());
+  ASSERT_THAT(run_task(other.file->sync_file()), is_ok());
+
+  ASSERT_THAT(run_task(evicted.file->append_bytes('c', 10)), is_ok());
+  ASSERT_THAT(run_task(evicted.file->sync_file()), is_ok());
+  EXPECT_EQ(read_file(), "aaaaaaaaaabbbbbbbbbbcccccccccc");
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
