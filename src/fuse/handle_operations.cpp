@@ -3,8 +3,8 @@
 
 #include <array>
 
+#include "fuse/calling_thread.h"
 #include "fuse/kernel_flags.h"
-#include "fuse/killed_process.h"
 #include "fuse/operations.h"
 
 namespace leasefs::fuse {
@@ -61,6 +61,14 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
   if ((info.flags & O_APPEND) != 0) handle.inode->require_exact_kernel_size();
+  // Open MPI's MPI_File_read succeeds after EIO or a short count, and leaves the buffer as it was.
+  // Only a failed open stops a restart. See journal/incomplete-mark.md.
+  if (attributes.is_incomplete() && !message.write() && is_mpi_rank(request.get_thread_id())) {
+    close_handle(file_system, handle);
+    return make_error(ErrorCode::kDataLost,
+                      "file {} is incomplete, so no MPI rank may open it for reading",
+                      attributes.file_id());
+  }
   info.fh = reinterpret_cast<uintptr_t>(&handle);
   info.direct_io = 1;
   return attributes;

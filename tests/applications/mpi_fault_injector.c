@@ -1,8 +1,7 @@
 // Preloaded into mpi_checkpoint, through MPI's profiling interface. The job then never syncs, and
-// rank STOPPING_RANK sends SIGSTOP to process STOPPED_MOUNT_PID right after writing its field.
+// rank STOPPING_RANK sends SIGSTOP to process STOPPED_MOUNT_PID once it has written 64 KiB.
 #include <mpi.h>
 #include <signal.h>
-#include <stdbool.h>
 #include <stdlib.h>
 
 enum { kMinFieldBytes = 64 * 1024 };  // Above the size of any header.
@@ -15,14 +14,14 @@ static int read_variable(const char* name) {
 
 // Returns `result`.
 static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
-  static bool has_stopped_mount = false;
+  static long written_bytes = 0;
   int rank = 0;
   int type_size = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
   PMPI_Type_size(type, &type_size);
-  if (!has_stopped_mount && rank == read_variable("STOPPING_RANK") &&
-      (long)count * type_size >= kMinFieldBytes) {
-    has_stopped_mount = true;
+  if (rank != read_variable("STOPPING_RANK") || written_bytes >= kMinFieldBytes) return result;
+  written_bytes += (long)count * type_size;
+  if (written_bytes >= kMinFieldBytes) {
     kill(read_variable("STOPPED_MOUNT_PID"), SIGSTOP);
   }
   return result;

@@ -1,11 +1,13 @@
-#include "fuse/killed_process.h"
+#include "fuse/calling_thread.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <fstream>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -17,9 +19,9 @@ constexpr size_t kExitCodeIndex = 49;
 
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
-  std::string text;
-  std::getline(file, text, '\0');
-  return text;
+  std::ostringstream text;
+  text << file.rdbuf();
+  return text.str();
 }
 
 }  // namespace
@@ -34,6 +36,14 @@ bool is_thread_killed(pid_t thread_id) {
   int wait_status = 0;
   return fields.size() > kExitCodeIndex && absl::SimpleAtoi(fields[kExitCodeIndex], &wait_status) &&
          WIFSIGNALED(wait_status);
+}
+
+bool is_mpi_rank(pid_t thread_id) {
+  const std::vector<std::string> variables =
+      absl::StrSplit(read_thread_file(thread_id, "environ"), '\0');
+  return std::ranges::any_of(variables, [](const std::string& variable) {
+    return variable.starts_with("PMIX_RANK=") || variable.starts_with("PMI_RANK=");
+  });
 }
 
 }  // namespace leasefs::fuse
