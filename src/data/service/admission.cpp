@@ -6,6 +6,7 @@ namespace {
 // How long an epoch is remembered after its last use. Fences alone make I/O safe; this memory keeps
 // a delayed FileUpdate from removing a replica that a later epoch has assigned.
 constexpr Duration kEpochRetention = 5min;
+constexpr Duration kProgressRetention = 1s;  // Above the longest delay between a client's retries.
 constexpr Duration kMaxFenceRetention = 24h * 365;
 
 // Returns true if the count of `key` has reached zero.
@@ -65,7 +66,10 @@ Status Admission::check_ticket(const pb::Ticket& ticket) const {
     return make_error(ErrorCode::kFenced, "client {} was evicted", ticket.client_id());
   }
   if (link_ == nullptr) {
-    return make_error(ErrorCode::kNotReady, "the data server is starting or stopping");
+    return tl::unexpected(
+        Error{.code = ErrorCode::kNotReady,
+              .message = "the data server is starting or stopping",
+              .is_progressing = runtime_.get_time() - startup_progress_time_ < kProgressRetention});
   }
   const LocalTime now = runtime_.get_time();
   const auto ticket_time = link_->get_clock().get_interval(ticket.term(), now);

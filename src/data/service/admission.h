@@ -27,6 +27,8 @@ class Admission {
   Admission(Runtime& runtime, const TicketKey& key)
       : runtime_(runtime), key_(key), write_finished_(runtime) {}
 
+  // Tells clients, for a moment, that the start which they wait for is advancing.
+  void record_startup_progress() { startup_progress_time_ = runtime_.get_time(); }
   // Starts to admit tickets, by the clock of `link`.
   void start_serving(const rpc::MetadataLink& link, uint64_t incarnation);
   void stop_serving() { link_ = nullptr; }
@@ -63,6 +65,7 @@ class Admission {
   TicketKey key_;
   const rpc::MetadataLink* link_ = nullptr;  // Null while the server admits nothing.
   uint64_t incarnation_ = 0;
+  LocalTime startup_progress_time_;
   std::pair<uint64_t, ClusterTime> service_limit_;  // A term and a time on its clock.
   absl::btree_map<FileId, FileFence> file_fences_;
   absl::btree_map<ClientId, LocalTime> client_fence_expiries_;

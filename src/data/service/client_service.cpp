@@ -217,9 +217,14 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (replica->get_assignment().epoch < ticket.epoch()) {
     server_.replicas.request_update(ticket.file_id());
   }
-  const Status status =
+  const double copied_bytes = server_.metrics.copied_bytes.Value();
+  Status status =
       co_await replica->confirm_batches({ticket.layout_id(), request.transaction(), 0},
                                         request.batch_count(), ticket.epoch(), kConfirmTimeout);
+  // The copy of this replica may be queued behind the ones that advance.
+  if (has_error(status, ErrorCode::kNotReady)) {
+    status.error().is_progressing = server_.metrics.copied_bytes.Value() > copied_bytes;
+  }
   // After a placement change, the peers that were asked prove nothing.
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   CO_RETURN_IF_ERROR(status);

@@ -134,6 +134,7 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
     const bool is_latest = update.epoch() == server_.admission.get_epoch(update.file_id());
     CO_RETURN_IF_ERROR(server_.replicas.apply_update(update, is_latest));
   }
+  if (!has_listing_) server_.admission.record_startup_progress();
   has_listing_ |= call.request.is_listing_complete();
   co_return pb::UpdateReplicas::Reply();
 }
@@ -148,6 +149,10 @@ Task<> ControlLoop::run_heartbeats() {
     update_gauges();
     const LocalTime start_time = server_.runtime.get_time();
     const bool is_starting = !is_ready_ && link_->get_channel();
+    if (is_starting && !server_.replicas.is_settled() &&
+        server_.storage.get_stall_duration() < kHeartbeatInterval) {
+      server_.admission.record_startup_progress();
+    }
     co_await replicas.report_urgent.wait(is_starting ? 2 * kMinHeartbeatInterval
                                                      : kHeartbeatInterval);
     const Duration elapsed = server_.runtime.get_time() - start_time;

@@ -154,19 +154,18 @@ Status CommitService::check_redundancy(const File& file,
   return {};
 }
 
-// The copy of this stripe may be queued behind the ones that advance.
+// The copy of this stripe may be queued behind the ones that advance. A target whose disk is
+// saturated may be down and yet copy.
 bool CommitService::is_repair_progressing(const StripePlacement& stripe) const {
   const LocalTime now = term_.runtime.get_time();
-  size_t up_count = 0;
-  bool is_copying = false;
-  for (const ReplicaPlacement& replica : stripe.replicas) {
-    const RegisteredServer& server = servers_.get_server(replica.server_id);
-    if (!server.is_up()) continue;
-    ++up_count;
-    is_copying |= replica.state == pb::REPLICA_SYNCING &&
-                  now - server.last_copy_time < 2 * kRedundancyTimeout;
-  }
-  return is_copying && up_count > 1;
+  return std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& target) {
+    const auto is_source = [&](const ReplicaPlacement& replica) {
+      return &replica != &target && servers_.get_server(replica.server_id).is_up();
+    };
+    return target.state == pb::REPLICA_SYNCING &&
+           now - servers_.get_server(target.server_id).last_copy_time < 2 * kRedundancyTimeout &&
+           std::ranges::any_of(stripe.replicas, is_source);
+  });
 }
 
 std::string CommitService::describe_replicas(const StripePlacement& stripe) const {

@@ -13,7 +13,10 @@ class FileIdSet {
  public:
   void set_membership(FileId id, bool is_member) {
     if (is_member) {
-      words_[id / kWordBits] |= get_bit(id);
+      // New files have the highest ids, so their creation needs no search per replica.
+      const uint64_t index = id / kWordBits;
+      const auto hint = words_.empty() ? words_.end() : std::prev(words_.end());
+      words_.try_emplace(hint, index)->second |= get_bit(id);
     } else if (const auto word = words_.find(id / kWordBits); word != words_.end()) {
       word->second &= ~get_bit(id);
       if (word->second == 0) words_.erase(word);
