@@ -70,6 +70,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(config.key, rpc::load_key(key_path));
   config.session.name = fmt::format("{}:{}", get_host_name(), getpid());
   config.session.credentials = get_process_credentials();
+  if (config.key.user_id) config.session.credentials.set_user_id(*config.key.user_id);
   return config;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 
 namespace leasefs::metadata {
@@ -120,6 +121,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   const uint32_t mode = S_ISLNK(request.mode()) ? S_IFLNK | ACCESSPERMS : request.mode();
   RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
   RETURN_IF_ERROR(check_node_type(credentials, request));
+  RETURN_IF_ERROR(check_metadata_space(term));
   if (S_ISDIR(mode) && request.striping().mirror_count() > 0) {
     RETURN_IF_ERROR(check_domain_count(term.state, servers, request.striping().mirror_count()));
   }

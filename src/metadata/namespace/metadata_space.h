@@ -11,7 +11,7 @@ Status check_metadata_space(const Term& term);
 
 class MetadataSpaceReporter {
  public:
-  explicit MetadataSpaceReporter(const Term& term) : term_(term) {}
+  explicit MetadataSpaceReporter(const Term& term) : term_(term) { report_usage(); }
 
   // Sets the gauges, and logs a warning while the namespace is nearly full.
   void report_usage();
