@@ -39,7 +39,6 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     case FUSE_WRITE: {
       const auto arguments = decode_prefix<fuse_write_in>(body);
       is_modifying = true;
-      handle_address = arguments.fh;
       is_append = (arguments.flags & O_APPEND) != 0;
       is_for_page_cache = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
       break;

@@ -42,7 +42,6 @@ class ActiveRequest {
   uint32_t opcode = 0;
   uint64_t id = 0;  // Increases with each request.
   uint64_t node_id = 0;
-  uint64_t handle_address = 0;  // Set for WRITE.
   pid_t thread_id = 0;
   uint64_t interrupted_id = 0;  // The request to which an INTERRUPT refers.
   bool is_modifying = false;    // It changes data, names or attributes.

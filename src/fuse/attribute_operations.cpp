@@ -1,9 +1,13 @@
 // Requests for attributes, extended attributes and file system statistics.
+#include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "fuse/operations.h"
+#include "fuse/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -11,19 +15,40 @@ namespace {
 // The number of inodes has no fixed limit, but statfs must report one.
 constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 31;
 
-Result<pb::Attributes> call_stat(const Request& request, const pb::Location& location) {
+// The kernel also sends GETATTR to check the permissions of an open().
+bool is_opening(const Request& request) {
+  const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
+  return call && call->number == SYS_openat;
+}
+
+// A size or time that a program has seen must not change without a write or truncate, so this
+// commits the mount's writes first. `seeking_handle` is null except for SEEK_END.
+Result<pb::Attributes> fetch_durable_attributes(const Request& request, FileId file_id,
+                                                const Handle* seeking_handle) {
+  FileSystem& file_system = request.get_file_system();
+  auto handles = file_system.open_files.list_handles(file_id);
+  // A descriptor learns of the loss of its own writes from their error.
+  std::erase_if(handles, [&](const auto& handle) { return handle.get() == seeking_handle; });
+  flush_handles(request, handles);
+  // SEEK_END holds the inode lock, so no write has begun since.
+  if (seeking_handle != nullptr) return fetch_attributes(request, make_location(file_id));
   pb::Stat::Request message;
-  *message.mutable_location() = location;
-  ASSIGN_OR_RETURN(auto reply, request.call(std::move(message)));
+  request.fill_credentials(*message.mutable_context());
+  *message.mutable_location() = make_location(file_id);
+  ASSIGN_OR_RETURN(auto reply,
+                   request.run_task(file_system.session.stat_committed(std::move(message))));
   return std::move(*reply.mutable_attributes());
 }
 
-Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode) {
-  const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
-  if (cached && cached->file_id() == get_file_id(inode)) {
+Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
+                                            const Handle* seeking_handle = nullptr) {
+  const auto open_inode = request.get_file_system().open_files.find_inode(inode);
+  if (!open_inode || !open_inode->may_be_modified) {
     // The kernel takes this reply for newer than a write that has ended since the lookup.
-    const auto open_inode = request.get_file_system().open_files.find_inode(inode);
-    if (!open_inode || !open_inode->may_be_resized) return *cached;
+    const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
+    if (cached && cached->file_id() == get_file_id(inode)) return *cached;
+  } else if (seeking_handle != nullptr || !is_opening(request)) {
+    return mark_missing_as_stale(fetch_durable_attributes(request, inode, seeking_handle));
   }
   NodeTable& nodes = request.get_file_system().nodes;
   Result<pb::Attributes> attributes = fetch_attributes(request, make_location(inode));
@@ -38,16 +63,34 @@ Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t i
 }
 
 Status reply_attributes(const Request& request, const pb::Attributes& attributes) {
+  request.get_file_system().open_files.record_reported_size(attributes);
   const fuse_entry_param entry = make_entry(attributes);
   fuse_reply_attr(request.get_raw(), &entry.attr, entry.attr_timeout);
   return {};
 }
 
-Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* /*info*/) {
-  ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode));
-  // This request follows the last lookup of a system call, for the permission check.
+// Makes the kernel cache the current size if it could otherwise hide it; see resize_tracker.h.
+void update_size_of_resized_file(const Request& request, const pb::Attributes& attributes) {
+  FileSystem& file_system = request.get_file_system();
+  const FileId file_id = attributes.file_id();
+  if (!file_system.resize_tracker.may_be_resizing(file_id)) return;
+  const auto inode = file_system.open_files.find_inode(file_id);
+  if ((inode && !inode->kernel_size.may_be_below(attributes.size())) || is_opening(request)) return;
+  announce_blocking();
+  // Without a running resize, the caller itself may hold the inode lock, as setxattr() does.
+  const std::future<void> barrier = file_system.inode_barrier.start_barrier(file_id);
+  while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout &&
+         file_system.resize_tracker.is_resizing(file_id)) {
+  }
+}
+
+Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  const Handle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
+  ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode, seeking_handle));
   if (S_ISREG(attributes.mode())) {
+    // This request follows the last lookup of a system call, for the permission check.
     request.get_file_system().stale_retries.end_resolution(request.get_thread_id());
+    if (seeking_handle == nullptr) update_size_of_resized_file(request, attributes);
   }
   return reply_attributes(request, attributes);
 }
@@ -86,27 +129,46 @@ pb::SetAttributes::Request encode_changes(fuse_ino_t inode, const struct stat& v
   return message;
 }
 
-Status truncate_handle(const Request& request, Handle& handle, uint64_t size) {
+Result<pb::Attributes> truncate_handle(const Request& request, Handle& handle, uint64_t size) {
   // After a failed asynchronous write the kernel truncates to the size that it has cached, which
   // would remove what other clients have written. That request looks like any ftruncate().
   if (handle.has_failed_write.exchange(false)) {
     return make_error(ErrorCode::kIo, "truncate to {} bytes follows a failed write", size);
   }
+  RETURN_IF_ERROR(check_stores(handle));
   RETURN_IF_ERROR(request.run_task(handle.file->truncate(size, /*grow_only=*/false)));
-  ASSIGN_OR_RETURN(const auto attributes, call_stat(request, make_location(handle.file_id)));
-  return reply_attributes(request, attributes);
+  return fetch_attributes(request, make_location(handle.file_id));
+}
+
+Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inode,
+                                         const struct stat& values, int fields,
+                                         fuse_file_info* info) {
+  const bool is_barrier = fields == 0 && is_thread_of_process(request.get_thread_id(), getpid());
+  if (is_barrier) return fetch_attributes(request, make_location(inode));
+  ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
+  const bool is_resize = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  if (is_resize) resize_tracker.begin_resize(inode);
+  const absl::Cleanup finish_resize = [&] {
+    if (is_resize) resize_tracker.finish_resize(inode);
+  };
+  commit_local_writes(request, inode);
+  if (is_resize) {
+    prepare_page_truncate(request, inode, values.st_size);
+    if (info != nullptr) return truncate_handle(request, get_handle(info), values.st_size);
+  }
+  ASSIGN_OR_RETURN(auto reply, request.call(encode_changes(inode, values, fields)));
+  return std::move(*reply.mutable_attributes());
 }
 
 Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* info) {
-  commit_local_writes(request, inode);
-  if ((fields & FUSE_SET_ATTR_SIZE) != 0 && info != nullptr) {
-    return truncate_handle(request, get_handle(info), values->st_size);
-  }
-  ASSIGN_OR_RETURN(const auto reply,
-                   mark_missing_as_stale(request.call(encode_changes(inode, *values, fields))));
-  request.get_file_system().nodes.update_attributes(inode, reply.attributes());
-  return reply_attributes(request, reply.attributes());
+  const auto open_inode = request.get_file_system().open_files.find_inode(inode);
+  if (open_inode) open_inode->append_tracker.end_call();
+  ASSIGN_OR_RETURN(const auto attributes,
+                   mark_missing_as_stale(change_attributes(request, inode, *values, fields, info)));
+  request.get_file_system().nodes.update_attributes(inode, attributes);
+  if (open_inode) open_inode->kernel_size.set_exact(attributes.size());
+  return reply_attributes(request, attributes);
 }
 
 // The kernel and `ls` ask for security labels and ACLs all the time; refusing them needs no
@@ -186,13 +248,10 @@ Status get_statistics(const Request& request, fuse_ino_t /*inode*/) {
 }  // namespace
 
 Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location) {
-  ASSIGN_OR_RETURN(pb::Attributes attributes, call_stat(request, location));
-  const auto inode = request.get_file_system().open_files.find_inode(attributes.file_id());
-  if (!inode) return attributes;
-  inode->kernel_size = attributes.size();
-  // The caller may go on to read up to the size that it is told.
-  inode->reported_change_count = attributes.change_count();
-  return attributes;
+  pb::Stat::Request message;
+  *message.mutable_location() = location;
+  ASSIGN_OR_RETURN(auto reply, request.call(std::move(message)));
+  return std::move(*reply.mutable_attributes());
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

@@ -31,21 +31,6 @@ Task<Result<std::shared_ptr<client::File>>> open_with_attributes(client::Session
   co_return file;
 }
 
-Task<Status> flush_if_open(Handle& handle) {
-  const std::shared_ptr<client::File> file = handle.file;
-  co_return file ? co_await file->flush() : Status();
-}
-
-// Commits `handles` in parallel. A failure is reported by the handle that made the writes.
-void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles) {
-  std::vector<Task<Status>> commits;
-  for (const auto& handle : handles) {
-    if (handle->is_writable) commits.push_back(flush_if_open(*handle));
-  }
-  std::ignore = request.run_task(
-      wait_for_all(request.get_file_system().context.get_runtime(), std::move(commits)));
-}
-
 // Opens the file and stores its new handle in `info`.
 Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Request& message,
                                    fuse_file_info& info) {
@@ -53,14 +38,20 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   pb::Attributes attributes;
   ASSIGN_OR_RETURN(
       auto file, request.run_task(open_with_attributes(file_system.session, message, attributes)));
+  if (message.create()) file_system.open_files.record_reported_size(attributes);
   Handle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
   handle.opening_thread_id = request.get_thread_id();
   handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
-  if (message.read() && message.write()) handle.inode->needs_page_baseline = true;
-  if ((info.flags & O_APPEND) != 0) handle.inode->require_exact_kernel_size();
+  handle.allows_stores = message.read() && message.write();
+  if (handle.allows_stores) handle.inode->needs_page_digests = true;
+  if (message.truncate()) handle.inode->kernel_size.add_candidate(0);
+  if ((info.flags & O_APPEND) != 0) handle.inode->kernel_size.require_true_size();
+  handle.executed_change_count = attributes.change_count();
+  handle.executed_modify_time_ns = attributes.modify_time_ns();
+  handle.is_executing = message.execute();
   // Open MPI's MPI_File_read succeeds after EIO or a short count, and leaves the buffer as it was.
   // Only a failed open stops a restart. See journal/incomplete-mark.md.
   if (attributes.is_incomplete() && !message.write() && is_mpi_rank(request.get_thread_id())) {
@@ -79,6 +70,18 @@ Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info)
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
   if (message.truncate()) commit_local_writes(request, inode);
   RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
+  OpenInode& open_inode = *get_handle(info).inode;
+  if ((info->flags & O_APPEND) != 0 && open_inode.kernel_size.may_be_raised()) {
+    announce_blocking();
+    file_system.inode_barrier.start_barrier(inode).wait_for(kBarrierTimeout);
+  }
+  // The kernel allows this open only after the last program has exited, but sends its RELEASE
+  // asynchronously.
+  if (message.write() && open_inode.handle_count > open_inode.writer_count) {
+    for (const auto& handle : file_system.open_files.list_handles(inode)) {
+      handle->is_executing = false;
+    }
+  }
   extend_next_open_reply();
   if (fuse_reply_open(request.get_raw(), info) != 0) close_handle(file_system, get_handle(info));
   return {};
@@ -104,7 +107,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   Handle& handle = get_handle(info);
   if (handle.is_writable) handle.is_unfinished = is_thread_killed(request.get_thread_id());
   // Every step runs, so that a failed commit still releases the locks.
-  const std::array statuses = {request.run_task(handle.file->flush()),
+  const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
                                release_descriptor_locks(request, handle, info->lock_owner)};
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
@@ -113,6 +116,8 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                  fuse_file_info* info) {
   Handle& handle = get_handle(info);
+  handle.inode->append_tracker.end_call();
+  RETURN_IF_ERROR(check_stores(handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
@@ -128,15 +133,30 @@ Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info
 
 }  // namespace
 
+Task<Status> flush_if_open(Handle& handle) {
+  const std::shared_ptr<client::File> file = handle.file;
+  const Status status = file ? co_await file->flush() : Status();
+  co_return has_error(status, ErrorCode::kBadHandle) ? Status() : status;
+}
+
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles) {
+  std::vector<Task<Status>> commits;
+  for (const auto& handle : handles) {
+    if (handle->is_writable) commits.push_back(flush_if_open(*handle));
+  }
+  std::ignore = request.run_task(
+      wait_for_all(request.get_file_system().context.get_runtime(), std::move(commits)));
+}
+
 void commit_local_writes(const Request& request, FileId file_id) {
   const auto handles = request.get_file_system().open_files.list_handles(file_id);
   if (handles.empty()) return;
-  handles.front()->inode->kernel_size = 0;
-  handles.front()->inode->may_be_resized = true;
+  handles.front()->inode->may_be_modified = true;
   flush_handles(request, handles);
 }
 
 void close_handle(FileSystem& file_system, Handle& handle) {
+  handle.is_executing = false;
   const std::array statuses = {
       release_handle_locks(file_system, handle),
       file_system.context.run_task(handle.is_unfinished ? handle.file->close_unfinished()

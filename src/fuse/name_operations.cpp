@@ -6,10 +6,15 @@
 namespace leasefs::fuse {
 namespace {
 
+// A private name never changes its meaning, and each lookup costs a round trip.
+constexpr double kPrivateNameTimeoutSeconds = 3600;
+
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
-                   const pb::Attributes& attributes) {
+                   const pb::Attributes& attributes, double name_timeout_seconds = 0) {
+  request.get_file_system().open_files.record_reported_size(attributes);
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
+  entry.entry_timeout = name_timeout_seconds;
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
   if (fuse_reply_entry(request.get_raw(), &entry) != 0) nodes.remove_references(entry.ino, 1);
   return {};
@@ -34,6 +39,12 @@ pb::Location hold_regular_file(const Request& request, const pb::Location& locat
 }
 
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
+  if (const auto file_id = request.get_file_system().inode_barrier.parse_private_name(name)) {
+    const auto attributes = fetch_attributes(request, make_location(*file_id));
+    // ENOENT and EACCES would mean that the mount point cannot be reached.
+    if (!attributes) return make_error(ErrorCode::kStaleFile, "{}", attributes.error().message);
+    return reply_entry(request, parent, name, *attributes, kPrivateNameTimeoutSeconds);
+  }
   pb::Location location = make_location(parent, name);
   if (request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
     location = hold_regular_file(request, location);

@@ -1,5 +1,7 @@
 #include "fuse/open_files.h"
 
+#include <sys/stat.h>
+
 namespace leasefs::fuse {
 
 Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
@@ -10,13 +12,24 @@ Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id
   handle->is_writable = is_writable;
   const std::scoped_lock lock(mutex_);
   Entry& entry = entries_[file_id];
+  if (entry.handles.empty()) {
+    bool is_reported = false;
+    for (const auto& [reported_id, size] : reported_sizes_) {
+      if (reported_id != file_id) continue;
+      entry.inode->kernel_size.add_candidate(size);
+      is_reported = true;
+    }
+    if (!is_reported) entry.inode->kernel_size.set_unknown();
+  }
   entry.handles.insert(handle);
+  ++entry.inode->handle_count;
   handle->inode = entry.inode;
   if (is_writable) ++entry.inode->writer_count;
   return *handle;
 }
 
 void OpenFiles::remove_handle(Handle& handle) {
+  --handle.inode->handle_count;
   if (handle.is_writable) --handle.inode->writer_count;
   const std::scoped_lock lock(mutex_);
   const auto position = entries_.find(handle.file_id);
@@ -44,6 +57,18 @@ std::vector<std::shared_ptr<Handle>> OpenFiles::list_all_handles() {
     handles.insert(handles.end(), entry.handles.begin(), entry.handles.end());
   }
   return handles;
+}
+
+void OpenFiles::record_reported_size(const pb::Attributes& attributes) {
+  if (!S_ISREG(attributes.mode())) return;
+  const std::scoped_lock lock(mutex_);
+  reported_sizes_[report_count_++ % reported_sizes_.size()] = {attributes.file_id(),
+                                                               attributes.size()};
+  const auto position = entries_.find(attributes.file_id());
+  if (position == entries_.end()) return;
+  position->second.inode->kernel_size.add_candidate(attributes.size());
+  // The caller may go on to read up to the size that it is told.
+  position->second.inode->reported_change_count = attributes.change_count();
 }
 
 }  // namespace leasefs::fuse

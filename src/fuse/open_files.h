@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -10,30 +11,27 @@
 
 #include "client/session/session.h"
 #include "fuse/append_tracker.h"
-#include "fuse/page_baseline.h"
+#include "fuse/kernel_size.h"
+#include "fuse/page_digests.h"
 
 namespace leasefs::fuse {
 
 // What the handles of one file share.
 struct OpenInode {
+  std::atomic<size_t> handle_count = 0;
   std::atomic<size_t> writer_count = 0;  // Of writable handles.
   AppendTracker append_tracker;
-  PageBaseline page_baseline;
+  KernelSize kernel_size;
+  PageDigests page_digests;
   // Set once a handle that allows a writable shared mapping has been opened.
-  std::atomic<bool> needs_page_baseline = false;
+  std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
   std::atomic<bool> has_cached_pages = false;
 
-  // Set before the first request that may change the size.
-  std::atomic<bool> may_be_resized = false;
-  // An estimate of the size that the kernel has cached.
-  std::atomic<uint64_t> kernel_size = 0;
+  // Set before the first request that may change the size or the modification time.
+  std::atomic<bool> may_be_modified = false;
   // Of the attributes that the kernel received last.
   std::atomic<uint64_t> reported_change_count = 0;
-  std::atomic<bool> needs_exact_kernel_size = false;
-
-  // For O_APPEND and the page cache, which rely on the kernel's knowledge of every write.
-  void require_exact_kernel_size() { needs_exact_kernel_size = true; }
 };
 
 struct LockOwner {
@@ -61,11 +59,18 @@ struct Handle : std::enable_shared_from_this<Handle> {
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
 
+  std::atomic<bool> allows_stores = false;  // Through a shared mapping.
+  std::atomic<bool> has_lost_stores = false;
   std::atomic<bool> has_failed_write = false;
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
   std::atomic<bool> has_set_id_bits = false;
   // A read-only handle's view is at least as new as this value of its inode.
   std::atomic<uint64_t> change_count = 0;
+
+  // For the handle of a running executable, with the file's attributes at its start.
+  std::atomic<bool> is_executing = false;
+  std::atomic<uint64_t> executed_change_count = 0;
+  int64_t executed_modify_time_ns = 0;
 
   std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
   std::mutex lock_mutex;
@@ -82,6 +87,8 @@ class OpenFiles {
   std::shared_ptr<OpenInode> find_inode(FileId file_id);
   std::vector<std::shared_ptr<Handle>> list_handles(FileId file_id);
   std::vector<std::shared_ptr<Handle>> list_all_handles();
+  // Call it before each reply from which the kernel may cache the size of a file.
+  void record_reported_size(const pb::Attributes& attributes);
 
  private:
   struct Entry {
@@ -91,6 +98,9 @@ class OpenFiles {
 
   std::mutex mutex_;
   absl::flat_hash_map<FileId, Entry> entries_;
+  // A ring, which tells a file's first handle what the kernel has cached while opening it.
+  std::array<std::pair<FileId, uint64_t>, 256> reported_sizes_{};
+  size_t report_count_ = 0;
 };
 
 }  // namespace leasefs::fuse

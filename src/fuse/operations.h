@@ -19,6 +19,21 @@ Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Locati
 // later change of the size or times. A failure is reported by the handle that made the writes.
 void commit_local_writes(const Request& request, FileId file_id);
 
+// Commits `handles` in parallel. A failure is reported by the handle that made the writes.
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles);
+// Succeeds if `handle` has been closed meanwhile.
+Task<Status> flush_if_open(Handle& handle);
+
+// Fills `pages` for the page cache. Returns the count of bytes below the end of the file.
+Result<uint64_t> read_pages(const Request& request, Handle& handle, uint64_t offset,
+                            std::span<char> pages);
+// Commits the stores in `pages`. If that fails, so does every handle that could have made them.
+Status write_back_pages(const Request& request, Handle& handle, client::WritePiece pages);
+// Fails if stores that may have come from `handle` were not saved.
+Status check_stores(const Handle& handle);
+// Call it before a truncate to `size`, after which the kernel writes back a partial page.
+void prepare_page_truncate(const Request& request, FileId file_id, uint64_t size);
+
 // Commits and releases `handle`, with its locks. Errors are logged.
 void close_handle(FileSystem& file_system, Handle& handle);
 

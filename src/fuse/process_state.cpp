@@ -1,12 +1,17 @@
 #include "fuse/process_state.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/utsname.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <csignal>
-#include <cstring>
-#include <fstream>
+#include <cstdlib>
+#include <thread>
+#include <utility>
+
+#include "system/files.h"
 
 namespace leasefs::fuse {
 
@@ -14,24 +19,36 @@ bool is_thread_of_process(pid_t thread_id, pid_t process_id) {
   return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
 }
 
-std::optional<uint64_t> identify_write_call(pid_t thread_id) {
-  std::ifstream counters(fmt::format("/proc/{0}/task/{0}/io", thread_id));
-  std::optional<uint64_t> sum;
-  std::string name;
-  // `syscw` increases when write() returns. aio and io_uring do not count there, but `write_bytes`
-  // increases when their next write starts.
-  for (uint64_t value = 0; counters >> name >> value;) {
-    if (name == "syscw:" || name == "write_bytes:") sum = sum.value_or(0) + value;
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
+  if (thread_id == 0) return std::nullopt;
+  // Opening the file costs more than reading it.
+  thread_local pid_t cached_thread_id = 0;
+  thread_local std::optional<system::FileDescriptor> file;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  while (std::chrono::steady_clock::now() < deadline) {
+    const bool is_cached = std::exchange(cached_thread_id, thread_id) == thread_id;
+    if (!is_cached) {
+      file.emplace(
+          open(fmt::format("/proc/{0}/task/{0}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+    }
+    std::array<char, 256> text{};
+    if (pread(file->get_number(), text.data(), text.size() - 1, 0) <= 0) {
+      cached_thread_id = 0;
+      if (is_cached) continue;  // The id may belong to a new thread.
+      return std::nullopt;
+    }
+    // The thread has sent its request and is about to sleep.
+    if (std::string_view(text.data()).starts_with("running")) {
+      std::this_thread::yield();
+      continue;
+    }
+    SystemCall call;
+    char* position = text.data();
+    call.number = std::strtol(position, &position, 10);
+    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+    return call;
   }
-  return sum;
-}
-
-bool can_identify_asynchronous_writes() {
-  static const bool kResult = [] {
-    utsname system{};
-    return uname(&system) == 0 && strverscmp(system.release, "6.9") >= 0;
-  }();
-  return kResult;
+  return std::nullopt;
 }
 
 }  // namespace leasefs::fuse

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -10,10 +11,13 @@ namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id);
 
-// Returns a value that is constant during one write call of the thread and changes when the call
-// returns. Returns nothing if the thread has exited or /proc does not show its I/O counters.
-std::optional<uint64_t> identify_write_call(pid_t thread_id);
-// False before Linux 6.9, where consecutive aio or io_uring calls have the same such value.
-bool can_identify_asynchronous_writes();
+struct SystemCall {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// Returns the call in which the thread waits for the reply to a request, or nothing if the mount
+// may not trace that thread. It takes a few microseconds.
+std::optional<SystemCall> read_system_call(pid_t thread_id);
 
 }  // namespace leasefs::fuse

@@ -33,11 +33,9 @@ Status CallerCheck::admit_caller() {
   LostLocks& lost_locks = file_system_.lost_locks;
   if (std::exchange(must_restart_, false)) lost_locks.update_holders();
   lock_loss_count_ = lost_locks.get_known_loss_count();
-  if (!request_.is_modifying) return {};
-  if (!request_.is_for_page_cache) return lost_locks.check_thread(request_.thread_id);
-  // A write-back does not name the process that changed the pages.
-  const fuse_file_info info{.fh = request_.handle_address};
-  return lost_locks.check_thread(get_handle(&info).opening_thread_id);
+  // A write-back names no process; see write_back_pages().
+  if (!request_.is_modifying || request_.is_for_page_cache) return {};
+  return lost_locks.check_thread(request_.thread_id);
 }
 
 Status CallerCheck::check_attempt(bool is_resend) {
@@ -50,10 +48,10 @@ Status CallerCheck::check_attempt(bool is_resend) {
   return request_.begin_effect();
 }
 
-Request::Request(fuse_req_t raw, Precondition& precondition)
+Request::Request(fuse_req_t raw, CallerCheck& caller_check)
     : raw_(raw),
       file_system_(*static_cast<FileSystem*>(fuse_req_userdata(raw))),
-      precondition_(precondition),
+      caller_check_(caller_check),
       preceding_lookup_(file_system_.lookup_cache.take_attributes(get_thread_id())) {
   file_system_.nodes.observe_request(get_thread_id(), ActiveRequest::get_current().node_id);
 }

@@ -10,11 +10,13 @@
 #include "client/session/context.h"
 #include "common/precondition.h"
 #include "fuse/active_request.h"
+#include "fuse/inode_barrier.h"
 #include "fuse/lookup_cache.h"
 #include "fuse/lost_locks.h"
 #include "fuse/node_table.h"
 #include "fuse/open_files.h"
 #include "fuse/request_loop.h"
+#include "fuse/resize_tracker.h"
 #include "fuse/stale_retries.h"
 
 namespace leasefs::fuse {
@@ -22,12 +24,14 @@ namespace leasefs::fuse {
 struct FileSystem {
   client::Context& context;
   client::Session& session;
+  InodeBarrier inode_barrier;
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;
   LookupCache lookup_cache;
+  ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
 };
 
@@ -54,11 +58,13 @@ class CallerCheck final : public Precondition {
 
 class Request {
  public:
-  Request(fuse_req_t raw, Precondition& precondition);
+  Request(fuse_req_t raw, CallerCheck& caller_check);
 
   [[nodiscard]] fuse_req_t get_raw() const { return raw_; }
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(raw_)->pid; }
+  // True if the handler runs again after the error that it is about to return.
+  [[nodiscard]] bool must_restart() const { return caller_check_.must_restart(); }
   // The result of the lookup that directly preceded this request in the same thread, if any.
   [[nodiscard]] const std::optional<pb::Attributes>& get_preceding_lookup() const {
     return preceding_lookup_;
@@ -66,7 +72,7 @@ class Request {
 
   template <typename T>
   T run_task(Task<T> task) const {
-    return file_system_.context.run_task(std::move(task), &precondition_);
+    return file_system_.context.run_task(std::move(task), &caller_check_);
   }
   // Sends `message` to the metadata server with the caller's credentials.
   template <typename Message>
@@ -88,7 +94,7 @@ class Request {
  private:
   fuse_req_t raw_;
   FileSystem& file_system_;
-  Precondition& precondition_;
+  CallerCheck& caller_check_;
   std::optional<pb::Attributes> preceding_lookup_;
 };
 

@@ -138,21 +138,6 @@ def check_synchronous_write_commits(first, second):
         assert (second / "file").read_bytes() == b"data"
 
 
-def check_shared_mappings_of_one_page(first, second, third):
-    (first / "file").write_bytes(b"." * 12)
-    with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:
-        with mmap.mmap(left, 12) as left_page, mmap.mmap(right, 12) as right_page:
-            left_page[0:3] = b"abc"
-            right_page[3:6] = b"def"
-            with open_descriptor(third / "file") as descriptor:
-                os.pwrite(descriptor, b"ghi", 6)
-            left_page.flush()
-            right_page.flush()
-            assert (third / "file").read_bytes() == b"abcdefghi..."
-            left_page[0:1] = b"."
-    assert (third / "file").read_bytes() == b".bcdefghi..."
-
-
 def check_mapping_and_system_calls_agree(first):
     with open_descriptor(first / "file") as descriptor:
         os.write(descriptor, b"a" * 10_000)

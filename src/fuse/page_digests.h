@@ -1,0 +1,50 @@
+// The kernel writes back whole pages and does not say which bytes a program has stored. They are
+// the bytes that differ from the file, provided that the file has not changed since the page was
+// read. A digest of each page shows whether it has. See journal/fuse-mappings.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "client/session/session.h"
+#include "common/mutex.h"
+
+namespace leasefs::fuse {
+
+size_t get_page_size();
+
+// Of the pages of one file. Each `offset` starts a page, and each `content` consists of whole pages
+// of the file, with zeros past its end. Thread-safe.
+class PageDigests {
+ public:
+  // Call it before reading `range` for the page cache, and store_digests() afterwards.
+  void begin_read(ByteRange range);
+  void store_digests(uint64_t offset, std::string_view content);
+  // Call it before and after a write() of this machine. The kernel drops the pages of `range` only
+  // when that call ends, and until then may write them back with the older bytes.
+  void record_direct_write(ByteRange range);
+  // Call it before this machine truncates the file to `size`, with the page that holds that offset.
+  void record_truncate(uint64_t size, std::string content);
+
+  // Returns the runs of `pages` that a program has stored, and copies them into `content`.
+  // Fails if another machine has changed one of the pages. The last of `pages` may be partial.
+  Result<std::vector<client::WritePiece>> extract_stores(client::WritePiece pages,
+                                                         std::span<char> content);
+  [[nodiscard]] bool has_page(uint64_t offset);
+
+ private:
+  struct Page {
+    uint64_t digest = 0;
+    // The hull of the direct writes since the page was read, relative to its start.
+    uint32_t written_offset = 0;
+    uint32_t written_end = 0;
+  };
+
+  Mutex mutex_;
+  absl::btree_map<uint64_t, Page> pages_ ABSL_GUARDED_BY(mutex_);  // By offset.
+};
+
+}  // namespace leasefs::fuse

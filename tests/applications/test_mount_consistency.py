@@ -1,0 +1,95 @@
+"""Mappings, sizes and executables on a mount that is evicted, paused or short of resources."""
+
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+import time
+
+import pytest
+
+from applications.scenarios.mappings import expect_lost_stores
+from applications.system_calls import expect_error, open_descriptor
+from support.processes import pause_process
+
+LEASE_SECONDS = 3
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(lease=f"{LEASE_SECONDS}s")
+
+
+def expire_lease(mount):
+    """Runs no command: a child would close its descriptors and so wait for the paused mount."""
+    with pause_process(mount.process.pid):
+        time.sleep(LEASE_SECONDS + 1.5)
+
+
+def test_store_from_before_a_lost_lease_does_not_replace_a_commit(cluster):
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    other_path.write_bytes(b"...")
+    descriptor = os.open(mount.path / "file", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 3)
+    mapping[:] = b"old"
+    expire_lease(mount)
+    with open_descriptor(other_path) as writer:
+        os.write(writer, b"NEW")
+    expect_lost_stores(descriptor, mapping)
+    assert other_path.read_bytes() == b"NEW"
+
+
+@pytest.mark.parametrize("lost_state", ["lock", "write"])
+def test_stores_beside_a_failed_descriptor_fail_visibly(cluster, lost_state):
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    other_path.write_bytes(b"...")
+    failed_descriptor = os.open(mount.path / "file", os.O_RDWR)
+    failed_mapping = mmap.mmap(failed_descriptor, 3)
+    if lost_state == "lock":
+        fcntl.flock(failed_descriptor, fcntl.LOCK_EX)
+    else:
+        os.write(failed_descriptor, b"abc")
+    expire_lease(mount)
+    descriptor = os.open(mount.path / "file", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 3)
+    mapping[0:1] = b"x"
+    failed_mapping[1:2] = b"y"
+    # This close consumes the error that the kernel has recorded for the write-back.
+    with expect_error(errno.EIO):
+        os.close(failed_descriptor)
+    expect_lost_stores(descriptor, mapping)
+    failed_mapping.close()
+    assert other_path.read_bytes() == b"..."
+
+
+def test_mappings_need_no_temporary_directory(cluster):
+    path = cluster.mount(launcher=("env", "TMPDIR=/nonexistent")).path / "file"
+    data = os.urandom(8 << 20)
+    path.write_bytes(data)
+    # In a child, because a failed page fault is fatal.
+    subprocess.run(["python3", "-c", "import mmap, sys\n"
+                    "file = open(sys.argv[1], 'r+b')\n"
+                    "mapping = mmap.mmap(file.fileno(), 0)\n"
+                    "mapping[:] = mapping[::-1]\n"
+                    "mapping.flush()", path], check=True)
+    is_reversed = path.read_bytes() == data[::-1]
+    assert is_reversed
+
+
+def test_reported_size_survives_a_lost_lease(cluster):
+    mount, size = cluster.mount(), 100_000
+    queries = {"stat": lambda path, _: path.stat().st_size,
+               "fstat": lambda _, reader: os.fstat(reader).st_size,
+               "seek": lambda _, reader: os.lseek(reader, 0, os.SEEK_END)}
+    files = {}
+    for name, get_size in queries.items():
+        path = mount.path / name
+        files[name] = os.open(path, os.O_WRONLY | os.O_CREAT), os.open(path, os.O_RDONLY)
+        os.write(files[name][0], b"x" * size)
+        assert get_size(path, files[name][1]) == size
+    expire_lease(mount)
+    for name, (writer, reader) in files.items():
+        assert queries[name](mount.path / name, reader) == size
+        os.close(writer)
+        os.close(reader)
