@@ -73,12 +73,18 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     reply = tl::unexpected(status.error());
     if (policy.is_result_durable) co_await term_.wait_until_durable();
   } else {
+    if constexpr (requires { space_.process_request(*caller, call.request); }) {
+      space_.process_request(*caller, call.request);
+    }
     auto result = (service.*function)(*caller, call.request);
     if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
       reply = std::move(result);
     } else {
       reply = co_await result;
     }
+  }
+  if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
+    if (reply) space_.process_reply(*caller, call.request, *reply);
   }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {
@@ -135,6 +141,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);
+  add_handler<pb::GetSpace>(kEssential, space_, &SpaceService::get_space);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);

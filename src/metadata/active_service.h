@@ -13,6 +13,7 @@
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
 #include "metadata/servers/control_service.h"
+#include "metadata/space/space_service.h"
 #include "metadata/status_service.h"
 
 namespace leasefs::metadata {
@@ -76,6 +77,7 @@ class ActiveService {
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
+  SpaceService space_{term_, sessions_, servers_, repair_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};

@@ -1,0 +1,218 @@
+// Small disks: a write that returns is committed, and a full cluster fails the write itself.
+#include <list>
+
+#include "common/task_group.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr uint64_t kDiskBytes = 16 * kMiB;
+constexpr size_t kServerCount = 4;
+constexpr uint64_t kClusterBytes = kServerCount * kDiskBytes / 2;  // With two mirrors.
+
+ClusterOptions make_options() {
+  ClusterOptions options{.data_server_count = kServerCount};
+  options.metadata.stripe_unit = 64 * kKiB;
+  options.data.compaction_min_garbage_bytes = 64 * kKiB;
+  return options;
+}
+
+class SpaceTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // A handle, and the bytes of the write calls that have succeeded.
+  struct Writer {
+    ClientMachine& machine;
+    std::string path;
+    std::shared_ptr<client::File> file;
+    std::string content;
+  };
+
+  void SetUp() override {
+    for (const auto& machine : cluster.get_data_machines()) {
+      machine->get_disk().get_options().capacity_bytes = kDiskBytes;
+      machine->get_disk().get_options().bytes_per_second = 50 * kMiB;
+    }
+    ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+    simulator.run_for(2s);
+    cluster.get_network().set_frame_filter([this](const FrameEvent& event) {
+      request_count +=
+          event.frame.kind == rpc::FrameKind::kRequest && event.frame.method == pb::GetSpace::ID;
+      return FrameAction::kDeliver;
+    });
+  }
+  void TearDown() override {
+    writers_.clear();
+    EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+  }
+
+  ClientMachine& connect_client() {
+    ClientMachine& machine = cluster.add_client();
+    EXPECT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+    return machine;
+  }
+
+  Writer& open_writer(const std::string& path) {
+    ClientMachine& machine = connect_client();
+    auto file = simulator.run_task(machine.get_session()->open(make_open_request(path, true)));
+    if (!file) throw std::runtime_error(file.error().message);
+    return writers_.emplace_back(Writer{machine, path, std::move(*file)});
+  }
+
+  Task<Status> write_bytes(Writer& writer, uint64_t offset, uint64_t length) {
+    const std::string bytes = simulator.get_random().draw_bytes(length);
+    const std::array pieces{client::WritePiece{offset, bytes}};
+    CO_RETURN_IF_ERROR(co_await writer.file->write(pieces));
+    writer.content.replace(offset, length, bytes);
+    co_return Status();
+  }
+
+  // Appends calls of random sizes. Succeeds if the first error is kNoSpace.
+  Task<Status> fill_cluster(Writer& writer) {
+    const auto max_length = simulator.get_random().draw_value<uint64_t>({20 * kKiB, kMiB});
+    while (true) {
+      const uint64_t length = simulator.get_random().draw_integer(1, max_length);
+      Status status = co_await write_bytes(writer, writer.content.size(), length);
+      if (!status) co_return has_error(status, ErrorCode::kNoSpace) ? Status() : status;
+    }
+  }
+
+  void expect_saved(Writer& writer) {
+    ASSERT_THAT(simulator.run_task(writer.file->close(), 30s), is_ok());
+    client::Session& session = *connect_client().get_session();
+    const auto file =
+        simulator.run_task(session.open(make_open_request(writer.path, false))).value();
+    std::string content(file->get_attributes().size(), '?');
+    const std::array pieces{client::ReadPiece{0, content}};
+    EXPECT_THAT(simulator.run_task(file->read(pieces), 10s), is_ok());
+    EXPECT_EQ(content.size(), writer.content.size());
+    EXPECT_TRUE(content == writer.content);
+  }
+
+  void remove_file(const Writer& writer) {
+    pb::Remove::Request request;
+    *request.mutable_location() = client::make_location(writer.path);
+    ASSERT_THAT(simulator.run_task(writer.machine.get_session()->call(request), 1s), is_ok());
+  }
+
+  void fail_over() {
+    MetadataMachine* active = cluster.find_active_server();
+    ASSERT_NE(active, nullptr);
+    active->crash_process();
+    active->start_process();
+  }
+
+  // Fills the cluster from several clients, and calls `inject_fault` meanwhile.
+  void fill_concurrently(const std::function<void()>& inject_fault) {
+    std::vector<Writer*> writers;
+    for (int index = 0; index < 5; ++index) {
+      writers.push_back(&open_writer(fmt::format("/file{}", index)));
+    }
+    TaskGroup tasks(cluster.get_operator_node());
+    for (Writer* writer : writers) tasks.spawn_task(fill_cluster(*writer));
+    simulator.run_for(simulator.get_random().draw_duration({0s, 1s}));
+    inject_fault();
+    ASSERT_THAT(simulator.run_task(tasks.finish(), 30s), is_ok());
+    uint64_t total_bytes = 0;
+    for (Writer* writer : writers) {
+      expect_saved(*writer);
+      total_bytes += writer->content.size();
+    }
+    EXPECT_GT(total_bytes, kClusterBytes * 2 / 5);
+  }
+
+  Simulator simulator{GetParam()};
+  Cluster cluster{simulator, make_options()};
+  size_t request_count = 0;  // Of GETSPACE.
+
+ private:
+  std::list<Writer> writers_;
+};
+
+TEST_P(SpaceTest, WritesThatReturnedBeforeNoSpaceAreCommitted) {
+  fill_concurrently([] {});
+}
+
+TEST_P(SpaceTest, GrantsSurviveFailover) {
+  fill_concurrently([&] { fail_over(); });
+}
+
+TEST_P(SpaceTest, GrantsSurviveDataServerRestart) {
+  fill_concurrently([&] {
+    DataMachine& machine = *simulator.get_random().draw_element(cluster.get_data_machines());
+    machine.crash_process(CrashKind::kPowerLoss);
+    simulator.run_for(simulator.get_random().draw_duration({0s, 2s}));
+    machine.start_process();
+  });
+}
+
+TEST_P(SpaceTest, FullClusterHasRoomToReplaceServer) {
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(fill_cluster(writer), 10s), is_ok());
+  EXPECT_GT(writer.content.size(), kClusterBytes / 2);
+  simulator.get_random().draw_element(cluster.get_data_machines())->crash_process();
+  expect_saved(writer);
+}
+
+TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
+  Writer& first = open_writer("/first");
+  ASSERT_THAT(simulator.run_task(fill_cluster(first), 10s), is_ok());
+  expect_saved(first);
+  Writer& second = open_writer("/second");
+  const uint64_t length = kClusterBytes / 2;
+  EXPECT_THAT(simulator.run_task(write_bytes(second, 0, length), 1s),
+              fails_with(ErrorCode::kNoSpace));
+  remove_file(first);
+  EXPECT_THAT(simulator.run_task(write_bytes(second, 0, length), 2s), is_ok());
+  expect_saved(second);
+}
+
+TEST_P(SpaceTest, IdleHandlesGiveUpTheirGrants) {
+  for (int index = 0; index < 20; ++index) open_writer(fmt::format("/idle{}", index));
+  Writer& writer = open_writer("/file");
+  EXPECT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes * 3 / 5), 2s), is_ok());
+  expect_saved(writer);
+}
+
+TEST_P(SpaceTest, SpaceOfCrashedClientReturns) {
+  Writer& crashed = open_writer("/crashed");
+  ASSERT_THAT(simulator.run_task(write_bytes(crashed, 0, kMiB), 1s), is_ok());
+  ASSERT_THAT(simulator.run_task(crashed.file->sync(), 1s), is_ok());
+  ASSERT_THAT(simulator.run_task(fill_cluster(crashed), 10s), is_ok());
+  crashed.machine.get_node().set_paused(true);
+  if (simulator.get_random().draw_boolean()) fail_over();
+  simulator.run_for(cluster.get_options().metadata.lease + 8s);
+  Writer& writer = open_writer("/file");
+  EXPECT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 2), 5s), is_ok());
+  expect_saved(writer);
+}
+
+TEST_P(SpaceTest, OverwritesWithoutPauseNeverFail) {
+  Writer& writer = open_writer("/file");
+  for (int round = 0; round < 12; ++round) {
+    for (uint64_t offset = 0; offset < kClusterBytes / 4; offset += kMiB) {
+      ASSERT_THAT(simulator.run_task(write_bytes(writer, offset, kMiB), 10s), is_ok());
+    }
+    ASSERT_THAT(simulator.run_task(writer.file->sync(), 10s), is_ok());
+  }
+  expect_saved(writer);
+}
+
+TEST_P(SpaceTest, ClusterWithRoomNeedsNoRequest) {
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->get_disk().get_options().capacity_bytes = 1024 * kGiB;
+  }
+  simulator.run_for(1s);
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 8 * kMiB)), is_ok());
+  fail_over();
+  simulator.run_for(5s);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 8 * kMiB, 8 * kMiB)), is_ok());
+  expect_saved(writer);
+  EXPECT_EQ(request_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace leasefs::simulation
