@@ -1,5 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
-add_executable(leasefs_test_client main.cpp protocol_commands.cpp session_commands.cpp)
+add_executable(leasefs_test_client main.cpp faulty_clock.cpp protocol_commands.cpp session_commands.cpp)
 target_include_directories(leasefs_test_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_options(leasefs_test_client PRIVATE -Wl,--wrap=clock_gettime)
 target_link_libraries(leasefs_test_client PRIVATE leasefs_client nlohmann_json::nlohmann_json)

@@ -24,6 +24,8 @@ using CommandTable = std::map<std::string, std::function<Result<Message>(const M
 void add_session_commands(client::Context& context, CommandTable& table);
 // Commands that send single frames, and follow none of the protocol's rules.
 void add_protocol_commands(client::Context& context, CommandTable& table);
+// Commands that make the monotonic clock of the process stop or drift.
+void add_clock_commands(CommandTable& table);
 
 inline Json convert_to_json(const google::protobuf::Message& message) {
   google::protobuf::util::JsonPrintOptions options;

@@ -36,6 +36,7 @@ Message describe_error(const Error& error) {
   CommandTable table;
   add_session_commands(context, table);
   add_protocol_commands(context, table);
+  add_clock_commands(table);
   while (auto request = read_message()) {
     auto reply = table.at(request->fields.at("command"))(*request);
     write_message(reply ? std::move(*reply) : describe_error(reply.error()));

@@ -163,6 +163,12 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
     CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));
   }
+  if (request.view_hold_ns() > 0) {
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    co_await encoder_.get_view_leases().hold_view(layout->file_id, caller.client_id,
+                                                  Duration(request.view_hold_ns()));
+  }
   co_return encoder_.make_layout_reply<pb::LayoutGet::Reply>(caller, request.layout_id(),
                                                              request.known_epoch());
 }

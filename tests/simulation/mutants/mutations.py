@@ -97,6 +97,10 @@ MUTATIONS = {
     "status_probe": Mutation(
         [Edit("src/metadata/status_service.cpp", "= co_await probes_.find_silent_servers()", "")]
     ),
+    # A commit does not wait for the readers that rely on their view.
+    "view_lease_revocation": Mutation(
+        [Edit("src/metadata/layout/view_leases.cpp", "position == holders_.end())", "true)")]
+    ),
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(
         [Edit("src/data/service/client_service.cpp", "< request.min_version()", "< 0")]

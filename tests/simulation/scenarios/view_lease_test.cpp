@@ -6,6 +6,7 @@ namespace {
 
 // Spans every stripe.
 constexpr size_t kFileSize = 1024;
+constexpr size_t kWriterCount = 10;
 
 Task<Status> overwrite_until_stopped(RecordedFile& file, const bool& is_stopped) {
   char value = 0;
@@ -81,12 +82,16 @@ TEST_F(ViewLeaseScenario, ReadsReturnWholeCommitsWhileWritersCommitContinuously)
   Client& reader = add_reader();
   bool is_stopped = false;
   std::vector<Future<Status>> writes;
-  writes.reserve(3);
-  for (int index = 0; index < 3; ++index) {
+  writes.reserve(kWriterCount);
+  for (size_t index = 0; index < kWriterCount; ++index) {
     writes.push_back(start_task(overwrite_until_stopped(*add_client().file, is_stopped), 1ms));
   }
-  for (int index = 0; index < 100; ++index) {
+  // Each read then overlaps several commits, and only a hold lets it finish.
+  cluster.get_network().set_options({.delay = {1ms, 2ms}});
+  for (int index = 0; index < 30; ++index) {
+    const SimulatedTime start_time = simulator.get_time();
     const std::string text = read_text(reader);
+    ASSERT_LT(simulator.get_time() - start_time, 100ms);
     EXPECT_EQ(text, std::string(kFileSize, text.front()));
   }
   is_stopped = true;
