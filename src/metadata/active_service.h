@@ -61,7 +61,7 @@ class ActiveService {
   DataServers servers_{term_};
   Grace grace_{term_};
   Fences fences_{term_, servers_};
-  Recalls recalls_{term_, sessions_};
+  Recalls recalls_{term_, sessions_, servers_};
   ConflictQueue conflict_queue_{term_, recalls_, fences_};
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_};
   ReplicaTracker tracker_{term_};

@@ -1,5 +1,7 @@
 #include "metadata/layout/recalls.h"
 
+#include <algorithm>
+
 #include "common/backoff.h"
 #include "protocol/layout.pb.h"
 
@@ -10,6 +12,7 @@ constexpr Duration kCallbackTimeout = 2s;
 // A client refuses a recall that overtakes the reply to its OPEN, which is just behind it.
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+constexpr int kRedundancyChecksPerLease = 4;
 
 Task<bool> send_callback(const Recall& recall, uint64_t term, rpc::Channel& channel) {
   if (recall.terms.is_flush) {
@@ -30,8 +33,8 @@ Task<bool> send_callback(const Recall& recall, uint64_t term, rpc::Channel& chan
 
 }  // namespace
 
-Recalls::Recalls(Term& term, Sessions& sessions)
-    : term_(term), sessions_(sessions), finished_(term.runtime) {
+Recalls::Recalls(Term& term, Sessions& sessions, const DataServers& servers)
+    : term_(term), sessions_(sessions), servers_(servers), finished_(term.runtime) {
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
 }
 
@@ -126,9 +129,25 @@ void Recalls::finish_complied_recalls(LayoutId layout_id) {
   }
 }
 
+// The holder's commit waits for a repair, and it gives up by itself if that does not advance. All
+// deadlines move together, because the first one limits the layout's tickets.
+void Recalls::extend_deadlines_if_degraded(LayoutId layout_id) {
+  const File& file = term_.state.files.at(term_.state.layouts.at(layout_id).file_id);
+  if (std::ranges::all_of(file.placement.stripes, [&](const StripePlacement& stripe) {
+        return servers_.count_available_replicas(stripe) >= file.mirror_count;
+      })) {
+    return;
+  }
+  const ClusterTime deadline = term_.get_ticket_horizon();
+  for (const auto& recall : running_recalls_.at(layout_id)) recall->deadline = deadline;
+}
+
 Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   while (!recall->is_finished && term_.get_time() <= recall->deadline) {
-    co_await finished_.wait(recall->layout_id, term_.get_time_until(recall->deadline) + 1ms);
+    co_await finished_.wait(recall->layout_id,
+                            std::min<Duration>(term_.get_time_until(recall->deadline) + 1ms,
+                                               term_.options.lease / kRedundancyChecksPerLease));
+    if (!recall->is_finished) extend_deadlines_if_degraded(recall->layout_id);
   }
   if (recall->is_finished) co_return;
 

@@ -4,6 +4,7 @@
 
 #include "metadata/keyed_condition.h"
 #include "metadata/layout/view_leases.h"
+#include "metadata/servers/data_servers.h"
 #include "metadata/sessions.h"
 
 namespace leasefs::metadata {
@@ -32,10 +33,10 @@ class Recalls {
  public:
   using RecallPointer = std::shared_ptr<const Recall>;
 
-  Recalls(Term& term, Sessions& sessions);
+  Recalls(Term& term, Sessions& sessions, const DataServers& servers);
 
   // Starts a recall, or joins a running one with the same terms. The layout is revoked if it has
-  // not complied after one lease.
+  // not complied after one lease in which its file had the replicas for a commit.
   RecallPointer start_recall(const Layout& layout, const RecallTerms& terms);
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
   // Repeats the callbacks of a client that has a new channel.
@@ -55,12 +56,14 @@ class Recalls {
   [[nodiscard]] bool has_complied(const Recall& recall) const;
   void finish_recall(Recall& recall);
   void finish_complied_recalls(LayoutId layout_id);
+  void extend_deadlines_if_degraded(LayoutId layout_id);
   Task<> enforce_deadline(std::shared_ptr<Recall> recall);
   Task<> deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel);
   Task<> announce_change(std::vector<std::pair<ClientId, LayoutId>> holders, uint64_t epoch);
 
   Term& term_;
   Sessions& sessions_;
+  const DataServers& servers_;
   ViewLeases view_leases_{term_, sessions_};
   absl::flat_hash_map<LayoutId, uint64_t> change_counts_;  // Absent: 0.
   absl::flat_hash_map<LayoutId, std::vector<std::shared_ptr<Recall>>> running_recalls_;

@@ -76,6 +76,15 @@ TEST_P(LongRepairScenario, CommitOutlastsItsTimeoutWhileTheOnlyOtherServerRecove
   EXPECT_THAT(simulator_.run_task(file_->close()), is_ok());
 }
 
+TEST_P(LongRepairScenario, RecallRevokesNoLayoutWhoseCommitWaitsForTheCopy) {
+  pb::Recall::Request request;
+  *request.mutable_location() = client::make_location("/file");
+  const auto reply = simulator_.run_task(cluster_.call_as_operator<pb::Recall>(request, 300s));
+  ASSERT_THAT(reply, is_ok());
+  EXPECT_EQ(reply->revoked_count(), 0);
+  EXPECT_THAT(simulator_.run_task(file_->close()), is_ok());
+}
+
 TEST_P(LongRepairScenario, CommitTimesOutOnceTheCopyHasNoSource) {
   simulator_.schedule_event(2 * kOperationTimeout, [&] { mirrors_[1]->crash_process(); });
   EXPECT_THAT(simulator_.run_task(file_->close(), 5 * kOperationTimeout),
