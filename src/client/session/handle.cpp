@@ -17,6 +17,11 @@ bool is_read_from_data_server(const Layout& layout, uint64_t offset) {
   return offset < view.get_size() && view.get_min_version(stripe).value_or(0) > 0;
 }
 
+Task<Status> store_result(Task<Result<uint64_t>> read, std::optional<Result<uint64_t>>& result) {
+  result = co_await read;
+  co_return Status();
+}
+
 }  // namespace
 
 uint64_t SharedFile::get_size() const {
@@ -93,10 +98,9 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
   if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
-  if (!is_writable_) {
-    if (!layout_.use_view_lease()) CO_RETURN_IF_ERROR(co_await layout_.refresh());
-  } else if (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
-             !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset)) {
+  if (is_writable_ &&
+      (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
+       !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset))) {
     CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
   }
   const bool uses_read_ahead = !is_writable_ && pieces.size() == 1 &&
@@ -105,6 +109,19 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
     return uses_read_ahead ? read_ahead_.read(pieces.front())
                            : read_pieces(layout_, budgets_.read_window, pieces);
   };
+  if (!is_writable_ && !layout_.use_view_lease()) {
+    // The view is fetched beside the read, unless it is likely to have changed.
+    const uint64_t change_count = file_->view.get_change_count();
+    std::optional<Result<uint64_t>> result;
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(layout_.refresh());
+    if (!was_view_outdated_) {
+      tasks.push_back(store_result(read_atomically(layout_, pieces, read_once), result));
+    }
+    CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
+    was_view_outdated_ = file_->view.get_change_count() != change_count;
+    if (result && !was_view_outdated_) co_return std::move(*result);
+  }
   co_return co_await read_atomically(layout_, pieces, read_once);
 }
 

@@ -77,6 +77,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   std::shared_ptr<SharedFile> file_;
   MemoryBudgets& budgets_;
   bool is_writable_;
+  bool was_view_outdated_ = false;  // At the last read without a view lease.
   std::function<void(Handle&)> on_retired_;
   LocalTime open_time_;
   Layout layout_;

@@ -12,7 +12,8 @@ constexpr Duration kHeartbeatInterval = 250ms;
 // Bounds the rate of heartbeats that urgent reports and the startup cause.
 constexpr Duration kMinHeartbeatInterval = 10ms;
 constexpr Duration kCallTimeout = 10s;
-constexpr Duration kMaxProbeAge = 1s;
+// A probe goes with each regular heartbeat, so that a clock that has stopped is corrected soon.
+constexpr Duration kMaxProbeAge = 200ms;
 constexpr size_t kMaxReportCount = 16384;
 
 // The stored files are listed at full speed after each registration, then a small page at a time.
