@@ -28,6 +28,9 @@ EVENT_NODE = "ds0"
 # A drain or rebalance moves older files with this share of the checkpoint's size.
 OLD_DATA_SHARE = 0.25
 OLD_FILE_COUNT = 4
+# In the logs of the metadata servers.
+COUNTED_MESSAGES = {"down_count": " is down: ", "slow_count": "is far slower",
+                    "unreachable_count": " cannot reach "}
 
 
 def run_checkpoint(cluster: Any, options: argparse.Namespace, size: int, *flags: object) -> Any:
@@ -87,8 +90,15 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
         return [(byte_count - initial_bytes[node]) / server_bytes
                 for node, byte_count in cluster.get_received_bytes().items()]
 
-    checkpoint = start_checkpoint(cluster, options, size, "--files", options.files, "--readers",
-                                  options.readers, "--directory", "/measured/run")
+    flags = ["--files", options.files, "--readers", options.readers]
+    if options.record_size:
+        flags += ["--record-size", options.record_size]
+    if options.mounts:
+        paths = [str(cluster.mount().path / "measured") for _ in range(options.mounts)]
+        flags += ["--mount", ",".join(paths)]
+    else:
+        flags += ["--directory", "/measured/run"]
+    checkpoint = start_checkpoint(cluster, options, size, *flags)
     wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
                f"the servers have received {options.at} of the checkpoint")
     start_event(cluster, options.event)
@@ -96,7 +106,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     metadata_logs = "".join(cluster.read_log(node) for node in cluster.list_nodes("mds"))
     figures = {"verified": result["verified"], "stall_s": round(result["stall_s"], 2),
                "link_share": round(options.seconds / result["stall_s"], 3),
-               "heartbeat_timeout_count": metadata_logs.count("it sends no heartbeats")}
+               "resent_share": round(cluster.get_resent_share(), 4)}
+    figures |= {name: metadata_logs.count(message) for name, message in COUNTED_MESSAGES.items()}
     if options.readers:
         return figures | {key: round(result[key], 4) for key in ("reader_p50_s", "reader_p99_s")}
     return figures | {"max_server_load": round(max(get_loads()), 3)}
@@ -112,6 +123,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--clients", type=int, help="by default 10 per server")
     parser.add_argument("--client-machines", type=int, default=0,
                         help="each has a link like a server's; by default clients have no limit")
+    parser.add_argument("--mounts", type=int, default=0,
+                        help="the clients share this many; by default they use the library")
+    parser.add_argument("--record-size", type=int)
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--pattern", default="segmented")
     parser.add_argument("--stripe-count", type=int)

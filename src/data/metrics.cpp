@@ -35,6 +35,13 @@ Metrics::Metrics(prometheus::Registry& registry)
       free_bytes(kFactory.add_gauge(registry, "free_bytes", "Space available for file data")),
       backlog_bytes(
           kFactory.add_gauge(registry, "backlog_bytes", "File data admitted and not yet durable")),
+      waiting_bytes(
+          kFactory.add_gauge(registry, "waiting_bytes", "File data that clients wait to send")),
+      receive_window_bytes(kFactory.add_gauge(registry, "receive_window_bytes",
+                                              "Limit on the file data on its way to the server")),
+      queue_delay_seconds(kFactory.add_gauge(
+          registry, "queue_delay_seconds",
+          "Recent delay of WRITEs in the network, beyond the unloaded round trip")),
       disk_stall_seconds(
           kFactory.add_gauge(registry, "disk_stall_seconds",
                              "Time for which no running disk operation has completed")),

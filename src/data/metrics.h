@@ -22,6 +22,9 @@ struct Metrics {
   prometheus::Gauge& used_bytes;
   prometheus::Gauge& free_bytes;
   prometheus::Gauge& backlog_bytes;
+  prometheus::Gauge& waiting_bytes;
+  prometheus::Gauge& receive_window_bytes;
+  prometheus::Gauge& queue_delay_seconds;
   prometheus::Gauge& disk_stall_seconds;
   prometheus::Gauge& replicas;
   prometheus::Gauge& loaded_replicas;

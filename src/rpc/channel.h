@@ -34,6 +34,7 @@ struct Call {
   Buffer payload;  // As from Buffer::allocate(). Counts against the receive budget until released.
   std::vector<uint32_t> payload_checksums;  // Computed on receipt.
   ChannelPointer channel;
+  LocalTime payload_start_time;  // When its first byte arrived.
 };
 
 // The serialized reply to one request.
@@ -200,7 +201,8 @@ template <typename M>
 Task<> Dispatcher::serve_request(const Handler<M>& handler, const ReplyGate& gate,
                                  ChannelPointer channel, Frame frame) {
   const LocalTime request_time = channel->get_last_receive_time();
-  Call<M> call{.channel = channel};
+  Call<M> call{.channel = channel,
+               .payload_start_time = frame.payload_start_time.value_or(request_time)};
   if (!call.request.ParseFromString(frame.body)) {
     channel->send_error(frame.call_id, {ErrorCode::kInvalidArgument,
                                         fmt::format("malformed request for method {}", +M::ID)});

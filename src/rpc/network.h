@@ -45,6 +45,8 @@ struct Frame {
 
   // On receipt of a request: the chunk checksums of `payload` as it arrived.
   std::vector<uint32_t> payload_checksums;
+  // When `payload` began to arrive; unset if the frame arrived in one piece.
+  std::optional<LocalTime> payload_start_time;
 };
 
 // Destroying a Connection closes it, may drop unsent frames, and ends its callbacks. It may be

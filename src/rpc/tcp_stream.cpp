@@ -145,6 +145,7 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
   has_progressed_ = true;
   const Status status = decoder_.decode_frames(received_size, received_frames_);
   if (!received_frames_.empty()) {
+    received_frames_.front().payload_start_time = std::exchange(payload_start_time_, {});
     for (Frame& frame : received_frames_) {
       frame.arrival_time = arrival_time;
       if (frame.kind != FrameKind::kRequest) writer_.release_payload(frame.call_id);
@@ -157,6 +158,9 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
     return close_with_error(ErrorCode::kDisconnected, status.error().message);
   }
   if (decoder_.is_receiving_payload()) watch_for_stall();
+  if (decoder_.is_receiving_payload() && !payload_start_time_) {
+    payload_start_time_ = environment_->runtime.get_time();
+  }
   if (!decoder_.is_paused()) receive_bytes();
 }
 

@@ -97,6 +97,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   FrameDecoder decoder_;
   ClockReading last_read_clocks_{};  // Only with arrival times.
   std::optional<Buffer> granted_payload_;
+  std::optional<LocalTime> payload_start_time_;  // Of the frame that is incomplete.
   std::vector<Frame> received_frames_;
   std::vector<Frame> queued_frames_;
   size_t queued_reply_bytes_ = 0;

@@ -58,6 +58,15 @@ class RateLimitedCluster(Cluster):
                 for line in Path("/proc/thread-self/net/dev").read_text().splitlines())
         return {row[0]: int(row[9]) for row in rows if row[0].startswith("ds")}
 
+    def get_resent_share(self):
+        """Returns the share of the TCP data segments of all client machines that were repeated."""
+        counters = [_read_tcp_counters()]
+        for node in self._namespaces.keys() - self.list_nodes("ds"):
+            with self.enter_machine(node):
+                counters.append(_read_tcp_counters())
+        return (sum(counter["RetransSegs"] for counter in counters)
+                / sum(counter["TCPOrigDataSent"] for counter in counters))
+
     def shut_down(self):
         super().shut_down()
         for namespace in self._namespaces.values():
@@ -80,6 +89,14 @@ class RateLimitedCluster(Cluster):
         _run_batch("ip", f"address add {address} peer {peer_address} dev {name}",
                    f"link set dev {name} mtu 9000 up")
         _run_batch("tc", f"qdisc add dev {name} {self._queue}")
+
+
+def _read_tcp_counters():
+    lines = [line.split() for name in ("snmp", "netstat")
+             for line in Path("/proc/thread-self/net", name).read_text().splitlines()
+             if line.startswith("Tcp")]
+    return {name: int(value) for names, values in zip(lines[::2], lines[1::2])
+            for name, value in zip(names[1:], values[1:])}
 
 
 def _run_batch(program, *commands):

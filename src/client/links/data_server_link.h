@@ -1,8 +1,9 @@
-// The connections to one data server, with flow control and failure detection.
+// The connections to one data server.
 #pragma once
 
-#include <set>
-
+#include "client/links/link_monitor.h"
+#include "client/links/reservation_queue.h"
+#include "client/links/send_window.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 #include "protocol/types.pb.h"
@@ -10,20 +11,20 @@
 
 namespace leasefs::client {
 
-// The state of failure detection that the links of one pool share.
-struct SuspectedServers {
-  Condition raised;               // Notified after a missed PING, unless many links are silent.
-  std::set<ServerId> server_ids;  // Silent servers that have missed their last PING.
-  std::set<FileId> reported_file_ids;  // Since then. One report per file and pool is enough.
-  size_t silent_link_count = 0;
+// The right to send one WRITE. Hold it until the reply.
+struct WritePermit {
+  uint64_t reservation_id = 0;
+  Semaphore::Permit unreserved_permit;
 };
 
 // Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
 // writes. Each is opened on first use.
 class DataServerLink {
  public:
+  static constexpr Duration kPingTimeout = 1s;
+
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                 SuspectedServers& suspected_servers);
+                 SendWindow& send_window, LinkMonitor& monitor);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -40,14 +41,11 @@ class DataServerLink {
   // True if that PING is overdue, and the read channel is still silent.
   [[nodiscard]] bool has_missed_probe() const;
 
-  // Hold the permit for the payload of a WRITE until its reply. Permits total at most the server's
-  // credit and `max_credit`.
-  Task<Semaphore::Permit> acquire_credit(uint64_t byte_count, uint64_t max_credit);
-  void limit_credit(uint64_t max_credit);
-
-  // Returns when the server is ready to receive `byte_count` bytes, for which the caller holds
-  // credit. Pass the result, which may be 0, to write() at once as the reservation id.
-  Task<Result<uint64_t>> reserve_write(uint64_t byte_count);
+  // Returns when the server is ready for a payload of `payload_size` bytes; call write() at once.
+  // Waits for as long as the server is responsive and makes progress.
+  Task<Result<WritePermit>> acquire_write_permit(uint64_t payload_size, bool is_urgent);
+  [[nodiscard]] uint64_t get_acknowledged_write_count() const { return acknowledged_write_count_; }
+  void expedite_writes() { reservations_.expedite_reservations(); }
 
   // Each of these serializes `request` before it first suspends.
   Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
@@ -56,8 +54,17 @@ class DataServerLink {
 
   // Establishes the write channel, or gives up after a few seconds.
   Task<Status> connect();
-  // Returns true if the server answers on the read channel within the PING timeout.
+
+  // For the LinkMonitor.
+
+  // Since when calls on the write channel have waited without any frame; unset if there are none.
+  [[nodiscard]] std::optional<LocalTime> get_silence_start() const;
+  // Closes the write channel if it stays silent for the timeout of a call.
+  void ping_write_channel();
+  // Returns true if the server answers on the read channel within kPingTimeout.
   Task<bool> ping_server();
+  // Fails all calls, and makes is_unreachable() true.
+  void mark_unreachable();
 
  private:
   template <typename M>
@@ -66,32 +73,28 @@ class DataServerLink {
                                       BufferList payload = {});
   void record_failure();
   void close_channels();
-  void start_monitor();
-  Task<> monitor_write_channel();
-  // Pings the server until the write channel receives a frame, is idle or is given up.
-  Task<> investigate_silence(LocalTime silent_since);
-  [[nodiscard]] LocalTime get_silence_start() const;
+  Task<Status> send_reserve_request(pb::Reserve::Request request);
+  Task<> run_write_channel_ping();
+  void start_write_call();
   [[nodiscard]] bool has_pending_writes() const;
   [[nodiscard]] bool has_pending_probe() const;
 
   Runtime& runtime_;
   rpc::Network& network_;
-  ServerId server_id_;
-  SuspectedServers& suspected_servers_;
+  SendWindow& send_window_;
+  LinkMonitor& monitor_;
   std::string name_;
   std::string address_;
   bool is_up_ = false;
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
-  uint64_t server_credit_;
-  Semaphore credit_;
-  uint64_t unreserved_bytes_ = 0;
-  LocalTime unreserved_until_;
+  uint64_t acknowledged_write_count_ = 0;
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
   std::optional<LocalTime> probe_time_;
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
-  TaskScope monitor_scope_;
+  ReservationQueue reservations_;
+  TaskScope ping_scope_;
 };
 
 // True if the peer may not have received the request.

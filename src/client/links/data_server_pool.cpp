@@ -22,7 +22,7 @@ std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::N
 }
 
 DataServerLink& DataServerPool::get_link(ServerId server_id) {
-  return links_.try_emplace(server_id, runtime_, network_, server_id, suspected_servers_)
+  return links_.try_emplace(server_id, runtime_, network_, server_id, send_window_, link_monitor_)
       .first->second;
 }
 
@@ -33,6 +33,10 @@ Task<> DataServerPool::connect_to_servers() {
   }
   // A server that cannot be reached now is tried again by the first I/O.
   std::ignore = co_await wait_for_all(runtime_, std::move(tasks));
+}
+
+void DataServerPool::expedite_writes() {
+  for (auto& [server_id, link] : links_) link.expedite_writes();
 }
 
 void DataServerPool::set_server_map(const pb::GetServers::Reply& server_map) {

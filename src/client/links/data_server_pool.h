@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/links/data_server_link.h"
-#include "client/links/isolation_probe.h"
 #include "client/links/send_window.h"
 #include "protocol/layout.pb.h"
 #include "protocol/placement.h"
@@ -19,17 +18,17 @@ class DataServerPool {
         network_(network),
         send_window_(runtime),
         read_permits_(runtime, kMaxRunningTransferCount),
-        replication_permits_(runtime, kMaxRunningTransferCount),
-        suspected_servers_{Condition(runtime)} {}
+        replication_permits_(runtime, kMaxRunningTransferCount) {}
 
   // The reference stays valid as long as the pool.
   DataServerLink& get_link(ServerId server_id);
   Task<> connect_to_servers();
+  // Makes the batches that wait for a reservation urgent.
+  void expedite_writes();
   SendWindow& get_send_window() { return send_window_; }
   Semaphore& get_read_permits() { return read_permits_; }
   Semaphore& get_replication_permits() { return replication_permits_; }
-  SuspectedServers& get_suspected_servers() { return suspected_servers_; }
-  IsolationProbe& get_isolation_probe() { return isolation_probe_; }
+  LinkMonitor& get_link_monitor() { return link_monitor_; }
 
   [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
   void set_server_map(const pb::GetServers::Reply& server_map);
@@ -53,9 +52,8 @@ class DataServerPool {
   SendWindow send_window_;
   Semaphore read_permits_;
   Semaphore replication_permits_;
-  SuspectedServers suspected_servers_;
   std::map<ServerId, DataServerLink> links_;
-  IsolationProbe isolation_probe_{runtime_, links_};
+  LinkMonitor link_monitor_{runtime_, links_};
   uint64_t server_map_version_ = 0;
   std::optional<LocalTime> last_fetch_time_;
   std::map<FileId, std::weak_ptr<const Placement>> placements_;

@@ -3,64 +3,33 @@
 namespace leasefs::client {
 namespace {
 
-// What a client keeps in flight however long the queues are: one full batch.
-constexpr double kMinSize = kMiB;
-// One batch to both mirrors at once.
-constexpr double kInitialSize = 2 * kMiB;
-constexpr double kMaxSize = kGiB;
-// Not relative to the lowest latency seen: a client that starts under load would then push the
-// others aside.
-constexpr Duration kTargetLatency = 100ms;
-constexpr Duration kMaxPermitTimeout = 10s;
-// A disk's queue loses no packets, and a longer one makes each sync cover more writes. So time on
-// the server counts for less than time in the network. See journal/group-commit.md.
-constexpr int kStorageTimeDivisor = 4;
-// The load may have changed completely after this long without a write.
-constexpr Duration kIdleResetDelay = 1s;
+constexpr uint64_t kMinSize = 4 * kMiB;
+// The window grows while a batch takes less than this from its sealing to its acknowledgement.
+constexpr Duration kTargetLatency = 400ms;
 
 }  // namespace
 
 SendWindow::SendWindow(Runtime& runtime)
-    : runtime_(runtime), size_(kInitialSize), semaphore_(runtime, get_size()) {}
+    : runtime_(runtime), acknowledged_bytes_(kTargetLatency), unreserved_(runtime, UINT64_MAX) {}
 
-Task<Semaphore::Permit> SendWindow::acquire_permit(uint64_t byte_count, uint64_t group) {
-  if (semaphore_.get_used_count() == 0 &&
-      runtime_.get_time() - last_acknowledgement_time_ > kIdleResetDelay) {
-    set_size(kInitialSize);
-  }
-  return semaphore_.acquire(byte_count, group);
+uint64_t SendWindow::get_size() const {
+  return kMinSize + static_cast<uint64_t>(acknowledged_bytes_.get_sum(runtime_.get_time()));
 }
 
-Duration SendWindow::get_permit_timeout() const {
-  return std::clamp(4 * mean_latency_, 2 * kTargetLatency, kMaxPermitTimeout);
+void SendWindow::remove_backlog(uint64_t byte_count) {
+  backlog_bytes_ -= byte_count;
+  acknowledged_bytes_.add_value(byte_count, runtime_.get_time());
 }
 
-void SendWindow::record_acknowledgement(uint64_t byte_count, Duration latency,
-                                        Duration storage_time) {
-  last_acknowledgement_time_ = runtime_.get_time();
-  mean_latency_ += (latency - mean_latency_) / 8;
-  const Duration disk_time = std::min(storage_time, latency);
-  const Duration delay = latency - disk_time + disk_time / kStorageTimeDivisor;
-  const double ratio =
-      convert_to_seconds(kTargetLatency) / convert_to_seconds(std::max<Duration>(delay, 1us));
-  // In one round trip, the size grows to the one that would meet the target, or shrinks halfway.
-  const double difference = ratio * size_ + kMinSize - size_;
-  const double change = std::min(ratio > 1 ? difference : difference / 2, size_);
-  if (change > 0 && semaphore_.get_waiter_count() == 0 &&
-      2 * semaphore_.get_used_count() < get_size()) {
-    return;
-  }
-  set_size(size_ + change * std::min(1.0, byte_count / size_));
+void SendWindow::set_unreserved_limit(uint64_t byte_count) {
+  unreserved_limit_ = byte_count;
+  unreserved_limit_expiry_ = runtime_.get_time() + kUnreservedBytesLifetime;
 }
 
-void SendWindow::record_timeout(uint64_t byte_count, Duration timeout) {
-  record_acknowledgement(byte_count, timeout, 0s);
-  mean_latency_ = std::max(mean_latency_, timeout / 2);
-}
-
-void SendWindow::set_size(double size) {
-  size_ = std::clamp(size, kMinSize, kMaxSize);
-  semaphore_.set_capacity(get_size());
+bool SendWindow::may_send_unreserved(uint64_t byte_count) const {
+  const bool is_limit_valid = runtime_.get_time() < unreserved_limit_expiry_;
+  return unreserved_.get_used_count() + byte_count <=
+         (is_limit_valid ? unreserved_limit_ : kInitialUnreservedBytes);
 }
 
 }  // namespace leasefs::client

@@ -273,7 +273,7 @@ Task<Status> Layout::report_server(ServerId server_id, ServerFault fault) {
   request.set_is_full(fault == ServerFault::kFull);
   request.set_is_suspicion(fault == ServerFault::kSuspected);
   if (fault != ServerFault::kFull) {
-    request.set_is_client_isolated(co_await pool_.get_isolation_probe().detect_isolation());
+    request.set_is_client_isolated(co_await pool_.get_link_monitor().detect_isolation());
   }
   CO_RETURN_IF_ERROR(co_await call<pb::LayoutError>(std::move(request)));
   // Most suspicions under load are ignored, and a new placement is announced anyway.

@@ -79,6 +79,7 @@ Task<> Lease::renew_periodically() {
 void Lease::apply_state(pb::Lease& state, LocalTime request_time) {
   duration_ = std::max(Duration(state.duration_ns()), kMinLeaseDuration);
   server_map_version_ = state.server_map_version();
+  pool_.get_link_monitor().set_cluster_client_count(link_.get_client_count());
   if (!is_expired_) callbacks_.on_renewed(*this, state, request_time);
 }
 

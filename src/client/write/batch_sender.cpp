@@ -13,7 +13,6 @@ struct BatchSender::Delivery {
 
 struct BatchSender::BatchReplication {
   PendingBatch& batch;
-  uint64_t group = 0;
   pb::Write::Request request;
   std::list<Delivery> deliveries;
 };
@@ -65,20 +64,22 @@ Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
   co_return layout_.get_status();
 }
 
+void BatchSender::set_urgent(bool is_urgent) {
+  if (is_urgent && !is_urgent_ && !batches_.empty()) layout_.get_pool().expedite_writes();
+  is_urgent_ = is_urgent;
+}
+
 void BatchSender::handle_layout_change() {
   for (PendingBatch* batch : batches_) batch->changed.notify_all();
   drained_.notify_all();
 }
 
 Task<> BatchSender::report_suspected_servers() {
-  SuspectedServers& suspected_servers = layout_.get_pool().get_suspected_servers();
+  LinkMonitor& monitor = layout_.get_pool().get_link_monitor();
   while (layout_.get_status()) {
-    co_await suspected_servers.raised.wait();
-    if (batches_.empty() ||
-        !suspected_servers.reported_file_ids.insert(layout_.get_file_id()).second) {
-      continue;
-    }
-    for (const ServerId server_id : suspected_servers.server_ids) {
+    co_await monitor.wait_for_suspicion();
+    if (batches_.empty()) continue;
+    for (const ServerId server_id : monitor.claim_suspicions(layout_.get_file_id())) {
       layout_.report_failed_server(server_id, ServerFault::kSuspected);
     }
   }
@@ -93,7 +94,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   const auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
-  BatchReplication replication{.batch = *batch, .group = group};
+  BatchReplication replication{.batch = *batch};
   replication.request.set_stripe(stripe);
   *replication.request.mutable_batch() = co_await batch->builder.encode_descriptor(
       layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
@@ -140,12 +141,19 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
 
 Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& delivery) {
   Backoff backoff = layout_.create_backoff();
+  const DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
   while (true) {
+    const uint64_t write_count = link.get_acknowledged_write_count();
     auto reply = co_await transmit_batch(replication, delivery);
     if (reply) {
       delivery.incarnation = reply->incarnation();
       replication.batch.changed.notify_all();
       co_return;
+    }
+    // The time that a batch waits behind others does not count towards the operation timeout.
+    if (link.get_acknowledged_write_count() > write_count &&
+        (is_transport_error(reply.error()) || reply.error().code == ErrorCode::kFenced)) {
+      backoff.restart_timeout();
     }
     Status status = co_await prepare_write_retry(
         layout_, delivery.server_id, std::move(reply.error()), delivery.ticket, backoff);
@@ -156,29 +164,14 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
 Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& replication,
                                                            Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
-  SendWindow& window = layout_.get_pool().get_send_window();
-  const uint64_t byte_count = std::max(replication.batch.builder.get_size(), kMinBatchCost);
-  // A server that does not answer leaves half of the window to the others.
-  const auto credit = co_await link.acquire_credit(byte_count, window.get_size() / 2);
-  auto permit = co_await window.acquire_permit(byte_count, replication.group);
-  const Duration permit_timeout = window.get_permit_timeout();
-  const Timer permit_timer(layout_.get_runtime(), permit_timeout, [&] {
-    window.record_timeout(byte_count, permit_timeout);
-    permit = {};
-  });
-  const LocalTime start_time = layout_.get_runtime().get_time();
-  CO_ASSIGN_OR_RETURN(const uint64_t reservation_id, co_await link.reserve_write(byte_count));
-  replication.request.set_reservation_id(reservation_id);
+  CO_ASSIGN_OR_RETURN(
+      const WritePermit permit,
+      co_await link.acquire_write_permit(replication.batch.builder.get_size(), is_urgent_));
+  replication.request.set_reservation_id(permit.reservation_id);
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
   replication.request.set_ticket(delivery.ticket);
-  auto reply = co_await link.write(replication.request, replication.batch.builder.get_payload());
-  if (reply) {
-    window.record_acknowledgement(byte_count, layout_.get_runtime().get_time() - start_time,
-                                  reply->storage_time_us() * 1us);
-    link.limit_credit(window.get_size() / 2);
-  }
-  co_return reply;
+  co_return co_await link.write(replication.request, replication.batch.builder.get_payload());
 }
 
 }  // namespace leasefs::client

@@ -17,6 +17,8 @@ class BatchSender {
   void send_partial_batch(const std::shared_ptr<Transaction>& transaction, uint32_t stripe);
   // Returns once every sealed batch of `transaction` is acknowledged.
   Task<Status> wait_until_drained(const Transaction& transaction);
+  // While this is set, the servers let the layout's batches overtake others.
+  void set_urgent(bool is_urgent);
   // Must be called after the placement has changed or the layout has ended.
   void handle_layout_change();
 
@@ -33,6 +35,7 @@ class BatchSender {
 
   Layout& layout_;
   std::list<PendingBatch*> batches_;
+  bool is_urgent_ = false;
   bool is_reporting_ = false;
   Condition drained_;
   TaskScope scope_;

@@ -10,9 +10,6 @@ constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
 // See has_many_tiny_batches().
 constexpr size_t kMaxTinyBatchCountToSendEarly = 16;
-// More sealed batches than this, or than twice the send window, would only occupy memory and leave
-// the processor's cache before they are sent.
-constexpr uint64_t kMinSealedBytesLimit = 4 * kMiB;
 
 }  // namespace
 
@@ -52,8 +49,7 @@ void WriteBuffer::Reservation::mark_sealed() {
 bool WriteBuffer::has_room() const {
   if (used_bytes_ > 0 && used_bytes_ >= capacity_) return false;
   // Only the release of one of its own batches resumes a Session that waits.
-  return get_sealed_bytes() == 0 ||
-         window_.get_backlog_bytes() < std::max(kMinSealedBytesLimit, 2 * window_.get_size());
+  return get_sealed_bytes() == 0 || window_.get_backlog_bytes() < window_.get_size();
 }
 
 bool WriteBuffer::has_many_tiny_batches() const {
@@ -77,11 +73,11 @@ void WriteBuffer::seal_oldest_batch() {
   seal();
 }
 
-// Behind a full send window a sealed batch would only wait, whereas a partial one can grow.
+// Behind half of the send window a sealed batch would only wait, whereas a partial one can grow.
 void WriteBuffer::seal_older_batches(Duration min_age) {
   const LocalTime limit = runtime_.get_time() - min_age;
   while (!partial_batches_.empty() && partial_batches_.front()->creation_time_ <= limit &&
-         window_.get_backlog_bytes() < window_.get_size()) {
+         window_.get_backlog_bytes() < window_.get_size() / 2) {
     seal_oldest_batch();
   }
 }

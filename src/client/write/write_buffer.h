@@ -8,9 +8,9 @@
 
 namespace leasefs::client {
 
-// A partial batch is sealed when it has reached a short age and sealed batches do not fill the send
-// window, or when it is the oldest and partial batches hold half of the budget. The other half is
-// then in flight, so waiters make progress.
+// A partial batch is sealed when it has reached a short age and sealed batches do not fill half of
+// the send window, or when it is the oldest and partial batches hold half of the budget. The other
+// half is then in flight, so waiters make progress.
 class WriteBuffer {
  public:
   // The memory of one batch, which is partial until mark_sealed().
@@ -43,7 +43,7 @@ class WriteBuffer {
   [[nodiscard]] bool has_room() const;
   internal::WaitAwaiter wait_for_room(Duration timeout) { return room_available_.wait(timeout); }
   void seal_excess_batches();
-  // Seals the partial batches of at least `min_age`, oldest first, until the send window is full.
+  // Seals the partial batches of at least `min_age`, oldest first, up to half of the send window.
   void seal_older_batches(Duration min_age);
   // Call it before each write. A program that turns to another file has usually finished this one,
   // so `seal_batches` is then invoked. It is also cleared, because the program may alternate.

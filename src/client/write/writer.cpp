@@ -341,6 +341,7 @@ Task<Status> Writer::commit(CommitMode mode) {
 
   const size_t urgency = mode == CommitMode::kUrgent ? 1 : 0;
   urgent_commit_count_ += urgency;
+  sender_.set_urgent(urgent_commit_count_ > 0);
   const size_t foreground_count = mode == CommitMode::kBackground ? 0 : 1;
   if (foreground_commit_count_ == 0) {
     foreground_start_time_ = layout_.get_runtime().get_time();
@@ -350,6 +351,7 @@ Task<Status> Writer::commit(CommitMode mode) {
   foreground_commit_count_ += foreground_count;
   const absl::Cleanup on_exit = [&] {
     urgent_commit_count_ -= urgency;
+    sender_.set_urgent(urgent_commit_count_ > 0);
     foreground_commit_count_ -= foreground_count;
   };
   const auto permit = co_await commit_mutex_.acquire();

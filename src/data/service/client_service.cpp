@@ -134,7 +134,7 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
 }
 
 ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
-    : server_(server), read_budget_(server.runtime), reservations_(server.runtime) {
+    : server_(server), read_budget_(server.runtime) {
   add_ticket_handler(dispatcher, &ClientService::handle_write);
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
@@ -150,16 +150,19 @@ ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::
     co_return make_error(ErrorCode::kInvalidArgument, "RESERVE of {} bytes exceeds the limit of {}",
                          byte_count, kMaxTransferSize);
   }
-  if (byte_count == 0) {
-    reservations_.release_reservation(call.request.reservation_id());
+  if (byte_count > 0) {
+    CO_RETURN_IF_ERROR(co_await server_.write_scheduler.reserve_bytes(call.request, call.channel));
+  } else if (call.request.is_urgent()) {
+    server_.write_scheduler.expedite_reservation(call.request.reservation_id());
   } else {
-    co_await reservations_.reserve_bytes(call.request.reservation_id(), byte_count, call.channel);
+    server_.write_scheduler.release_reservation(call.request.reservation_id());
   }
   co_return pb::Reserve::Reply();
 }
 
 ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
-  reservations_.release_reservation(call.request.reservation_id());
+  server_.write_scheduler.record_arrival(call.request.reservation_id(), call.payload.size(),
+                                         call.payload_start_time);
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
@@ -170,14 +173,13 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   const Status status = co_await store_batch(ticket, call, std::move(extents));
   const Duration latency = server_.runtime.get_time() - start_time;
   server_.write_load.finish_write(byte_count, latency);
+  server_.write_scheduler.record_completion();
   CO_RETURN_IF_ERROR(postpone_full_disk(server_, status));
   server_.metrics.written_bytes.Increment(byte_count);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
   reply.set_incarnation(server_.admission.get_incarnation());
-  reply.set_storage_time_us(std::min<int64_t>(latency / 1us, UINT32_MAX));
-  reply.set_credit_bytes(server_.write_load.get_credit_bytes());
-  reply.set_unreserved_bytes(server_.write_load.get_unreserved_bytes());
+  reply.set_unreserved_bytes(server_.write_scheduler.get_unreserved_bytes());
   co_return reply;
 }
 
@@ -241,6 +243,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(request.ticket(), request.stripe()));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
+  server_.write_scheduler.record_read(byte_count);
   server_.storage.get_write_throttle().record_read(byte_count,
                                                    server_.write_load.get_bytes_per_second());
   const ReplicaPointer replica =

@@ -3,7 +3,6 @@
 
 #include "data/server_context.h"
 #include "data/service/read_budget.h"
-#include "data/service/write_reservations.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::data {
@@ -36,7 +35,6 @@ class ClientService {
 
   ServerContext& server_;
   ReadBudget read_budget_;
-  WriteReservations reservations_;
 };
 
 }  // namespace leasefs::data

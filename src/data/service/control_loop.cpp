@@ -283,6 +283,10 @@ void ControlLoop::update_gauges() {
   metrics.used_bytes.Set(server_.storage.get_used_bytes());
   metrics.free_bytes.Set(server_.storage.get_free_bytes());
   metrics.backlog_bytes.Set(server_.write_load.get_backlog_bytes());
+  const WriteScheduler& scheduler = server_.write_scheduler;
+  metrics.waiting_bytes.Set(scheduler.get_waiting_bytes());
+  metrics.receive_window_bytes.Set(scheduler.get_window().get_size());
+  metrics.queue_delay_seconds.Set(convert_to_seconds(scheduler.get_window().get_queue_delay()));
   metrics.disk_stall_seconds.Set(convert_to_seconds(server_.storage.get_stall_duration()));
   metrics.replicas.Set(server_.replicas.get_replica_count());
   metrics.loaded_replicas.Set(server_.replicas.get_context().loaded.size());

@@ -4,9 +4,9 @@ namespace leasefs::data {
 namespace {
 
 constexpr Duration kWindowDuration = 500ms;
-constexpr uint64_t kMinCreditBytes = kMiB;
-constexpr uint64_t kUnreservedBudgetBytes = 64 * kMiB;
-constexpr uint64_t kMaxCreditBytes = 64 * kMiB;
+// A long queue makes each sync cover more writes. See journal/group-commit.md.
+constexpr Duration kMaxBacklogDuration = 500ms;
+constexpr uint64_t kMinBacklogLimit = 4 * kMiB;
 // At a lower mean latency the clients, not the disk, limit the throughput.
 constexpr Duration kSaturatedLatency = 100ms;
 
@@ -17,6 +17,8 @@ constexpr double kMinBackgroundRate = 4 * kMiB;
 constexpr Duration kMaxPacingSleep = 50ms;
 
 }  // namespace
+
+WriteLoad::WriteLoad(Runtime& runtime) : runtime_(runtime), durable_bytes_(kMaxBacklogDuration) {}
 
 void WriteLoad::start_write(rpc::Channel& channel, uint64_t byte_count) {
   advance_time();
@@ -29,6 +31,7 @@ void WriteLoad::start_write(rpc::Channel& channel, uint64_t byte_count) {
 void WriteLoad::finish_write(uint64_t byte_count, Duration latency) {
   advance_time();
   backlog_bytes_ -= byte_count;
+  durable_bytes_.add_value(byte_count, runtime_.get_time());
   ++window_.write_count;
   window_.written_bytes += byte_count;
   window_.total_latency += latency;
@@ -60,13 +63,8 @@ uint64_t WriteLoad::get_channel_count() const {
   return std::max({window_.channel_count, previous_window_.channel_count, uint64_t{1}});
 }
 
-uint64_t WriteLoad::get_unreserved_bytes() const {
-  return backlog_bytes_ > kUnreservedBudgetBytes ? 0 : kUnreservedBudgetBytes / get_channel_count();
-}
-
-uint64_t WriteLoad::get_credit_bytes() const {
-  const uint64_t channel_count = get_channel_count();
-  return std::clamp<uint64_t>(bytes_per_second_ / channel_count, kMinCreditBytes, kMaxCreditBytes);
+uint64_t WriteLoad::get_backlog_limit() const {
+  return kMinBacklogLimit + static_cast<uint64_t>(durable_bytes_.get_sum(runtime_.get_time()));
 }
 
 Duration WriteLoad::get_busy_time() const {

@@ -1,24 +1,26 @@
-// Measures the client write load, and derives credits and the pace of background work from it.
+// Measures the client write load, and derives the backlog limit and the pace of background work
+// from it.
 #pragma once
 
 #include <functional>
 
+#include "common/decaying_sum.h"
 #include "rpc/channel.h"
 
 namespace leasefs::data {
 
 class WriteLoad {
  public:
-  explicit WriteLoad(Runtime& runtime) : runtime_(runtime) {}
+  explicit WriteLoad(Runtime& runtime);
 
   // Uses the owner id of `channel` to count the active connections.
   void start_write(rpc::Channel& channel, uint64_t byte_count);
   void finish_write(uint64_t byte_count, Duration latency);
 
-  // One connection's share of a second of disk throughput.
-  [[nodiscard]] uint64_t get_credit_bytes() const;
-  // One connection's share of what may be sent without a reservation.
-  [[nodiscard]] uint64_t get_unreserved_bytes() const;
+  // The connections that have written recently; at least 1.
+  [[nodiscard]] uint64_t get_channel_count() const;
+  // A constant, plus what has become durable in the last fraction of a second.
+  [[nodiscard]] uint64_t get_backlog_limit() const;
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   // The total time during which there was a backlog.
@@ -57,7 +59,6 @@ class WriteLoad {
     uint64_t rate_limit = 0;  // Bytes per second; 0 for none.
   };
 
-  [[nodiscard]] uint64_t get_channel_count() const;
   void advance_time();
   void update_throughput();
   // Admits `byte_count` bytes and returns 0, or returns the delay before the next attempt.
@@ -68,6 +69,7 @@ class WriteLoad {
 
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
+  DecayingSum durable_bytes_;
   double bytes_per_second_ = 256 * kMiB;
   Duration busy_time_{};  // Up to last_event_time_.
   Window window_;

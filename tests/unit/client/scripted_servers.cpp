@@ -47,8 +47,7 @@ Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::W
                                                            std::string(call.payload.get_view())};
   pb::Write::Reply reply;
   reply.set_incarnation(incarnation);
-  reply.set_credit_bytes(credit_bytes);
-  reply.set_unreserved_bytes(requires_reservations ? 0 : credit_bytes);
+  reply.set_unreserved_bytes(unreserved_bytes);
   return reply;
 }
 

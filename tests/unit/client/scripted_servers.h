@@ -84,8 +84,7 @@ class ScriptedDataServer : public ScriptedServer {
                      const ScriptedFile& file, uint64_t first_incarnation);
 
   uint64_t incarnation;
-  uint64_t credit_bytes = 4 * kMiB;
-  bool requires_reservations = false;
+  uint64_t unreserved_bytes = 4 * kMiB;
   bool has_scattered_reads = false;
   size_t prefetch_request_count = 0;
   bool corrupts_reads = false;  // Flips a bit after computing the checksums.

@@ -67,7 +67,9 @@ class RetiredServerTest : public FailureTest, public testing::WithParamInterface
 INSTANTIATE_TEST_SUITE_P(RequiresReservations, RetiredServerTest, testing::Bool());
 
 TEST_P(RetiredServerTest, HoldsUpNeitherMemoryNorTheCommit) {
-  get_server(1).requires_reservations = GetParam();
+  if (GetParam()) {
+    for (ScriptedDataServer& server : data_servers) server.unreserved_bytes = 0;
+  }
   simulator.run_for(500ms);
   network.add_send_observer([&](const simulation::FrameEvent& event) {
     if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) {
@@ -119,6 +121,19 @@ TEST_F(FailureTest, SilentServerThatAnswersPingsIsNotReported) {
   network.set_frame_filter({});
   network.release_held_frames();
   expect_close_to_save_bytes();
+}
+
+TEST_F(FailureTest, WaitingForAResponsiveServerHasNoTimeoutAndCausesFewPings) {
+  constexpr Duration kGrantDelay = 300s;
+  for (ScriptedDataServer& server : data_servers)
+    server.reply_delays[pb::Reserve::ID] = kGrantDelay;
+  auto close = start_task(handle->close());
+  simulator.run_for(kGrantDelay - 1s);
+  EXPECT_LE(count_data_requests<pb::Ping>(), 4 * (kGrantDelay / 1s));
+  for (ScriptedDataServer& server : data_servers) server.reply_delays.clear();
+  ASSERT_THAT(run_task(std::move(close)), is_ok());
+  EXPECT_TRUE(load_contents() == bytes);
+  EXPECT_EQ(metadata.count_requests<pb::LayoutError>(), 0);
 }
 
 TEST_F(FailureTest, UnreachableServerIsReported) {

@@ -45,7 +45,7 @@ TEST_F(WriteBufferTest, AgedBatchesStayPartialWhileSendWindowIsFull) {
 
   unacknowledged_batch.reset();
   simulator.run_for(100ms);
-  EXPECT_EQ(sealed_count, 4);
+  EXPECT_EQ(sealed_count, 4);  // Half of the window, which the acknowledgement has doubled.
 }
 
 TEST_F(WriteBufferTest, AgedBatchesStayPartialWhileAnotherSessionFillsSendWindow) {
@@ -78,7 +78,7 @@ TEST_F(WriteBufferTest, ManyTinyBatchesAreNotSealedByAgeOrAChangeOfFile) {
 TEST_F(WriteBufferTest, SendWindowLimitsTheCountOfAgedTinyBatches) {
   for (int index = 0; index < 10'000; ++index) add_partial_batch(16);
   buffer.seal_older_batches(0s);
-  EXPECT_EQ(sealed_count, window.get_size() / kMinBatchCost);
+  EXPECT_EQ(sealed_count, window.get_size() / 2 / kMinBatchCost);
 }
 
 TEST_F(WriteBufferTest, ExcessBatchesAreSealedWhileSendWindowIsFull) {
@@ -101,7 +101,7 @@ TEST_F(WriteBufferTest, OnlyTheFirstChangeOfFileSealsItsBatches) {
 }
 
 TEST_F(WriteBufferTest, BacklogOfOtherSessionsStopsOnlyAWriterWithSealedBatches) {
-  window.add_backlog(2 * window.get_size());
+  window.add_backlog(window.get_size());
   add_partial_batch(kMiB);
   EXPECT_TRUE(buffer.has_room());
   Batch& batch = add_sealed_batch(kKiB);
@@ -110,11 +110,11 @@ TEST_F(WriteBufferTest, BacklogOfOtherSessionsStopsOnlyAWriterWithSealedBatches)
   EXPECT_TRUE(buffer.has_room());
 }
 
-TEST_F(WriteBufferTest, WritersWaitOnceSealedBatchesFillTwoWindows) {
-  add_sealed_batch(window.get_size());
+TEST_F(WriteBufferTest, WritersWaitOnceSealedBatchesFillTheWindow) {
+  add_sealed_batch(window.get_size() / 2);
   add_partial_batch(4 * window.get_size());
   EXPECT_TRUE(buffer.has_room());
-  add_sealed_batch(window.get_size());
+  add_sealed_batch(window.get_size() / 2);
   EXPECT_FALSE(buffer.has_room());
 }
 

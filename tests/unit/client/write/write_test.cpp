@@ -1,4 +1,5 @@
 // Batching, memory bounds, flow control and ordering of writes, without faults.
+#include "protocol/flow_control.h"
 #include "unit/client/client_fixture.h"
 
 namespace leasefs::client {
@@ -115,39 +116,58 @@ TEST_F(WriteTest, WriteLargerThanTheBufferWaitsAndKeepsOneStampAndTransaction) {
   EXPECT_TRUE(load_contents() == bytes);
 }
 
-TEST_F(WriteTest, SlowServerIsLimitedByItsCreditAndDelaysNoOther) {
-  get_server(1).credit_bytes = kMiB;
-  const Handle handle = open_file(connect_session(), true);
-  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
-  ASSERT_THAT(run_task(handle->sync()), is_ok());
-  size_t sent_count = 0;
-  network.add_send_observer([&](const simulation::FrameEvent& event) {
-    if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) ++sent_count;
-  });
-  get_server(1).node.set_paused(true);
-  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
-  simulator.run_for(500ms);
-  EXPECT_EQ(sent_count, 1);
-  EXPECT_EQ(get_server(3).batches.size(), 8);
-}
-
-TEST_F(WriteTest, ReservationsAtASlowServerAreLimitedByItsCreditAndDelayNoOther) {
-  get_server(1).credit_bytes = kMiB;
-  get_server(1).requires_reservations = true;
+TEST_F(WriteTest, SlowServerGetsOnlyTheUnreservedBytesAndDelaysNoOther) {
+  for (ScriptedDataServer& server : data_servers) server.unreserved_bytes = kMiB;
   const Handle handle = open_file(connect_session(), true);
   ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
   ASSERT_THAT(run_task(handle->sync()), is_ok());
   // The observer outlives this function, and the handle's destructor sends frames.
-  const auto sent_methods = std::make_shared<std::multiset<int>>();
-  network.add_send_observer([this, sent_methods](const simulation::FrameEvent& event) {
-    if (&event.destination == &get_server(1).node) sent_methods->insert(event.frame.method);
+  const auto sent_bytes = std::make_shared<size_t>();
+  network.add_send_observer([this, sent_bytes](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node) {
+      *sent_bytes += get_total_size(event.frame.payload);
+    }
   });
   get_server(1).node.set_paused(true);
-  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(16 * kMiB))), is_ok());
+  std::ignore = start_task(write_bytes(handle, 0, generate_bytes(4 * kMiB)));
   simulator.run_for(500ms);
-  EXPECT_EQ(sent_methods->count(pb::Reserve::ID), 1);
-  EXPECT_EQ(sent_methods->count(pb::Write::ID), 0);
-  EXPECT_EQ(get_server(3).batches.size(), 8);
+  EXPECT_LE(*sent_bytes, kMiB);
+  EXPECT_EQ(get_server(3).batches.size(), 2);
+}
+
+TEST_F(WriteTest, SmallCommitNeedsNoReservation) {
+  store_bytes(0, generate_bytes(kInitialUnreservedBytes / 2));
+  EXPECT_EQ(count_data_requests<pb::Reserve>(), 0);
+}
+
+TEST_F(WriteTest, SmallBatchesShareOneReservationAtABusyServer) {
+  for (ScriptedDataServer& server : data_servers) server.unreserved_bytes = 0;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    ASSERT_THAT(run_task(write_bytes(handle, stripe * kStripeUnit, "x")), is_ok());
+  }
+  ASSERT_THAT(run_task(handle->close()), is_ok());
+  const auto reservations = get_server(1).get_requests<pb::Reserve>();
+  ASSERT_EQ(reservations.size(), 1);
+  EXPECT_EQ(reservations[0].byte_count(), 2 * kMinBatchCost);
+  EXPECT_EQ(get_server(1).get_requests<pb::Write>().back().reservation_id(),
+            reservations[0].reservation_id());
+}
+
+TEST_F(WriteTest, RecallExpeditesTheReservationsThatWait) {
+  const Handle handle = open_file(connect_session(), true);
+  get_server(1).reply_delays[pb::Reserve::ID] = 5s;
+  ASSERT_THAT(run_task(write_bytes(handle, 0, generate_bytes(kStripeUnit))), is_ok());
+  simulator.run_for(1s);
+  auto recall = metadata.send_recall(handle.layout_id, kWholeFile);
+  simulator.run_for(100ms);
+  const auto requests = get_server(1).get_requests<pb::Reserve>();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_FALSE(requests[0].is_urgent());
+  EXPECT_TRUE(requests[1].is_urgent());
+  EXPECT_EQ(requests[1].reservation_id(), requests[0].reservation_id());
 }
 
 TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {

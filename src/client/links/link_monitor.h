@@ -1,0 +1,69 @@
+// The client's part of failure detection: finds data servers that do not answer this client.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/async.h"
+#include "protocol/limits.h"
+
+namespace leasefs::client {
+
+class DataServerLink;
+
+// The metadata server detects dead and hung servers itself, and sooner; this catches a server that
+// is cut off from the client. Waiting for a busy server is no evidence, and any frame on the write
+// channel makes its link responsive again.
+//
+// | State      | Entered                                            | Action                    |
+// | responsive |                                                    |                           |
+// | silent     | No frame for 0.5 s, and the longest of all links   | PING on the write channel |
+// | unanswered | No frame for another 0.4 s                         | PINGs on the read channel |
+// | suspected  | One of those has had no reply for 1 s              | Report a suspicion        |
+// | failed     | Four in a row have had none                        | Close, report a failure   |
+//
+// All clients wait for the slowest server, and their PINGs would slow it further. So a pool looks
+// for a silent link at most four times per second, and all pools together 500 times.
+class LinkMonitor {
+ public:
+  // `links` must outlive the monitor.
+  LinkMonitor(Runtime& runtime, std::map<ServerId, DataServerLink>& links)
+      : runtime_(runtime), links_(links), suspicion_raised_(runtime), sample_changed_(runtime) {}
+
+  void set_cluster_client_count(uint32_t count) { cluster_client_count_ = count; }
+  // Call it before a call on a write channel.
+  void start_monitoring();
+
+  // Returns when a server has missed a PING, unless so many have that the cause is at this end.
+  internal::WaitAwaiter wait_for_suspicion() { return suspicion_raised_.wait(); }
+  // Returns the suspected servers; none if the file has reported them since the latest missed PING.
+  std::set<ServerId> claim_suspicions(FileId file_id);
+
+  // Returns true if most of a sample of the servers that are up answer no PING. Failed writes
+  // cannot show that, because a writer blocks on the first few. Callers share a recent result.
+  Task<bool> detect_isolation();
+
+ private:
+  Duration draw_check_interval();
+  Task<> monitor_links();
+  Task<> investigate_silence(ServerId server_id, DataServerLink& link);
+  void start_sample();
+  Task<> sample_server(DataServerLink& link);
+
+  Runtime& runtime_;
+  std::map<ServerId, DataServerLink>& links_;
+  uint32_t cluster_client_count_ = 0;
+  std::set<ServerId> investigated_server_ids_;
+  std::set<ServerId> suspected_server_ids_;
+  std::set<FileId> reported_file_ids_;
+  Condition suspicion_raised_;
+  LocalTime next_sample_time_ = LocalTime::min();
+  size_t sample_size_ = 0;
+  size_t sample_reply_count_ = 0;
+  Condition sample_changed_;
+  TaskScope sample_scope_;
+  TaskScope investigation_scope_;
+  TaskScope monitor_scope_;
+};
+
+}  // namespace leasefs::client

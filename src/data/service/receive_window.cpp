@@ -1,0 +1,55 @@
+#include "data/service/receive_window.h"
+
+#include <algorithm>
+
+namespace leasefs::data {
+namespace {
+
+// Where the clients' links are saturated too, arrivals are irregular, and only a queue of several
+// batches keeps the link busy. It must stay below TCP's shortest retransmission timeout of 200 ms.
+constexpr Duration kTargetQueueDelay = 100ms;
+// Every request waits in that queue.
+constexpr Duration kTargetQueueDelayWithReads = 15ms;
+// A queue that is shorter than the target drops packets instead, which only the last byte shows.
+constexpr Duration kTargetTransferTime = 300ms;
+// TCP's slow start needs about this many round trips for a batch.
+constexpr int kRoundTripsPerTransfer = 8;
+// The largest change of the window while one window of bytes arrives, as a fraction of it.
+constexpr double kGain = 0.25;
+constexpr int kSmoothingFactor = 8;
+constexpr int kTransferTimesPerTimeout = 3;
+constexpr Duration kMinGrantTimeout = 100ms;
+constexpr Duration kMaxGrantTimeout = 3s;
+
+// From 1 for no delay to -1 for twice the target or more, so that one late client has little
+// effect.
+double compute_headroom(Duration delay, Duration target) {
+  return std::max(-1.0, 1 - convert_to_seconds(delay) / convert_to_seconds(target));
+}
+
+}  // namespace
+
+void ReceiveWindow::add_sample(const Sample& sample) {
+  // A delay that remains at the smallest window is not this server's queue: the path is longer now.
+  if (sample.first_byte_delay < round_trip_time_ || size_ <= kMinSize) {
+    round_trip_time_ = sample.first_byte_delay;
+  }
+  const Duration queue_delay = sample.first_byte_delay - round_trip_time_;
+  mean_queue_delay_ += (queue_delay - mean_queue_delay_) / kSmoothingFactor;
+  mean_transfer_time_ += (sample.last_byte_delay - mean_transfer_time_) / kSmoothingFactor;
+
+  const double headroom =
+      std::min(compute_headroom(queue_delay, sample.has_small_reads ? kTargetQueueDelayWithReads
+                                                                    : kTargetQueueDelay),
+               compute_headroom(sample.last_byte_delay,
+                                kTargetTransferTime + kRoundTripsPerTransfer * round_trip_time_));
+  if (headroom > 0 && !sample.is_window_limited) return;
+  size_ = std::clamp<double>(size_ + kGain * headroom * sample.byte_count, kMinSize, kMaxSize);
+}
+
+Duration ReceiveWindow::get_grant_timeout() const {
+  return std::clamp(kTransferTimesPerTimeout * mean_transfer_time_, kMinGrantTimeout,
+                    kMaxGrantTimeout);
+}
+
+}  // namespace leasefs::data

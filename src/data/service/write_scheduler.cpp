@@ -1,0 +1,168 @@
+#include "data/service/write_scheduler.h"
+
+#include <algorithm>
+
+#include "protocol/flow_control.h"
+
+namespace leasefs::data {
+namespace {
+
+// However small the window is, the link has another grant to carry while one makes its round trip.
+constexpr size_t kMinGrantCount = 2;
+// Below the network's receive budget, so that no granted payload waits in a socket.
+constexpr uint64_t kMemoryLimit = 192 * kMiB;
+// Bounds how long a paused or unreachable client holds a part of that limit.
+constexpr Duration kOverdueTimeout = 2s;
+constexpr uint64_t kMaxSmallReadBytes = 256 * kKiB;
+constexpr Duration kSmallReadMemory = 10s;
+// Clients wait for a grant without a timeout, so a server that makes no progress must tell them.
+constexpr Duration kStallTimeout = 10s;
+
+}  // namespace
+
+Future<Status> WriteScheduler::reserve_bytes(const pb::Reserve::Request& request,
+                                             const rpc::ChannelPointer& channel) {
+  const Promise<Status> promise(runtime_);
+  const uint64_t id = request.reservation_id();
+  const auto [position, is_new] = reservations_.try_emplace(
+      id, Reservation{.promise = promise, .channel = channel, .byte_count = request.byte_count()});
+  if (!is_new) {
+    promise.set_value({});
+    return promise.get_future();
+  }
+  // Self-clocked fair queueing: a small request overtakes large ones, but cannot starve them.
+  // In the order of arrival, all servers would wait for the same client machine at the same time.
+  const uint64_t virtual_duration =
+      request.byte_count() / 2 + runtime_.generate_random() % request.byte_count();
+  position->second.queue_position =
+      queue_.emplace(request.is_urgent() ? 0 : virtual_time_ + virtual_duration, id);
+  waiting_bytes_ += request.byte_count();
+  issue_grants();
+  if (!queue_.empty() && scope_.get_task_count() == 0) {
+    scope_.spawn(refuse_reservations_when_stalled());
+  }
+  return promise.get_future();
+}
+
+void WriteScheduler::expedite_reservation(uint64_t id) {
+  const auto position = reservations_.find(id);
+  if (position == reservations_.end() || position->second.state != State::kWaiting) return;
+  queue_.erase(position->second.queue_position);
+  position->second.queue_position = queue_.emplace(0, id);
+}
+
+void WriteScheduler::release_reservation(uint64_t id) {
+  if (!reservations_.contains(id)) return;
+  remove_reservation(id, {});
+  issue_grants();
+}
+
+void WriteScheduler::record_arrival(uint64_t id, uint64_t payload_size, LocalTime first_byte_time) {
+  const auto position = reservations_.find(id);
+  if (position == reservations_.end() || position->second.state == State::kWaiting) return;
+  Reservation& reservation = position->second;
+  if (reservation.arrived_bytes == 0) {
+    reservation.first_byte_delay = std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
+  }
+  reservation.arrived_bytes += get_write_cost(payload_size);
+  if (reservation.arrived_bytes < reservation.byte_count) return;
+  window_.add_sample({.byte_count = reservation.byte_count,
+                      .first_byte_delay = reservation.first_byte_delay,
+                      .last_byte_delay = runtime_.get_time() - reservation.grant_time,
+                      .is_window_limited = window_limited_time_ >= reservation.grant_time,
+                      .has_small_reads = runtime_.get_time() < small_reads_until_});
+  release_reservation(id);
+}
+
+void WriteScheduler::record_completion() {
+  progress_time_ = runtime_.get_time();
+  issue_grants();
+}
+
+void WriteScheduler::record_read(uint64_t byte_count) {
+  if (byte_count <= kMaxSmallReadBytes) small_reads_until_ = runtime_.get_time() + kSmallReadMemory;
+}
+
+uint64_t WriteScheduler::get_unreserved_bytes() const {
+  if (runtime_.get_time() < congested_until_) return 0;
+  return std::max(kInitialUnreservedBytes, window_.get_size() / 2 / load_.get_channel_count());
+}
+
+void WriteScheduler::issue_grants() {
+  const LocalTime now = runtime_.get_time();
+  while (!queue_.empty()) {
+    const uint64_t id = queue_.begin()->second;
+    Reservation& reservation = reservations_.at(id);
+    if (const rpc::ChannelPointer channel = reservation.channel.lock();
+        !channel || !channel->is_open()) {
+      remove_reservation(id, {});
+      continue;
+    }
+    const uint64_t backlog_bytes = granted_bytes_ + load_.get_backlog_bytes();
+    const bool is_backlog_full = backlog_bytes >= load_.get_backlog_limit() ||
+                                 backlog_bytes + overdue_bytes_ >= kMemoryLimit;
+    const bool is_window_full =
+        granted_count_ >= kMinGrantCount && granted_bytes_ >= window_.get_size();
+    if (is_backlog_full || is_window_full) {
+      if (!is_backlog_full) window_limited_time_ = now;
+      congested_until_ = now + kUnreservedBytesLifetime;
+      return;
+    }
+    grant_reservation(id, reservation);
+  }
+}
+
+void WriteScheduler::grant_reservation(uint64_t id, Reservation& reservation) {
+  virtual_time_ = std::max(virtual_time_, reservation.queue_position->first);
+  queue_.erase(reservation.queue_position);
+  waiting_bytes_ -= reservation.byte_count;
+  granted_bytes_ += reservation.byte_count;
+  ++granted_count_;
+  reservation.state = State::kGranted;
+  reservation.grant_time = progress_time_ = runtime_.get_time();
+  reservation.timer =
+      Timer(runtime_, window_.get_grant_timeout(), [this, id] { mark_overdue(id); });
+  reservation.promise.set_value({});
+}
+
+void WriteScheduler::mark_overdue(uint64_t id) {
+  Reservation& reservation = reservations_.at(id);
+  granted_bytes_ -= reservation.byte_count;
+  --granted_count_;
+  overdue_bytes_ += reservation.byte_count;
+  reservation.state = State::kOverdue;
+  reservation.timer = Timer(runtime_, kOverdueTimeout, [this, id] { release_reservation(id); });
+  issue_grants();
+}
+
+void WriteScheduler::remove_reservation(uint64_t id, Status outcome) {
+  const auto node = reservations_.extract(id);
+  const Reservation& reservation = node.mapped();
+  switch (reservation.state) {
+    case State::kWaiting:
+      queue_.erase(reservation.queue_position);
+      waiting_bytes_ -= reservation.byte_count;
+      return reservation.promise.set_value(std::move(outcome));
+    case State::kGranted:
+      granted_bytes_ -= reservation.byte_count;
+      --granted_count_;
+      return;
+    case State::kOverdue:
+      overdue_bytes_ -= reservation.byte_count;
+      return;
+  }
+}
+
+Task<> WriteScheduler::refuse_reservations_when_stalled() {
+  while (!queue_.empty()) {
+    const LocalTime start_time = runtime_.get_time();
+    co_await sleep_for(runtime_, kStallTimeout);
+    while (progress_time_ < start_time && !queue_.empty()) {
+      remove_reservation(queue_.begin()->second,
+                         make_error(ErrorCode::kNotReady, "no write has become durable for {} s",
+                                    convert_to_seconds(kStallTimeout)));
+    }
+  }
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,79 @@
+// Decides when each client may send its WRITEs. docs/protocol.md describes the flow control.
+#pragma once
+
+#include <map>
+
+#include "common/async.h"
+#include "data/service/receive_window.h"
+#include "data/service/write_load.h"
+#include "protocol/data.pb.h"
+#include "rpc/channel.h"
+
+namespace leasefs::data {
+
+// | Reservation | Counts against          | Ends with                                      |
+// | waiting     |                         | A grant, a release, or kNotReady after a stall |
+// | granted     | Window, backlog, memory | Its last WRITE, a release, the grant timeout   |
+// | overdue     | Memory                  | Its last WRITE, a release, a further timeout   |
+class WriteScheduler {
+ public:
+  WriteScheduler(Runtime& runtime, const WriteLoad& load) : runtime_(runtime), load_(load) {}
+
+  // Completes when the client may send `request.byte_count()` bytes, which must not be 0, or has
+  // released them.
+  Future<Status> reserve_bytes(const pb::Reserve::Request& request,
+                               const rpc::ChannelPointer& channel);
+  // These three have no effect for an unknown `id`.
+  void expedite_reservation(uint64_t id);
+  void release_reservation(uint64_t id);
+  void record_arrival(uint64_t id, uint64_t payload_size, LocalTime first_byte_time);
+  // Call it after WriteLoad::finish_write().
+  void record_completion();
+  // Small READs make the server keep the queue in front of its link shorter.
+  void record_read(uint64_t byte_count);
+
+  // What one client may have in flight without a reservation; 0 while reservations have to wait.
+  [[nodiscard]] uint64_t get_unreserved_bytes() const;
+  [[nodiscard]] const ReceiveWindow& get_window() const { return window_; }
+  [[nodiscard]] uint64_t get_waiting_bytes() const { return waiting_bytes_; }
+
+ private:
+  enum class State { kWaiting, kGranted, kOverdue };
+  using Queue = std::multimap<uint64_t, uint64_t>;  // Reservation ids by virtual finish time.
+
+  struct Reservation {
+    Promise<Status> promise;
+    std::weak_ptr<rpc::Channel> channel;
+    uint64_t byte_count = 0;
+    uint64_t arrived_bytes = 0;
+    State state = State::kWaiting;
+    Queue::iterator queue_position;  // While waiting.
+    LocalTime grant_time;
+    Duration first_byte_delay{};
+    Timer timer;
+  };
+
+  void issue_grants();
+  void grant_reservation(uint64_t id, Reservation& reservation);
+  void mark_overdue(uint64_t id);
+  void remove_reservation(uint64_t id, Status outcome);
+  Task<> refuse_reservations_when_stalled();
+
+  Runtime& runtime_;
+  const WriteLoad& load_;
+  ReceiveWindow window_;
+  std::map<uint64_t, Reservation> reservations_;
+  Queue queue_;
+  uint64_t virtual_time_ = 0;  // In bytes: the finish time of the latest grant.
+  uint64_t waiting_bytes_ = 0;
+  uint64_t granted_bytes_ = 0;
+  uint64_t overdue_bytes_ = 0;
+  size_t granted_count_ = 0;
+  LocalTime window_limited_time_ = LocalTime::min();
+  LocalTime congested_until_ = LocalTime::min();
+  LocalTime small_reads_until_ = LocalTime::min();
+  LocalTime progress_time_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::data

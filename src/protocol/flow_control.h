@@ -1,0 +1,23 @@
+// What clients and data servers agree on for the flow control of WRITEs.
+#pragma once
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace leasefs {
+
+// A batch counts as at least this many bytes, which is about the memory of its tasks and calls.
+// Limits on bytes thereby also limit the number of batches.
+inline constexpr uint64_t kMinBatchCost = 4 * kKiB;
+
+constexpr uint64_t get_write_cost(uint64_t payload_size) {
+  return std::max(payload_size, kMinBatchCost);
+}
+
+// Write::Reply::unreserved_bytes holds for this long. Before and after, the initial value applies,
+// which is small because all clients of a job start at once.
+inline constexpr Duration kUnreservedBytesLifetime = 1s;
+inline constexpr uint64_t kInitialUnreservedBytes = 32 * kKiB;
+
+}  // namespace leasefs

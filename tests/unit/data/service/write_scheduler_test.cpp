@@ -1,0 +1,130 @@
+// The scheduler behind a modelled link with an unlimited queue, in simulated time.
+#include "data/service/write_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/network.h"
+
+namespace leasefs::data {
+namespace {
+
+struct Path {
+  double bytes_per_second;
+  Duration round_trip_time;
+  uint32_t batch_size;
+};
+
+class IdleConnection final : public rpc::Connection {
+ public:
+  void start(Callbacks /*callbacks*/) override {}
+  void send(rpc::Frame /*frame*/) override {}
+  [[nodiscard]] const rpc::Peer& get_peer() const override { return peer_; }
+
+ private:
+  rpc::Peer peer_;
+};
+
+class WriteSchedulerTest : public testing::TestWithParam<Path> {
+ protected:
+  Future<Status> reserve_bytes(uint64_t id, uint32_t byte_count) {
+    pb::Reserve::Request request;
+    request.set_reservation_id(id);
+    request.set_byte_count(byte_count);
+    return scheduler.reserve_bytes(request, channel);
+  }
+
+  // Sends one batch after another, each `client_delay` after its grant.
+  Task<> run_client(Duration client_delay) {
+    const Duration transmission_time = std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(path.batch_size / path.bytes_per_second));
+    while (true) {
+      const uint64_t id = next_id++;
+      LEASEFS_CHECK((co_await reserve_bytes(id, path.batch_size)).has_value());
+      co_await sleep_for(node, path.round_trip_time + client_delay);
+      const LocalTime first_byte_time = std::max(node.get_time(), link_free_time);
+      max_queue_delay = std::max(max_queue_delay, first_byte_time - node.get_time());
+      link_free_time = first_byte_time + transmission_time;
+      co_await sleep_for(node, link_free_time - node.get_time());
+      scheduler.record_arrival(id, path.batch_size, first_byte_time);
+      load.start_write(*channel, path.batch_size);
+      load.finish_write(path.batch_size, 0s);
+      scheduler.record_completion();
+      busy_time += transmission_time;
+    }
+  }
+
+  void start_clients(size_t count, Duration client_delay = 0s) {
+    for (size_t index = 0; index < count; ++index) scope.spawn(run_client(client_delay));
+  }
+
+  // Returns the share of the link rate after the window has had time to settle.
+  double measure_link_share() {
+    simulator.run_for(4s);
+    busy_time = max_queue_delay = 0s;
+    simulator.run_for(5s);
+    return convert_to_seconds(busy_time) / 5;
+  }
+
+  simulation::Simulator simulator{1};
+  simulation::Node& node = simulator.add_node("server");
+  rpc::ChannelPointer channel =
+      rpc::Channel::create(node, std::make_unique<IdleConnection>(), nullptr);
+  WriteLoad load{node};
+  WriteScheduler scheduler{node, load};
+  Path path{100e6, 1ms, kMiB};
+  uint64_t next_id = 1;
+  LocalTime link_free_time;
+  Duration busy_time{};
+  Duration max_queue_delay{};
+  TaskScope scope;
+};
+
+INSTANTIATE_TEST_SUITE_P(Paths, WriteSchedulerTest,
+                         testing::Values(Path{16e6, 100us, 47'008}, Path{50e6, 3ms, kMiB},
+                                         Path{2e9, 100us, kMiB}, Path{500e6, 80ms, kMiB}));
+
+TEST_P(WriteSchedulerTest, ThousandsOfClientsFillTheLinkAndKeepItsQueueShort) {
+  path = GetParam();
+  start_clients(4000);
+  EXPECT_GT(measure_link_share(), 0.98);
+  EXPECT_LT(max_queue_delay, 150ms);
+  EXPECT_EQ(scheduler.get_unreserved_bytes(), 0);
+
+  scheduler.record_read(64 * kKiB);
+  EXPECT_GT(measure_link_share(), 0.98);
+  EXPECT_LT(max_queue_delay, 50ms);
+}
+
+TEST_F(WriteSchedulerTest, LateClientsDoNotLeaveTheLinkIdle) {
+  start_clients(90);
+  start_clients(10, 300ms);
+  EXPECT_GT(measure_link_share(), 0.85);
+}
+
+TEST_F(WriteSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
+  start_clients(100);
+  simulator.run_for(2s);
+  path.round_trip_time = 60ms;
+  simulator.run_for(5s);
+  EXPECT_GT(measure_link_share(), 0.95);
+}
+
+TEST_F(WriteSchedulerTest, FullBacklogDelaysGrantsAndAStalledDiskRefusesThem) {
+  const uint64_t backlog_bytes = load.get_backlog_limit();
+  load.start_write(*channel, backlog_bytes);
+  Future<Status> refused = reserve_bytes(1, kMiB);
+  simulator.run_for(5s);
+  EXPECT_FALSE(refused.is_ready());
+  simulator.run_for(20s);
+  ASSERT_TRUE(refused.is_ready());
+  EXPECT_TRUE(has_error(refused.await_resume(), ErrorCode::kNotReady));
+
+  Future<Status> granted = reserve_bytes(2, kMiB);
+  load.finish_write(backlog_bytes, 25s);
+  scheduler.record_completion();
+  ASSERT_TRUE(granted.is_ready());
+  EXPECT_TRUE(granted.await_resume().has_value());
+}
+
+}  // namespace
+}  // namespace leasefs::data
