@@ -4,6 +4,8 @@ import errno
 import fcntl
 import mmap
 import os
+import shutil
+import signal
 import subprocess
 import time
 
@@ -93,3 +95,41 @@ def test_reported_size_survives_a_lost_lease(cluster):
         assert queries[name](mount.path / name, reader) == size
         os.close(writer)
         os.close(reader)
+
+
+def start_program(path):
+    """Returns a copy of cat that has started and waits for its input."""
+    shutil.copy("/bin/cat", path)
+    process = subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    process.stdin.write(b"started\n")
+    assert process.stdout.readline() == b"started\n"
+    return process
+
+
+def test_running_program_cannot_be_overwritten(cluster):
+    path, other_path = [cluster.mount().path / "program" for _ in range(2)]
+    with start_program(path) as process:
+        with expect_error(errno.ETXTBSY):
+            shutil.copy("/bin/echo", other_path)
+        cluster.kill_nodes(cluster.get_active_metadata_server())
+        with expect_error(errno.ETXTBSY):
+            os.truncate(other_path, 0)
+        assert process.communicate(b"input")[0] == b"input" and process.returncode == 0
+    # Neither call waits for the other machine's release of the file.
+    for _ in range(5):
+        shutil.copy("/bin/echo", other_path)
+        assert subprocess.check_output([path, "text"]) == b"text\n"
+    with open_descriptor(other_path), expect_error(errno.ETXTBSY):
+        subprocess.run([path])
+
+
+def test_program_that_lost_its_lease_never_runs_new_code(cluster):
+    mount, other_path = cluster.mount(), cluster.mount().path / "program"
+    with start_program(mount.path / "program") as process:
+        expire_lease(mount)
+        shutil.copy("/bin/echo", other_path)
+        with open_descriptor(mount.path / "program", os.O_RDONLY):  # Drops the cached pages.
+            process.stdin.close()
+            assert process.wait() == -signal.SIGBUS
+    shutil.copy("/bin/echo", other_path)
+    assert subprocess.check_output([mount.path / "program", "text"]) == b"text\n"

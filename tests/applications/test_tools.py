@@ -57,6 +57,8 @@ def test_git(machines, source_tree):
     run_git("repository", "commit", "--message", "Add files", mount_index=1)
     run_git("repository", "gc", mount_index=2)
     run_git(".", "clone", "--no-local", "repository", "clone")
+    # This command compares times and does not refresh the index.
+    assert run_git("clone", "diff-index", "--name-only", "HEAD") == ""
     run_git("clone", "fsck", "--full", "--strict", mount_index=1)
     assert run_git("clone", "status", "--porcelain", mount_index=2) == ""
     machines.run_command("diff", "--recursive", "--exclude=.git", source_tree, "clone")

@@ -1,5 +1,6 @@
 #include "metadata/layout/layout_service.h"
 
+#include "metadata/layout/executable_guard.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 #include "protocol/open_request.h"
@@ -86,12 +87,19 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   const auto resolve =
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
   ConflictQueue::Claim claim(conflict_queue_);
+  ExecutableGuard guard(term_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_.state, caller, request, path));
+    if (request.write() || request.truncate() || request.execute()) {
+      const auto access =
+          request.execute() ? ExecutableGuard::Access::kExecute : ExecutableGuard::Access::kWrite;
+      CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await guard.try_admit(*file, access));
+      if (!is_admitted) continue;
+    }
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
     // If all ranks of a job open with `truncate`, each would recall the grant of the one before it.
@@ -147,6 +155,7 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
   layout.set_file_id(grant.file_id);
   layout.set_client_id(caller.client_id);
   layout.set_may_read(request.read() || request.execute());
+  layout.set_is_executing(request.execute());
   layout.set_may_write(request.write());
   layout.set_is_privileged(is_superuser(caller.credentials));
   if (grant.iomode != pb::IOMODE_NONE) {

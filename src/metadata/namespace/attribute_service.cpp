@@ -1,5 +1,6 @@
 #include "metadata/namespace/attribute_service.h"
 
+#include "metadata/layout/executable_guard.h"
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
@@ -102,6 +103,7 @@ Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
 Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request) {
   ConflictQueue::Claim claim(conflict_queue_);
+  ExecutableGuard guard(term_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Inode* inode,
@@ -112,6 +114,9 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
+      CO_ASSIGN_OR_RETURN(const bool is_admitted,
+                          co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
+      if (!is_admitted) continue;
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
       if (!request.grow_only() || size > file->size) {
         const auto describe_access =

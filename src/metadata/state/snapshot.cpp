@@ -110,6 +110,7 @@ void encode_layout(const State& state, const Layout& layout, stored::Layout& mes
   layout.segments.encode_segments(*message.mutable_segments());
   message.set_is_only_writer(state.files.at(layout.file_id).only_writer_id == layout.id);
   message.set_has_been_writable(layout.has_been_writable);
+  message.set_is_executing(layout.is_executing);
   message.set_last_transaction(layout.last_transaction);
 }
 

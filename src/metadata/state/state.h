@@ -106,6 +106,7 @@ struct File {
   absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
+  uint32_t execution_count = 0;  // Of layouts with `is_executing`.
   uint32_t lost_transaction_count = 0;
   RangeSet lost_ranges;           // Not empty if the file is incomplete.
   ClusterTime truncate_time = 0;  // Of the last truncate to 0.
@@ -128,6 +129,7 @@ struct Layout {
   bool may_write = false;
   bool is_privileged = false;  // Its commits keep the set-user-ID and set-group-ID bits.
   bool has_been_writable = false;
+  bool is_executing = false;  // The handle of a running program.
 
   [[nodiscard]] bool is_writer() const { return segments.overlaps(kWholeFile, pb::IOMODE_WRITE); }
 };

@@ -30,12 +30,14 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
                                   .may_read = message.may_read(),
                                   .may_write = message.may_write(),
                                   .is_privileged = message.is_privileged(),
-                                  .has_been_writable = message.has_been_writable()});
+                                  .has_been_writable = message.has_been_writable(),
+                                  .is_executing = message.is_executing()});
   if (!is_new) return make_error(ErrorCode::kCorrupt, "layout {} exists", message.layout_id());
   Layout& layout = position->second;
   client->layout_ids.insert(layout.id);
   file->layout_ids.insert(layout.id);
   if (layout.may_write) ++file->open_transaction_count;
+  if (layout.is_executing) ++file->execution_count;
   if (message.is_only_writer()) file->only_writer_id = layout.id;
   set_segments(*file, layout, SegmentSet::decode_segments(message.segments()));
   return {};
@@ -76,6 +78,7 @@ Status RecordApplier::remove_layout(LayoutId layout_id, bool is_abort, bool have
       {layout_id, file.id, layout->client_id, layout->is_writer(), is_abort});
   set_segments(file, *layout, {});
   if (layout->may_write) --file.open_transaction_count;
+  if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
   state_.clients.at(layout->client_id).layout_ids.erase(layout_id);
   state_.layouts.erase(layout_id);
