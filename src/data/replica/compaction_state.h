@@ -15,6 +15,8 @@ struct CompactionState {
   struct Examination {
     uint64_t version = 0;
     bool was_short = false;
+    // Of the disk, before a compaction that may succeed if it is repeated.
+    std::optional<uint64_t> free_bytes_at_failure;
   };
 
   explicit CompactionState(Runtime& runtime) : mutex(runtime, 1), writes_resumed(runtime) {}

@@ -15,22 +15,30 @@ constexpr uint64_t kMinFreeBytesPerLogByte = 4;
 constexpr size_t kMaxScheduledLogCount = 256;
 
 // Only a stripe record makes garbage, so a replica is examined once per version, and again in a
-// shortage, when less garbage is worth a compaction.
+// shortage, when less garbage is worth a compaction. A failed compaction is repeated once the free
+// space has changed.
+bool needs_examination(const ServerContext& server, const Replica& replica) {
+  const auto found = server.compaction.examinations.find(replica.get_key());
+  const auto last = found != server.compaction.examinations.end() ? found->second
+                                                                  : CompactionState::Examination();
+  const uint64_t free_bytes = server.storage.get_disk_free_bytes();
+  const auto [low_bytes, high_bytes] =
+      std::minmax({free_bytes, last.free_bytes_at_failure.value_or(free_bytes)});
+  return replica.get_store()->get_version() != last.version ||
+         (server.compaction.is_short_of_space && !last.was_short) ||
+         high_bytes - low_bytes > server.options.compaction_min_garbage_bytes;
+}
+
 std::vector<ReplicaPointer> find_candidates(ServerContext& server) {
   const bool is_short = server.compaction.is_short_of_space;
   const uint64_t min_bytes =
       std::max(server.options.compaction_min_garbage_bytes,
                is_short ? 0 : server.storage.get_free_bytes() / kMinFreeBytesPerLogByte);
-  const auto& examinations = server.compaction.examinations;
   std::vector<ReplicaPointer> candidates;
   for (const ReplicaKey key : server.replicas.get_context().loaded) {
     ReplicaPointer replica = server.replicas.find_replica(key);
     if (!replica || replica->get_stored_bytes() <= min_bytes || replica->needs_copy()) continue;
-    const auto found = examinations.find(key);
-    const auto last = found != examinations.end() ? found->second : CompactionState::Examination();
-    if (replica->get_store()->get_version() != last.version || (is_short && !last.was_short)) {
-      candidates.push_back(std::move(replica));
-    }
+    if (needs_examination(server, *replica)) candidates.push_back(std::move(replica));
   }
   return candidates;
 }
@@ -69,11 +77,15 @@ Task<> Reclaimer::run_reclaiming() {
       StorePointer store = replica->get_store();
       if (!store) continue;
       const uint64_t version = store->get_version();
+      const uint64_t free_bytes = server_.storage.get_disk_free_bytes();
       const Status status =
           co_await compact_replica(server_, *replica, std::move(store),
                                    is_short ? CompactionMode::kShortage : CompactionMode::kBusy);
-      examinations[replica->get_key()] = {version, is_short};
+      auto& examination = examinations[replica->get_key()] = {version, is_short};
       if (status) continue;
+      if (has_error(status, ErrorCode::kNoSpace) || has_error(status, ErrorCode::kRetryLater)) {
+        examination.free_bytes_at_failure = free_bytes;
+      }
       spdlog::debug("compaction of {} is postponed: {}", replica->get_key().get_log_name(),
                     status.error().message);
     }
