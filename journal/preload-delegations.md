@@ -1,5 +1,7 @@
 # The preload library: delegations that the mount recalls
 
+The library has been removed; [write-ring.md](write-ring.md) says why.
+
 ## Problem
 
 A preloaded process is a second client beside its mount. Every call that does not go through its

@@ -18,6 +18,8 @@ constexpr Duration kGraceDuration = 500ms;
 // The handler of a lock wait answers a signal by itself after each reply of the metadata server,
 // which comes every second, and then knows that the lock is not held.
 constexpr Duration kLockWaitGraceDuration = 2s;
+// A thread that exits this soon after an interrupted call does so because of the signal.
+constexpr Duration kMaxExitDelay = 30s;
 
 }  // namespace
 
@@ -52,12 +54,13 @@ void InterruptMonitor::admit_request(const ActiveRequest& request) {
 
 void InterruptMonitor::add_blocked_request(ActiveRequest& request) {
   const MutexLock lock(mutex_);
-  const bool is_killed = killed_threads_.contains(request.thread_id);
+  const Clock::time_point now = Clock::now();
+  const bool is_due = now < kill_window_end_;
   entries_[request.id] = {.request = &request,
-                          .due_time = Clock::now() + (is_killed ? 0s : kGraceDuration),
+                          .due_time = now + (is_due ? 0s : kGraceDuration),
                           .is_interrupted = std::ranges::count(early_interrupts_, request.id) > 0};
-  is_check_due_ = is_check_due_ || is_killed;
-  if (std::exchange(is_idle_, false) || is_killed) wakeup_.notify_one();
+  is_check_due_ = is_check_due_ || is_due;
+  if (std::exchange(is_idle_, false) || is_due) wakeup_.notify_one();
 }
 
 void InterruptMonitor::remove_blocked_request(const ActiveRequest& request) {
@@ -80,12 +83,12 @@ void InterruptMonitor::record_interrupt(uint64_t request_id) {
 void InterruptMonitor::run_monitor() {
   MutexLock lock(mutex_);
   while (!is_stopping_) {
-    is_idle_ = entries_.empty() && killed_threads_.empty();
+    is_idle_ = entries_.empty() && interrupted_threads_.empty();
     while (is_idle_ && !is_stopping_) wakeup_.wait(lock);
     if (!is_check_due_ && !is_stopping_) wakeup_.wait_for(lock, kCheckInterval);
     is_check_due_ = false;
-    std::erase_if(killed_threads_,
-                  [](const auto& pair) { return pair.second + kGraceDuration < Clock::now(); });
+    std::erase_if(interrupted_threads_,
+                  [](const auto& pair) { return pair.second + kMaxExitDelay < Clock::now(); });
     lock.unlock();
     check_requests();
     lock.lock();
@@ -124,14 +127,17 @@ void InterruptMonitor::check_requests() {
 void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalState> state) {
   ActiveRequest& request = *entry.request;
   const Clock::time_point now = Clock::now();
-  if (state == SignalState::kKilled) {
+  if (state == SignalState::kKilled ||
+      (state == SignalState::kExiting && interrupted_threads_.contains(request.thread_id))) {
     if (now < entry.due_time) return;
-    killed_threads_[request.thread_id] = now;
+    kill_window_end_ = now + kGraceDuration;
     abandon_request(request);
     return;
   }
   // The signal of a thread that /proc does not show may be SIGKILL.
-  if (!entry.is_interrupted || state == SignalState::kNone) return;
+  if (!entry.is_interrupted ||
+      state.value_or(SignalState::kTerminationRequest) != SignalState::kTerminationRequest)
+    return;
   // The thread goes on. A failed page fault would raise SIGBUS, and the kernel would report the
   // failure of a later part of an append as a short count, after which the program repeats it.
   if (request.is_for_page_cache || (request.is_append && request.has_begun_effect())) return;
@@ -140,7 +146,9 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   const Clock::time_point stall_time =
       request.is_transfer() ? std::max(*entry.signal_time, progress_time_) : *entry.signal_time;
   const Duration grace = request.opcode == FUSE_SETLKW ? kLockWaitGraceDuration : kGraceDuration;
-  if (now - stall_time >= grace) abandon_request(request);
+  if (now - stall_time < grace) return;
+  interrupted_threads_[request.thread_id] = now;
+  abandon_request(request);
 }
 
 void InterruptMonitor::abandon_request(ActiveRequest& request) {

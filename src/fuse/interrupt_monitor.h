@@ -63,8 +63,11 @@ class InterruptMonitor {
   // An INTERRUPT can arrive before its request blocks.
   std::array<uint64_t, 64> early_interrupts_ ABSL_GUARDED_BY(mutex_) = {};
   size_t early_interrupt_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  // A killed thread closes its files one by one, and should wait only for the first.
-  std::map<pid_t, Clock::time_point> killed_threads_ ABSL_GUARDED_BY(mutex_);
+  // Until then, calls of killed threads get no grace. A process closes its files one by one, and
+  // the ranks of a job get the kernel's lock of an inode one by one.
+  Clock::time_point kill_window_end_ ABSL_GUARDED_BY(mutex_);
+  // The threads whose call a caught signal has ended, and when.
+  std::map<pid_t, Clock::time_point> interrupted_threads_ ABSL_GUARDED_BY(mutex_);
   bool is_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_check_due_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

@@ -71,7 +71,7 @@ std::optional<SignalState> get_signal_state(pid_t thread_id) {
   if (!fields.contains("VmSize")) {
     const bool is_killed =
         (get_mask("ShdPnd") & kSignalMask<SIGKILL>) != 0 || is_exit_caused_by_signal(thread_id);
-    return is_killed ? SignalState::kKilled : SignalState::kNone;
+    return is_killed ? SignalState::kKilled : SignalState::kExiting;
   }
   const uint64_t pending =
       (get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");

@@ -14,6 +14,7 @@ namespace leasefs::fuse {
 enum class SignalState : uint8_t {
   kNone,                // No signal, or only such as timers and child processes send.
   kTerminationRequest,  // SIGINT, SIGTERM, SIGHUP or SIGQUIT waits for its handler.
+  kExiting,             // It exits by itself. The kernel discards further signals.
   kKilled,              // A signal terminates the thread.
 };
 

@@ -12,7 +12,7 @@ import pytest
 
 from applications.interpreter import (execute_successfully, read_result, send_line,
                                       start_interpreter)
-from applications.system_calls import open_descriptor
+from applications.system_calls import fork_function, open_descriptor
 from support.processes import pause_process, wait_until
 
 # Far below operation_timeout, after which a call would end without a signal.
@@ -112,6 +112,40 @@ def test_caught_signal_gives_an_error_and_loses_no_write(cluster, call, expected
     with open_descriptor(other_path, os.O_RDWR) as descriptor:
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         assert os.read(descriptor, 100) == b"acknowledged"
+
+
+def test_exit_after_an_interrupted_call_does_not_wait(cluster):
+    path = cluster.mount().path / "file"
+    with start_interpreter(path) as interpreter:
+        execute_successfully(interpreter, "signal.signal(signal.SIGTERM, lambda *_: os._exit(3))",
+                             "os.write(descriptor, b'acknowledged')")
+        with pause_servers(cluster, "mds", "ds"):
+            send_line(interpreter, "os.fsync(descriptor)")
+            wait_until_blocked(interpreter)
+            interpreter.terminate()
+            assert interpreter.wait(EXIT_TIMEOUT) == 3
+    assert path.read_bytes() == b"acknowledged"
+
+
+def test_ranks_that_wait_for_the_lock_of_one_inode_can_be_killed(cluster):
+    path, rank_count = cluster.mount().path / "file", 64
+
+    def sync_file(descriptor):
+        os.fsync(descriptor)
+        signal.pause()
+
+    with open_descriptor(path) as descriptor:
+        os.write(descriptor, b"acknowledged")
+        with pause_servers(cluster, "mds", "ds"):
+            process_ids = [fork_function(sync_file, descriptor) for _ in range(rank_count)]
+            time.sleep(OBSERVATION_DURATION)
+            for process_id in reversed(process_ids):
+                os.kill(process_id, signal.SIGKILL)
+            deadline = time.monotonic() + EXIT_TIMEOUT
+            for process_id in process_ids:
+                assert os.waitpid(process_id, 0)[1] == signal.SIGKILL
+            assert time.monotonic() < deadline, "the ranks outlived EXIT_TIMEOUT"
+    assert path.read_bytes() == b"acknowledged"
 
 
 def test_change_that_was_sent_does_not_report_eintr(cluster):
