@@ -18,13 +18,30 @@ records late, and reads, `stat`, recalls and commits by age do not drain the rin
 
 `leasefs bench checkpoint --files 1 --pattern strided` on 2 mounts and 4 data servers on tmpfs, verified, in MiB/s. Three
 alternating runs each. The round trip was added by a relay between two network namespaces.
+The 32-core machine was loaded by other work, with load averages of 63 to 110.
 
-TABLE
+| Added round trip | Writers | Record | FUSE | Ring | Ratio of the medians |
+| --- | --- | --- | --- | --- | --- |
+| None | 1 | 3,992 B | 109, 107, 99 | 1,350, 1,474, 1,405 | 13 |
+| None | 1 | 47,008 B | 585, 580, 529 | 1,948, 2,434, 2,414 | 4.2 |
+| None | 8 | 3,992 B | 261, 261, 256 | 738, 824, 807 | 3.1 |
+| None | 8 | 47,008 B | 1,076, 1,035, 1,054 | 1,478, 1,642, 1,793 | 1.6 |
+| 200 us | 1 | 3,992 B | 86, 80, 104 | 245, 344, 451 | 4.0 |
+| 200 us | 8 | 3,992 B | 54, 56, 55 | 74, 78, 70 | 1.3 |
+| 200 us | 8 | 47,008 B | 317, 282, 325 | 341, 295, 364 | 1.1 |
+| 2 ms | 1 | 3,992 B | 89, 101, 106 | 194, 237, 256 | 2.4 |
+| 2 ms | 8 | 3,992 B | 11.1, 11.6, 11.4 | 11.5, 12.4, 12.1 | 1.06 |
+| 2 ms | 8 | 47,008 B | 111, 115, 117 | 131, 132, 136 | 1.15 |
+
+An earlier series, at load averages of 117 to 235, gave 1.1 to 1.3 for the four shared cases with a round trip. Load favours the
+ring, which needs no context switch. A first version published a delay of 0 whenever a drain outlasted the wait, and so overstated
+the shared cases.
 
 ## Why it was removed
 
-**The ring is several times as fast for a single writer, but not for a shared file across a network.** There each call waits for
-the clock's uncertainty, about one round trip, whichever way its bytes travel. Shared files are what checkpoints write.
+**On a shared file with a round trip of 200 us or more, the ring gains at most a third.** Each call waits for the clock's
+uncertainty, about one round trip, whichever way its bytes travel. The ring passes the bar for a single writer, and for 4 KB records
+on loopback, so it would also gain on a network whose round trip is a few tens of microseconds. That was not measured.
 
 The second reason is that coherence was not built, and is most of the work. The process would need the mount's clock, layout,
 space grant, lost locks and handle status, each with a protocol for changing it under a process that is stopped halfway through

@@ -23,10 +23,14 @@ NodeId NodeTable::select_directory_node(pid_t thread_id, const Name& name, uint6
   NodeId node_id = alias == aliases_.end() ? file_id : alias->second;
   Node& node = nodes_[node_id];
   if (node.reference_count > 0 && node.name.parent_id != name.parent_id) {
-    if (!is_retrying && (node.new_name != name || !node.moving_threads.contains(thread_id))) {
+    const std::optional<SystemCall> call = read_system_call(thread_id);
+    const auto previous = node.moving_threads.find(thread_id);
+    const bool is_repeated =
+        node.new_name == name && previous != node.moving_threads.end() && previous->second == call;
+    if (!is_retrying && !is_repeated) {
       if (node.moving_threads.empty()) ++moving_node_count_;
       if (std::exchange(node.new_name, name) != name) node.moving_threads.clear();
-      node.moving_threads.insert(thread_id);
+      node.moving_threads[thread_id] = call;
       return node_id;
     }
     retrying_thread_id_ = thread_id;

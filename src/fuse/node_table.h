@@ -2,13 +2,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <optional>
 #include <string>
 
 #include "common/mutex.h"
+#include "fuse/process_state.h"
 #include "protocol/namespace.pb.h"
 
 namespace leasefs::fuse {
@@ -56,9 +56,10 @@ class NodeTable {
     uint64_t reference_count = 0;
     pb::Attributes attributes;
     Name name;  // Of a directory, as far as the kernel is known to have it.
-    // A name under another parent, and the threads that have looked it up and not used the node.
+    // A name under another parent, and the threads that have looked it up and not used the node
+    // since, with their system calls.
     Name new_name;
-    absl::flat_hash_set<pid_t> moving_threads;
+    absl::flat_hash_map<pid_t, std::optional<SystemCall>> moving_threads;
   };
 
   NodeId select_directory_node(pid_t thread_id, const Name& name, uint64_t file_id)

@@ -14,6 +14,8 @@ bool is_thread_of_process(pid_t thread_id, pid_t process_id);
 struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
+
+  bool operator==(const SystemCall&) const = default;
 };
 
 // Returns the call in which the thread waits for the reply to a request, or nothing if the mount

@@ -57,7 +57,6 @@ Task<Status> SessionState::disconnect() {
 
 void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time) {
   if (&lease != lease_.get()) return;
-  lease_duration_ = Duration(state.duration_ns());
   std::set<LayoutId> listed_layouts;
   for (pb::Layout& layout : *state.mutable_layouts()) {
     const LayoutId layout_id = layout.layout_id();

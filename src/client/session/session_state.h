@@ -23,7 +23,6 @@ class SessionState {
   HeldLocks& get_locks() { return locks_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
-  [[nodiscard]] Duration get_lease_duration() const { return lease_duration_; }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
   Result<std::shared_ptr<Lease>> get_lease();
   Task<Status> disconnect();
@@ -85,7 +84,6 @@ class SessionState {
   std::deque<std::pair<uint64_t, std::shared_ptr<SharedFile>>> retained_files_;
   Condition open_finished_;
   bool is_disconnected_ = false;
-  Duration lease_duration_{};  // Of the last lease that was granted.
   std::shared_ptr<Lease> lease_;
   LossReporter loss_reporter_;
   TaskScope scope_;

@@ -59,7 +59,7 @@ def check_working_directory_follows_a_move(first, second):
         for directory, source, target in [(second, "x", "y"), (first, "y", "z")]:
             (directory / source / "run").rename(directory / target / "run")
             for _ in range(3):
-                (first / target / "run").stat()
+                (first / target / "run").mkdir(exist_ok=True)
             assert os.getcwd() == str(first / target / "run")
             assert os.stat("..").st_ino == (first / target).stat().st_ino
 
