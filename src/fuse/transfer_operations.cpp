@@ -41,7 +41,8 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   if (size >= kMinParallelTransferSize) announce_blocking();
   RETURN_IF_ERROR(refresh_stale_view(request, handle));
   const Buffer buffer = Buffer::allocate(size);
-  const client::ReadPiece piece{static_cast<uint64_t>(offset), {buffer.data(), size}};
+  const client::ReadPiece piece{
+      static_cast<uint64_t>(offset), {buffer.data(), size}, /*may_stop_at_lost_byte=*/true};
   const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
@@ -214,7 +215,8 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
   const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
     const client::ReadPiece piece{source_offset + start,
-                                  {buffer.data(), std::min(buffer.size(), length - start)}};
+                                  {buffer.data(), std::min(buffer.size(), length - start)},
+                                  /*may_stop_at_lost_byte=*/true};
     ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(source.file->read({&piece, 1})));
     if (byte_count == 0) return 0;
     write.piece = {target_offset + start, {buffer.data(), byte_count}};

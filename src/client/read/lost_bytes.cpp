@@ -31,7 +31,8 @@ uint64_t find_first_lost_offset(const StripeRead& read, const pb::Read::Reply* r
 Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const ReadPiece> pieces,
                                       const ReadPlan& plan, uint64_t file_size) {
   if (const uint64_t offset = plan.find_first_lost_offset(); offset != kMaxFileSize) {
-    if (pieces.size() > 1 || offset <= pieces.front().offset)
+    if (pieces.size() > 1 || !pieces.front().may_stop_at_lost_byte ||
+        offset <= pieces.front().offset)
       return make_loss_error(layout, offset);
     return std::min(offset - pieces.front().offset, plan.get_byte_count());
   }

@@ -11,9 +11,9 @@ namespace leasefs::client {
 // data.
 uint64_t find_first_lost_offset(const StripeRead& read, const pb::Read::Reply* reply);
 
-// Returns the result of a read of `pieces` that has executed `plan` at `file_size`. One piece ends
-// before its first lost byte. Fails with kDataLost if it starts there, if one of several pieces has
-// a lost byte, or if a piece starts past `file_size` and overlaps a lost range.
+// Returns the result of a read of `pieces` that has executed `plan` at `file_size`. Fails with
+// kDataLost if a piece has a lost byte, unless it has `may_stop_at_lost_byte` and starts before
+// that byte. Also fails if a piece starts past `file_size` and overlaps a lost range.
 Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const ReadPiece> pieces,
                                       const ReadPlan& plan, uint64_t file_size);
 

@@ -22,6 +22,8 @@ struct WritePiece {
 struct ReadPiece {
   uint64_t offset = 0;
   std::span<char> destination;
+  // For a single piece whose caller does not take a short count for the end of the file.
+  bool may_stop_at_lost_byte = false;
 };
 
 // For a record that is appended in several calls.
@@ -56,7 +58,7 @@ class File {
   // Writes `bytes` at the end of the file, atomically across clients. Returns the previous end.
   virtual Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options = {}) = 0;
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.
-  // In an incomplete file it stops before a lost byte or fails; see count_readable_bytes().
+  // In an incomplete file it fails at a lost byte, or stops there; see count_readable_bytes().
   virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
   // Commits every write that has returned, and refreshes the size and versions.
   virtual Task<Status> sync() = 0;

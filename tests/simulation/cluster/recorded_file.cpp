@@ -130,7 +130,8 @@ Task<Status> RecordedFile::read_ranges(std::vector<ByteRange> ranges) {
   }
   std::vector<client::ReadPiece> pieces;
   pieces.reserve(ranges.size());
-  for (auto& piece : observation.pieces) pieces.push_back({piece.offset, piece.bytes});
+  for (auto& piece : observation.pieces)
+    pieces.push_back({piece.offset, piece.bytes, /*may_stop_at_lost_byte=*/true});
   observation.call = start_call(description);
   observation.view_time = observation.call.start;
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file_->read(pieces));

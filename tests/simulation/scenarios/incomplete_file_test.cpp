@@ -45,7 +45,7 @@ class IncompleteFileScenario : public Scenario {
   }
   Result<std::string> read_text(client::File& file, uint64_t offset, size_t length) {
     std::string text(length, '?');
-    const std::array pieces{client::ReadPiece{offset, text}};
+    const std::array pieces{client::ReadPiece{offset, text, /*may_stop_at_lost_byte=*/true}};
     ASSIGN_OR_RETURN(const uint64_t byte_count, run_task(file.read(pieces)));
     return text.substr(0, byte_count);
   }
@@ -84,6 +84,7 @@ TEST_F(IncompleteFileScenario, ReadsStopAtLostBytesAndKeepCommittedOnes) {
   std::string second(6, '?');
   const std::array pieces{client::ReadPiece{8, first}, client::ReadPiece{0, second}};
   EXPECT_THAT(run_task(reader->read(pieces)), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(reader->read({&pieces[1], 1})), fails_with(ErrorCode::kDataLost));
 }
 
 TEST_F(IncompleteFileScenario, SequentialReaderThatOpenedEarlierLearnsOfTheMark) {

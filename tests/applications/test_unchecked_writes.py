@@ -1,0 +1,200 @@
+"""Programs that never sync, ignore the result of close, or are killed."""
+
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from applications.conftest import MOUNT_COUNT
+from applications.machines import Machines
+from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command, verify_checkpoint
+from applications.system_calls import expect_error, open_descriptor, start_script
+from cluster.test_operations import fetch_metrics
+from support.build import BINARY
+from support.processes import pause_process, wait_until
+
+FAULT_INJECTOR = BINARY.parent.parent / "lib" / "libmpi_fault_injector.so"
+ATTRIBUTE_NAME = "user.leasefs.incomplete"
+SHAPE = (1, 23, 37, 211)
+JOB_TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture
+def machines(start_cluster):
+    return Machines(start_cluster(lease="3s"), MOUNT_COUNT)
+
+
+def get_attributes(machines, name):
+    return machines.cluster.run_json_command("stat", f"/{name}")
+
+
+def wait_for_lost_transaction(machines, name):
+    def has_lost_transaction():
+        return (name in os.listdir(machines.paths[-1])
+                and get_attributes(machines, name)["lost_transaction_count"] > 0)
+
+    wait_until(has_lost_transaction, f"the lease of a writer of {name} has expired")
+
+
+def lose_write(machines, name, offset, data):
+    """The write's descriptor belongs to a child, because each fork would flush it."""
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        os.pwrite(descriptor, sys.argv[3].encode(), int(sys.argv[2]))
+        os.kill(int(sys.argv[4]), signal.SIGSTOP)
+        os.close(descriptor)
+    """
+    mount_pid = machines.mounts[0].process.pid
+    writer = start_script(source, machines.paths[0] / name, offset, data, mount_pid,
+                          stderr=subprocess.PIPE, text=True)
+    try:
+        wait_for_lost_transaction(machines, name)
+    finally:
+        os.kill(mount_pid, signal.SIGCONT)
+    assert os.strerror(errno.EIO) in writer.communicate(timeout=JOB_TIMEOUT_SECONDS)[1]
+
+
+def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
+    cluster = machines.cluster
+    path = machines.paths[1] / "file"
+    with open_descriptor(path) as descriptor:
+        os.pwrite(descriptor, b"head", 0)
+        os.pwrite(descriptor, b"tail", 8)
+    lose_write(machines, "file", 4, "LOSTlostLOST")
+
+    assert get_attributes(machines, "file")["is_incomplete"]
+    assert os.listxattr(path) == [ATTRIBUTE_NAME] and os.getxattr(path, ATTRIBUTE_NAME) == b"4-16"
+    with expect_error(errno.EPERM):
+        os.removexattr(path, ATTRIBUTE_NAME)
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        for offset, expected in [(0, b"head"), (8, b"tail"), (12, b"")]:
+            assert os.pread(descriptor, 99, offset) == expected
+        for offset in (4, 13):
+            with expect_error(errno.EIO):
+                os.pread(descriptor, 99, offset)
+        with expect_error(errno.EIO), open(os.devnull, "wb") as sink:
+            os.sendfile(sink.fileno(), descriptor, 0, 12)
+    source = f"import mmap, os; mmap.mmap(os.open('file', 0), 0, prot={mmap.PROT_READ})[5]"
+    mapper = machines.run_command(sys.executable, "-c", source, mount_index=2, check=False)
+    assert mapper.returncode == -signal.SIGBUS
+    assert machines.run_command("cp", "file", "copy", mount_index=2, check=False).returncode != 0
+    with expect_error(errno.EIO):
+        path.rename(path.with_name("renamed"))
+    for arguments in [("get", "/file", "-"), ("mv", "/file", "/renamed"), ("fsck",)]:
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode != 0 and "incomplete" in result.stderr
+    assert cluster.run_json_command("fsck", check=False)["incomplete_paths"] == ["/file"]
+    assert "accept-loss" in cluster.get_client_log_path("mount0").read_text()
+
+    cluster.kill_nodes(cluster.get_active_metadata_server())
+    assert get_attributes(machines, "file")["is_incomplete"]
+    server = cluster.get_active_metadata_server()
+    wait_until(lambda: fetch_metrics(cluster, server)["leasefs_metadata_incomplete_files"] == 1,
+               "the metric counts the file")
+
+    assert cluster.run_json_command("accept-loss", "/file")["lost_ranges"] == [
+        {"offset": 4, "end": 16}]
+    assert path.read_bytes() == b"head\0\0\0\0tail" and os.listxattr(path) == []
+    path.rename(path.with_name("renamed"))
+    cluster.run_command("fsck")
+
+
+@pytest.mark.parametrize("flags", [0, os.O_TRUNC], ids=["in_place", "truncated"])
+def test_writing_the_file_again_clears_the_mark(machines, flags):
+    lose_write(machines, "file", 0, "LOSTLOST")
+    assert get_attributes(machines, "file")["is_incomplete"]
+    with open_descriptor(machines.paths[0] / "file", os.O_WRONLY | flags) as descriptor:
+        os.write(descriptor, b"new" if flags else b"new bytes")
+    assert not get_attributes(machines, "file")["is_incomplete"]
+
+
+@pytest.mark.parametrize("file_format,access,stopping_rank", [
+    ("mpiio", "independent", 1), ("pnetcdf", "independent", 1), ("hdf5", "independent", 1),
+    ("mpiio", "collective", 0), ("pnetcdf", "collective", 0), ("hdf5", "collective", 0)])
+def test_unsynced_mpi_job_with_a_stopped_mount_leaves_no_wrong_checkpoint(
+        machines, file_format, access, stopping_rank):
+    options = {"file_format": file_format, "access": access}
+    command = make_mpi_command(machines, "write", MOUNT_COUNT, SHAPE, **options)
+    machines.run_command(*command)
+
+    temporary_name = f"{CHECKPOINT_NAME}.tmp"
+    mount_pid = machines.mounts[stopping_rank].process.pid
+    environment = {**machines.environment, "LD_PRELOAD": str(FAULT_INJECTOR),
+                   "STOPPING_RANK": str(stopping_rank), "STOPPED_MOUNT_PID": str(mount_pid)}
+    job = machines.cluster.start_process(command, "mpirun", env=environment)
+    try:
+        wait_for_lost_transaction(machines, temporary_name)
+    finally:
+        os.kill(mount_pid, signal.SIGCONT)
+    assert job.wait(JOB_TIMEOUT_SECONDS) != 0
+    assert get_attributes(machines, temporary_name)["is_incomplete"]
+    verify_checkpoint(machines, SHAPE, **options)  # The rotation has kept the previous one.
+
+    command = make_mpi_command(machines, "restart", MOUNT_COUNT, SHAPE, **options)
+    restart = machines.run_command(
+        *[temporary_name if word == CHECKPOINT_NAME else word for word in command], check=False)
+    assert restart.returncode != 0 and "wrong value" not in restart.stderr, restart.stderr
+
+
+def test_open_fortran_log_and_netcdf_file_are_visible_and_survive_the_mount(machines, tmp_path):
+    flags = machines.run_command("nf-config", "--fflags", "--flibs").stdout.split()
+    subprocess.run(["gfortran", Path(__file__).with_name("open_log.f90"), "-o", "open_log",
+                    *[flag for flag in flags if flag.startswith(("-I", "-L", "-lnetcdf"))]],
+                   cwd=tmp_path, check=True)
+    job = machines.cluster.start_process([tmp_path / "open_log"], "open_log", text=True,
+                                         cwd=machines.paths[0], stdin=subprocess.PIPE)
+
+    def has_steps(steps):
+        log = machines.run_command("cat", "job.log", mount_index=1, check=False).stdout
+        dump = machines.run_command("ncdump", "history.nc", mount_index=1, check=False).stdout
+        return (log == "".join(f"step {step}\n" for step in steps)
+                and f"step = {', '.join(map(str, steps))} ;" in dump)
+
+    for step in (1, 2, 3):
+        print(step, file=job.stdin, flush=True)
+        wait_until(lambda: has_steps(range(1, step + 1)), f"another mount reads step {step}", 60)
+    assert job.poll() is None
+    machines.mounts[0].process.kill()
+    wait_for_lost_transaction(machines, "job.log")
+    assert has_steps((1, 2, 3)) and not get_attributes(machines, "job.log")["is_incomplete"]
+
+
+def test_rename_fails_while_a_stopped_mount_may_hold_writes(machines):
+    source = """
+        log = open(sys.argv[1], "wb", buffering=0)
+        print(flush=True)
+        sys.stdin.read()
+    """
+    writer = start_script(source, machines.paths[0] / "new", stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE)
+    writer.stdout.readline()
+    with pause_process(machines.mounts[0].process.pid), expect_error(errno.EIO):
+        os.rename(machines.paths[1] / "new", machines.paths[1] / "checkpoint")
+    writer.communicate()
+
+
+@pytest.mark.parametrize("ending,expected_count", [
+    ("os.kill(os.getpid(), signal.SIGKILL)", 1),
+    ("ctypes.string_at(0)", 1),
+    ("os._exit(0)", 0),
+    ("os.execvp('true', ['true'])", 0),
+    ("os.wait() if os.fork() else os.kill(os.getpid(), signal.SIGKILL); os._exit(0)", 0),
+], ids=["killed", "crashed", "exited", "replaced", "killed_child"])
+def test_killed_writer_keeps_its_writes_and_is_counted(cluster, ending, expected_count):
+    path = cluster.mount().path / "file"
+    start_script(f"""
+        import resource, threading
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b"half")
+        threading.Thread(target=signal.pause, daemon=True).start()
+        {ending}
+    """, path).wait(JOB_TIMEOUT_SECONDS)
+    wait_until(lambda: cluster.run_json_command("stat", "/file")["open_transaction_count"] == 0,
+               "the handle is closed")
+    assert cluster.run_json_command("stat", "/file")["lost_transaction_count"] == expected_count
+    assert path.read_bytes() == b"half"
