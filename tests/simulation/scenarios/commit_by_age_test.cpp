@@ -16,6 +16,12 @@ class CommitByAgeScenario : public Scenario {
   }
 
   uint64_t get_committed_size() { return describe_layout().view().size(); }
+
+  void set_blocked_from_data_servers(const Client& client, bool is_blocked) {
+    for (const auto& server : cluster.get_data_machines()) {
+      cluster.get_network().set_blocked(client.machine.get_node(), server->get_node(), is_blocked);
+    }
+  }
 };
 
 TEST_F(CommitByAgeScenario, IdleHandleCommitsAndItsWritesSurviveACrash) {
@@ -77,6 +83,17 @@ TEST_F(CommitByAgeScenario, WritesGoOnDuringACommitThatOutlastsTheOperationTimeo
   release_frames();
   EXPECT_THAT(run_task(writer.file->close_file()), is_ok());
   EXPECT_EQ(read_file(), "firstsecond");
+}
+
+TEST_F(CommitByAgeScenario, WritesOutlastAnOutageOfTheDataServersWhileNoCallWaits) {
+  Client& writer = add_client();
+  set_blocked_from_data_servers(writer, true);
+  ASSERT_THAT(run_task(writer.write_text(0, "line")), is_ok());
+  simulator.run_for(12 * kOperationTimeout);
+  set_blocked_from_data_servers(writer, false);
+  simulator.run_for(20s);
+  EXPECT_EQ(read_file(), "line");
+  EXPECT_THAT(run_task(writer.file->close_file()), is_ok());
 }
 
 TEST_F(CommitByAgeScenario, CloseBehindAStalledBackgroundCommitTimesOut) {
