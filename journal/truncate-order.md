@@ -17,3 +17,10 @@ With `O_TRUNC` that range is the whole file, and each OPEN would recall the gran
 trips. So such an OPEN beside other writers starts without a writable segment, and the first write asks for one: 60
 simulated ranks cause one recall. A file's shared writers are indexed by the end of their last segment, so that a truncate
 that recalls nobody also visits nobody.
+
+CPU time of the metadata server in `scale_test`, when all clients call at once (one run, on a loaded machine):
+
+| Clients | OPEN with `O_TRUNC` | Truncates to one size, with their recalls |
+| --- | --- | --- |
+| 4,000 | 0.09 s | 0.16 s |
+| 16,000 | 0.42 s | 1.02 s |

@@ -116,6 +116,38 @@ TEST_P(ScaleTest, EveryLayoutSurvivesRenewalsAndAFailover) {
   }
 }
 
+TEST_P(ScaleTest, TruncatesOfEveryClientRecallEachLayoutAtMostOnce) {
+  add_writers();
+  const auto count_recalls = [&] {
+    size_t recall_count = 0;
+    for (ScriptedClient* writer : writers_)
+      recall_count += std::exchange(writer->recalls, {}).size();
+    return recall_count;
+  };
+  std::vector<pb::Open::Reply> opens;
+  measure_step("opens with truncate", [&] {
+    opens = call_from_writers<pb::Open>([](size_t) {
+      pb::Open::Request request = make_open_request("/emptied");
+      request.set_truncate(true);
+      return request;
+    });
+  });
+  EXPECT_LE(count_recalls(), 1);
+
+  opens = open_on_writers("/resized");
+  count_recalls();
+  measure_step("truncates to one size", [&] {
+    call_from_writers<pb::SetAttributes>([&](size_t index) {
+      pb::SetAttributes::Request request;
+      request.mutable_location()->set_base_id(opens[index].layout().file_id());
+      request.set_layout_id(opens[index].layout().layout_id());
+      request.set_size(kGiB);
+      return request;
+    });
+  });
+  EXPECT_LE(count_recalls(), writers_.size());
+}
+
 TEST_P(ScaleTest, CommitsOfEveryStripeReachEveryReplica) {
   add_writers();
   const auto opens = open_on_writers("/file");
