@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <utility>
 
 #include "common/result.h"
