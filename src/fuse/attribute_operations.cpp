@@ -33,8 +33,8 @@ Result<pb::Attributes> fetch_durable_attributes(const Request& request, FileId f
   // SEEK_END holds the inode lock, so no write has begun since.
   if (seeking_handle != nullptr) return fetch_attributes(request, make_location(file_id));
   pb::Stat::Request message;
-  request.fill_credentials(*message.mutable_context());
   *message.mutable_location() = make_location(file_id);
+  request.authorize_message(message);
   ASSIGN_OR_RETURN(auto reply,
                    request.run_task(file_system.session.stat_committed(std::move(message))));
   return std::move(*reply.mutable_attributes());

@@ -14,8 +14,8 @@ constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
 pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
   pb::Open::Request message;
-  request.fill_credentials(*message.mutable_context());
   *message.mutable_location() = std::move(location);
+  request.authorize_message(message);
   message.set_read((flags & O_ACCMODE) != O_WRONLY);
   message.set_write((flags & O_ACCMODE) != O_RDONLY);
   message.set_truncate((flags & O_TRUNC) != 0);
@@ -96,6 +96,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   ASSIGN_OR_RETURN(const auto attributes, open_handle(request, message, *info));
   const fuse_entry_param entry = make_entry(attributes);
   extend_next_open_reply();
+  request.get_file_system().access_proofs.add_reference(attributes);
   if (fuse_reply_create(request.get_raw(), &entry, info) != 0) {
     close_handle(request.get_file_system(), get_handle(info));
   }

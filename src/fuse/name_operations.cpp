@@ -16,12 +16,15 @@ Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
+  request.get_file_system().access_proofs.add_reference(attributes);
   if (fuse_reply_entry(request.get_raw(), &entry) != 0) nodes.remove_references(entry.ino, 1);
   return {};
 }
 
 void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
-  static_cast<FileSystem*>(fuse_req_userdata(raw))->nodes.remove_references(inode, reference_count);
+  FileSystem& file_system = *static_cast<FileSystem*>(fuse_req_userdata(raw));
+  file_system.nodes.remove_references(inode, reference_count);
+  file_system.access_proofs.remove_references(get_file_id(inode), reference_count);
   fuse_reply_none(raw);
 }
 
@@ -29,8 +32,8 @@ void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
 pb::Location hold_regular_file(const Request& request, const pb::Location& location) {
   FileSystem& file_system = request.get_file_system();
   pb::Open::Request message;  // Without read or write access, so it needs no permission.
-  request.fill_credentials(*message.mutable_context());
   *message.mutable_location() = location;
+  request.authorize_message(message);
   auto file = request.run_task(file_system.session.open(std::move(message)));
   if (!file) return location;
   const FileId file_id = (*file)->get_file_id();

@@ -9,6 +9,7 @@
 
 #include "client/session/context.h"
 #include "common/precondition.h"
+#include "fuse/access_proofs.h"
 #include "fuse/active_request.h"
 #include "fuse/inode_barrier.h"
 #include "fuse/lookup_cache.h"
@@ -28,6 +29,7 @@ struct FileSystem {
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
+  AccessProofs access_proofs;
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;
   LookupCache lookup_cache;
@@ -77,10 +79,20 @@ class Request {
   // Sends `message` to the metadata server with the caller's credentials.
   template <typename Message>
   auto call(Message message) const {
-    fill_credentials(*message.mutable_context());
+    authorize_message(message);
     return run_task(file_system_.session.call(std::move(message)));
   }
-  void fill_credentials(pb::RequestContext& context) const;
+  // Adds the caller's credentials, and the access proofs for the locations that `message` has.
+  template <typename Message>
+  void authorize_message(Message& message) const {
+    fill_credentials(*message.mutable_context());
+    if constexpr (requires { message.location(); }) {
+      file_system_.access_proofs.attach_proof(*message.mutable_location());
+    } else {
+      file_system_.access_proofs.attach_proof(*message.mutable_source());
+      file_system_.access_proofs.attach_proof(*message.mutable_target());
+    }
+  }
 
   // Replies without a body if `result` is a success.
   template <typename T = void>
@@ -92,6 +104,8 @@ class Request {
   void reply_error(const Error& error) const;
 
  private:
+  void fill_credentials(pb::RequestContext& context) const;
+
   fuse_req_t raw_;
   FileSystem& file_system_;
   CallerCheck& caller_check_;
