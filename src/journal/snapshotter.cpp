@@ -80,7 +80,9 @@ Task<Status> Snapshotter::store_state(LogPosition position, Future<Result<std::s
     *snapshot = encode_snapshot(position, std::move(snapshot->bytes));
   });
   const SnapshotInfo info{snapshot->index, snapshot->bytes.size()};
+  runtime_.reach_fault_point("snapshot_captured");
   CO_RETURN_IF_ERROR(co_await store_.save_snapshot(std::move(*snapshot)));
+  runtime_.reach_fault_point("snapshot_saved");
   spdlog::info("saved journal snapshot {} ({})", info.index, format_size(info.size));
   record_snapshot(info);
   co_return {};

@@ -336,6 +336,30 @@ TEST_P(SnapshotTest, MatchesItsIndexWhileRecordsSpanEntries) {
   cluster.expect_convergence();
 }
 
+TEST(JournalTest, SlowCaptureDelaysNeitherRecordsNorATakeover) {
+  Cluster cluster({.snapshot_entry_count = 10});
+  for (Server& server : cluster.servers) {
+    JournalOptions options = cluster.options;
+    options.start_capture = [&node = server.get_node()](const auto& serialize_state) {
+      const Promise<Result<std::string>> promise(node);
+      node.schedule_timer(30s, [promise, bytes = serialize_state()] { promise.set_value(bytes); });
+      return promise.get_future();
+    };
+    server.start(options);
+  }
+  Server& leader = cluster.wait_for_leader();
+  for (int index = 0; index < 100; ++index) cluster.commit_record(leader, std::to_string(index));
+  for (const Server& server : cluster.servers) EXPECT_EQ(server.get_snapshot_count(), 1);
+  leader.crash();
+  cluster.commit_record(cluster.wait_for_leader(2), "after the takeover");
+  EXPECT_EQ(cluster.store.get_snapshot().index, 0);
+
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return cluster.store.get_snapshot().index > 0; }));
+  EXPECT_EQ(cluster.wait_for_leader().get_term(), 2);
+  leader.start(cluster.options);
+  cluster.expect_convergence();
+}
+
 TEST(JournalTest, StandbyThatCannotApplyARecordNeverLeads) {
   Cluster cluster;
   Server& leader = cluster.wait_for_leader();

@@ -1,0 +1,1 @@
+leasefs_add_test(system leasefs_system)
