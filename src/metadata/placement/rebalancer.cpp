@@ -128,6 +128,7 @@ uint64_t Rebalancer::get_remaining_bytes() const {
 
 Task<> Rebalancer::run_rebalance() {
   bool has_made_progress = true;
+  size_t target_count = 0;  // When the last plan started.
   while (true) {
     co_await sleep_for(term_.runtime, kStepInterval);
     if (!term_.state.settings.is_rebalancing()) continue;
@@ -138,7 +139,14 @@ Task<> Rebalancer::run_rebalance() {
     if (queued_moves_.empty()) {
       if (!is_ready_to_plan()) continue;
       // A plan of which no move could start would only be planned again.
-      if (std::exchange(has_made_progress, false)) co_await plan_moves();
+      if (std::exchange(has_made_progress, false)) {
+        target_count = servers_.get_candidates().size();
+        co_await plan_moves();
+      }
+      if (queued_moves_.empty() && servers_.get_candidates().size() > target_count) {
+        has_made_progress = true;
+        continue;
+      }
     }
     if (queued_moves_.empty()) {
       stored::Settings settings = term_.state.settings;

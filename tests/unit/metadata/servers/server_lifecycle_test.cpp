@@ -191,6 +191,22 @@ TEST_F(ServerLifecycleTest, ConcurrentCopiesOfADrainShareTheSpaceOfTheirTarget) 
   EXPECT_EQ(get_server_status(target).replica_count(), 4);  // Of 256 MiB each.
 }
 
+TEST_F(ServerLifecycleTest, RebalanceFillsAServerThatJoinsDuringItsLastScan) {
+  simulator_.set_size_limit("stripes_per_scan_step", 1);
+  for (int index = 0; index < 500; ++index) write_file(fmt::format("/{}", index));
+  get_value(operator_->call<pb::Rebalance>());
+  simulator_.run_for(200ms);
+  FakeDataServer& added_server = add_data_server();
+  added_server.start_process();
+  wait_for_data_servers();
+  get_value(operator_->call<pb::Rebalance>());
+  for (int count = 0; get_status().is_rebalancing(); ++count) {
+    ASSERT_LT(count, 100);
+    simulator_.run_for(1s);
+  }
+  EXPECT_GT(get_server_status(added_server).replica_count(), 400);
+}
+
 TEST_F(ServerLifecycleTest, MoreMirrorsThanFailureDomainsAreRefusedButAnAbsentServerCounts) {
   pb::Open::Request request = make_open_request("/file");
   request.mutable_striping()->set_mirror_count(5);
