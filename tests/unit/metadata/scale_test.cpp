@@ -188,7 +188,7 @@ TEST_P(ScaleTest, SharedWritersGetDisjointExclusiveRangesWithFewRecalls) {
   EXPECT_LT(recall_count, 3 * writers_.size());
 }
 
-TEST_P(ScaleTest, ScansCoverEveryFile) {
+TEST_P(ScaleTest, ListingAndDrainCoverEveryFile) {
   const int file_count = GetParam().idle_file_count;
   measure_step("creates", [&] {
     std::vector<Pending<pb::MakeNode>> calls;
@@ -215,7 +215,6 @@ TEST_P(ScaleTest, ScansCoverEveryFile) {
     request.set_server_name(server.node.get_name());
     request.set_is_draining(true);
     ASSERT_TRUE(operator_->call<pb::SetDraining>(request));
-    // At the large sizes, the status requests take every scan that the placement_scan allows.
     const simulation::SimulatedTime deadline = simulator_.get_time() + 60s;
     while (get_server_status(server).state() != "drained") {
       ASSERT_LT(simulator_.get_time(), deadline);
