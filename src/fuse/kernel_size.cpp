@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxCandidateCount = 64;
 // One change of the caller is also what a thread that follows another one looks like.
 constexpr size_t kMinCallerChangeCount = 2;
+constexpr Duration kProbeInterval = 1ms;
 constexpr Duration kIdlePollInterval = 5ms;
 
 }  // namespace
@@ -42,6 +43,11 @@ void KernelSize::set_unknown() {
 bool KernelSize::may_equal(uint64_t size) const {
   const MutexLock lock(mutex_);
   return is_unknown_ || std::ranges::count(candidates_, size) > 0;
+}
+
+bool KernelSize::is_exactly(uint64_t size) const {
+  const MutexLock lock(mutex_);
+  return !is_unknown_ && candidates_.size() == 1 && candidates_.front() == size;
 }
 
 bool KernelSize::may_be_below(uint64_t size) const {
@@ -81,6 +87,21 @@ KernelSize::Action KernelSize::finish_write(uint64_t end, bool may_raise, Durati
                       ? std::min(2 * idle_timeout_, kMaxIdleTimeout)
                       : kMinIdleTimeout;
   return Action::kRaiseAndWatch;
+}
+
+bool KernelSize::must_probe_contention(uint64_t end) {
+  const MutexLock lock(mutex_);
+  if (needs_true_size_ || caller_change_count_ >= kMinCallerChangeCount ||
+      !has_candidate_below(end) || Clock::now() - probe_time_ < kProbeInterval) {
+    return false;
+  }
+  probe_time_ = Clock::now();
+  return true;
+}
+
+void KernelSize::record_contention() {
+  const MutexLock lock(mutex_);
+  caller_change_count_ = kMinCallerChangeCount;
 }
 
 void KernelSize::require_true_size() {

@@ -35,6 +35,7 @@ class KernelSize {
   void set_unknown();
 
   [[nodiscard]] bool may_equal(uint64_t size) const;
+  [[nodiscard]] bool is_exactly(uint64_t size) const;
   [[nodiscard]] bool may_be_below(uint64_t size) const;
   [[nodiscard]] bool may_be_raised() const;
 
@@ -48,6 +49,11 @@ class KernelSize {
   // writes would gain from running in parallel. The write returns after `reply_delay`.
   void begin_write(uint64_t caller);
   Action finish_write(uint64_t end, bool may_raise, Duration reply_delay);
+  // A thread can take the inode lock many times before a waiting one gets it. So, at intervals,
+  // this asks the caller to look for waiting threads, and to call record_contention() if it finds
+  // one.
+  bool must_probe_contention(uint64_t end);
+  void record_contention();
   // For O_APPEND and the page cache. Ends wait_until_idle(), and prevents further raises.
   void require_true_size();
   void wait_until_idle();
@@ -71,6 +77,7 @@ class KernelSize {
   size_t running_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   Clock::time_point last_reply_time_ ABSL_GUARDED_BY(mutex_);
   Clock::time_point restore_time_ ABSL_GUARDED_BY(mutex_);
+  Clock::time_point probe_time_ ABSL_GUARDED_BY(mutex_);
   uint64_t last_caller_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t caller_change_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Since the writes last paused.
   Duration idle_timeout_ ABSL_GUARDED_BY(mutex_) = kMinIdleTimeout;

@@ -81,6 +81,20 @@ void sync_mapped_pages(const Request& request, const Handle& handle) {
   fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
 }
 
+// Lets the calls that use the kernel's cached size see the commits of earlier lock holders.
+void update_kernel_size(const Request& request, const Handle& handle) {
+  FileSystem& file_system = request.get_file_system();
+  uint64_t size = 0;
+  file_system.context.get_runtime().run_locked(
+      [&] { size = handle.file->get_attributes().size(); });
+  if (handle.inode->kernel_size.is_exactly(size)) return;
+  announce_blocking();
+  const std::future<void> barrier = file_system.inode_barrier.start_barrier(handle.file_id);
+  while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout &&
+         fuse_session_exited(file_system.kernel_session) == 0) {
+  }
+}
+
 Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait) {
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
@@ -100,6 +114,10 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
   }
   RETURN_IF_ERROR(status);
   sync_mapped_pages(request, handle);
+  // Not for the bounded locks of data sieving, each of which would pay a round trip.
+  if (decode_range(lock.range()).end == kMaxFileSize || handle.inode->has_cached_pages) {
+    update_kernel_size(request, handle);
+  }
   return {};
 }
 

@@ -1,4 +1,5 @@
 // Fills the kernel's page cache and writes it back, for mappings. See page_digests.h.
+#include <algorithm>
 #include <cstring>
 
 #include "fuse/operations.h"
@@ -56,20 +57,30 @@ Status check_possible_origins(const Request& request, const HandleList& mappable
   return {};
 }
 
+// Narrows `changes` to the bytes of `pages` that differ from the file, once it knows them.
 Status commit_stores(const Request& request, Handle& handle, const HandleList& mappable_handles,
-                     client::WritePiece pages) {
+                     client::WritePiece pages, std::vector<client::WritePiece>& changes) {
   const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
   const std::span<char> content(buffer.data(), buffer.size());
   RETURN_IF_ERROR(request.run_task(read_padded(handle, pages.offset, content)));
   PageDigests& digests = handle.inode->page_digests;
-  ASSIGN_OR_RETURN(const auto stores, digests.extract_stores(pages, content));
-  if (!stores.empty()) {
+  const Status page_status = digests.check_unchanged(pages, content);
+  changes = find_differences(pages, content);
+  RETURN_IF_ERROR(page_status);
+  if (!changes.empty()) {
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
-    RETURN_IF_ERROR(request.run_task(handle.file->write(stores)));
+    RETURN_IF_ERROR(request.run_task(handle.file->write(changes)));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
   }
+  std::ranges::copy(pages.bytes, content.begin());
   digests.store_digests(pages.offset, buffer.get_view());
   return {};
+}
+
+Task<Status> report_lost_stores(Handle& handle, std::span<const client::WritePiece> stores) {
+  const std::shared_ptr<client::File> file = handle.file;
+  if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
+  co_return co_await file->report_lost_writes(stores);
 }
 
 }  // namespace
@@ -90,10 +101,14 @@ Result<uint64_t> read_pages(const Request& request, Handle& handle, uint64_t off
 
 Status write_back_pages(const Request& request, Handle& handle, client::WritePiece pages) {
   const HandleList handles = list_mappable_handles(request, handle.file_id);
-  Status status = commit_stores(request, handle, handles, pages);
-  // The kernel reports the error to only one close().
-  if (!status && !request.must_restart()) {
-    for (const auto& other_handle : handles) other_handle->has_lost_stores = true;
+  std::vector<client::WritePiece> changes = {pages};
+  Status status = commit_stores(request, handle, handles, pages, changes);
+  if (status || request.must_restart()) return status;
+  // The kernel reports the error to only one close(), and munmap() reports none.
+  for (const auto& other_handle : handles) other_handle->has_lost_stores = true;
+  for (const auto& other_handle : handles) {
+    if (request.get_file_system().context.run_task(report_lost_stores(*other_handle, changes)))
+      break;
   }
   return status;
 }

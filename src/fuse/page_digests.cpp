@@ -12,22 +12,22 @@ uint64_t compute_digest(std::span<const char> page) {
   return absl::HashOf(std::string_view(page.data(), page.size()));
 }
 
-// Appends the runs of `page` that differ from `content`, and copies them into `content`.
-void move_differences(client::WritePiece page, std::span<char> content,
-                      std::vector<client::WritePiece>& runs) {
-  for (size_t index = 0; index < page.bytes.size(); ++index) {
-    const size_t start = index;
-    while (index < page.bytes.size() && page.bytes[index] != content[index]) ++index;
-    if (index > start)
-      runs.push_back({page.offset + start, page.bytes.substr(start, index - start)});
-  }
-  std::ranges::copy(page.bytes, content.begin());
-}
-
 }  // namespace
 
 size_t get_page_size() {
   return static_cast<size_t>(getpagesize());
+}
+
+std::vector<client::WritePiece> find_differences(client::WritePiece pages,
+                                                 std::span<const char> content) {
+  std::vector<client::WritePiece> runs;
+  for (size_t index = 0; index < pages.bytes.size(); ++index) {
+    const size_t start = index;
+    while (index < pages.bytes.size() && pages.bytes[index] != content[index]) ++index;
+    if (index == start) continue;
+    runs.push_back({pages.offset + start, pages.bytes.substr(start, index - start)});
+  }
+  return runs;
 }
 
 void PageDigests::begin_read(ByteRange range) {
@@ -68,9 +68,7 @@ void PageDigests::record_truncate(uint64_t size, std::string content) {
   page.digest = compute_digest(content);
 }
 
-Result<std::vector<client::WritePiece>> PageDigests::extract_stores(client::WritePiece pages,
-                                                                    std::span<char> content) {
-  std::vector<client::WritePiece> stores;
+Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> content) {
   for (size_t start = 0; start < pages.bytes.size(); start += get_page_size()) {
     const client::WritePiece cached{pages.offset + start,
                                     pages.bytes.substr(start, get_page_size())};
@@ -90,9 +88,8 @@ Result<std::vector<client::WritePiece>> PageDigests::extract_stores(client::Writ
                           cached.offset);
       }
     }
-    move_differences(cached, current, stores);
   }
-  return stores;
+  return {};
 }
 
 bool PageDigests::has_page(uint64_t offset) {

@@ -15,6 +15,9 @@
 namespace leasefs::fuse {
 
 size_t get_page_size();
+// Returns the runs of `pages` that differ from `content`, which starts at the same offset.
+std::vector<client::WritePiece> find_differences(client::WritePiece pages,
+                                                 std::span<const char> content);
 
 // Of the pages of one file. Each `offset` starts a page, and each `content` consists of whole pages
 // of the file, with zeros past its end. Thread-safe.
@@ -29,10 +32,9 @@ class PageDigests {
   // Call it before this machine truncates the file to `size`, with the page that holds that offset.
   void record_truncate(uint64_t size, std::string content);
 
-  // Returns the runs of `pages` that a program has stored, and copies them into `content`.
-  // Fails if another machine has changed one of the pages. The last of `pages` may be partial.
-  Result<std::vector<client::WritePiece>> extract_stores(client::WritePiece pages,
-                                                         std::span<char> content);
+  // Fails if another machine has changed one of `pages`, of which the last may be partial.
+  // Otherwise they then differ from `content` only in their stores.
+  Status check_unchanged(client::WritePiece pages, std::span<char> content);
   [[nodiscard]] bool has_page(uint64_t offset);
 
  private:

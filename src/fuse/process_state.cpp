@@ -8,6 +8,8 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
+#include <string>
 #include <thread>
 #include <utility>
 
@@ -17,6 +19,14 @@ namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id) {
   return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
+}
+
+bool is_thread_blocked(pid_t thread_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:")) return line.starts_with("State:\tD");
+  }
+  return false;
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {

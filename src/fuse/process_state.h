@@ -11,6 +11,9 @@ namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id);
 
+// True while the thread sleeps uninterruptibly, as it does when it waits for an inode lock.
+bool is_thread_blocked(pid_t thread_id);
+
 struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};

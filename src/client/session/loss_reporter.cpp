@@ -5,12 +5,15 @@
 namespace leasefs::client {
 
 void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
-  RangeSet lost_ranges = writer.get_uncommitted_ranges();
+  report_ranges(layout, writer.get_uncommitted_ranges(), writer.get_last_stamp());
+}
+
+void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp) {
   if (lost_ranges.is_empty()) return;
   lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
   pb::MarkIncomplete::Request request;
   request.set_ticket(layout.get_ticket());
-  request.set_last_stamp(writer.get_last_stamp().time);
+  request.set_last_stamp(last_stamp.time);
   lost_ranges.encode_ranges(*request.mutable_lost_ranges());
   ++pending_count_;
   last_loss_time_ = runtime_.get_time();

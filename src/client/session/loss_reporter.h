@@ -19,6 +19,7 @@ class LossReporter {
   // Sends MARKINCOMPLETE in the background if `writer` has uncommitted ranges, over the connection
   // of the layout's lease, which may have expired. Repeats it until a metadata server answers.
   void report_loss(const Layout& layout, const Writer& writer);
+  void report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp);
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }

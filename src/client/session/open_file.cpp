@@ -146,6 +146,18 @@ class OpenFile final : public File {
     co_return co_await close();
   }
 
+  Task<Status> report_lost_writes(std::span<const WritePiece> pieces) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
+    if (range.is_empty()) co_return Status();
+    RangeSet ranges;
+    for (const WritePiece& piece : pieces) {
+      ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
+    }
+    co_return co_await run_on_handle<Status>(
+        [&](Handle& handle) { return report_ranges(handle.get_layout(), range, ranges); });
+  }
+
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
     range = range.intersect(kWholeFile);
     if (range.is_empty() || iomode < pb::IOMODE_READ || iomode > pb::IOMODE_EXCLUSIVE) {
@@ -210,6 +222,17 @@ class OpenFile final : public File {
 
  private:
   static Task<Status> do_nothing() { co_return Status(); }
+
+  // The report needs a writable ticket and a stamp, as a write to `hull` would.
+  Task<Status> report_ranges(Layout& layout, ByteRange hull, RangeSet ranges) {
+    Backoff backoff = layout.create_backoff();
+    std::optional<Stamp> stamp;
+    while (!layout.permits(hull, pb::IOMODE_WRITE) || !(stamp = layout.take_stamps(1))) {
+      CO_RETURN_IF_ERROR(co_await layout.request_segment(hull, hull, pb::IOMODE_WRITE, backoff));
+    }
+    session_.get_loss_reporter().report_ranges(layout, std::move(ranges), *stamp);
+    co_return co_await session_.get_loss_reporter().wait_until_reported();
+  }
 
   // If writes are lost, returns once the file has its mark.
   Task<Status> commit_handle(std::shared_ptr<Handle> handle,

@@ -71,6 +71,9 @@ class File {
   // As close(), for a program that was killed: the handle counts in lost_transaction_count.
   virtual Task<Status> close_unfinished() = 0;
 
+  // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
+  virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
+
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
   // Commits, then returns `range`.

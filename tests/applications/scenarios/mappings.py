@@ -47,6 +47,23 @@ def check_store_does_not_replace_a_later_uncommitted_write(first, second):
     assert (second / "file").read_bytes() == b"NEW"
 
 
+def check_lost_store_marks_the_file_as_incomplete(first, second):
+    """A program that calls only munmap() gets no error."""
+    (first / "file").write_bytes(b"..")
+    descriptor = os.open(first / "file", os.O_RDWR)
+    with mmap.mmap(descriptor, 2) as mapping:
+        mapping[0:1] = b"a"
+        with open_descriptor(second / "file") as writer:
+            os.pwrite(writer, b"b", 1)
+    with expect_error(errno.EIO):
+        os.rename(second / "file", second / "renamed")
+    with expect_error(errno.EIO):
+        os.close(descriptor)
+    with open_descriptor(second / "file") as writer:
+        os.write(writer, b"ab")
+    os.rename(second / "file", second / "renamed")
+
+
 def check_machines_store_into_their_own_pages(first, second, third):
     (first / "file").write_bytes(b"." * 3 * PAGE_SIZE)
     with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:

@@ -119,6 +119,18 @@ def check_no_append_flag_of_a_call(first):
     assert (first / "file").read_bytes() == b"0x23y"
 
 
+def check_lock_updates_the_cached_size(first, second):
+    with open_descriptor(first / "file", os.O_RDWR | os.O_CREAT | os.O_APPEND) as descriptor:
+        for size, set_lock in [(10, fcntl.flock), (20, fcntl.lockf)]:
+            (second / "file").write_bytes(b"x" * size)
+            set_lock(descriptor, fcntl.LOCK_EX)
+            with open_descriptor(first / f"copy{size}") as copy:
+                assert os.copy_file_range(descriptor, copy, 100, 0) == size
+            os.write(descriptor, b"y")
+            assert os.lseek(descriptor, 0, os.SEEK_CUR) == size + 1
+            set_lock(descriptor, fcntl.LOCK_UN)
+
+
 def check_stat_sees_a_commit_during_a_growing_fallocate(first, second):
     committed_size = 1 << 20
     for index in range(5):
