@@ -93,7 +93,7 @@ class Client:
     def get_attributes(self, path):
         reply = self.call_library("Stat", request={"location": make_location(path)})
         return {name: int(value) for name, value in reply["attributes"].items()
-                if name != "symlink_target"}
+                if name not in ("symlink_target", "access_proof")}
 
     def get_size(self, path):
         return self.get_attributes(path)["size"]
