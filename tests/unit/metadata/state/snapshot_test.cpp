@@ -155,6 +155,32 @@ TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
   EXPECT_GT(Duration(state.settings.time_ceiling()), 24h * 365);
 }
 
+TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
+  const std::string records[] = {serialize_record(kRecordText), serialize_record(R"pb(
+                                   format_version: 2
+                                   mutations { set_size { file_id: 5 size: 0 time: 800 } }
+                                   mutations {
+                                     set_lost_ranges {
+                                       file_id: 5
+                                       change_count: 9
+                                       ranges { offset: 4 end: 8 }
+                                     }
+                                   }
+                                 )pb")};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  EXPECT_EQ(state.files.at(5).lost_ranges.format_ranges(), "4-8");
+  EXPECT_EQ(state.files.at(5).truncate_time, 800);
+  EXPECT_THAT(state.incomplete_file_ids, testing::ElementsAre(5));
+
+  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
+                                        format_version: 2
+                                        mutations { remove_entry { directory_id: 4 name: "file" } }
+                                        mutations { remove_entry { directory_id: 1 name: "link" } }
+                                      )pb")));
+  EXPECT_TRUE(state.incomplete_file_ids.empty());
+}
+
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
   const std::string records[] = {serialize_record(kRecordText)};
   std::array<State, 2> states;
