@@ -92,6 +92,17 @@ bool FilePlanner::is_move_voluntary(uint32_t stripe) const {
          file_.mirror_count;
 }
 
+bool FilePlanner::is_move_for_space(uint32_t stripe) const {
+  bool has_full_server = false;
+  for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    if (!server.is_up() || tracker_.has_failed(file_.id, stripe, server.id)) return false;
+    has_full_server |=
+        server.report.is_full() || term_.space_ledger.is_short(server.id, term_.get_time());
+  }
+  return has_full_server;
+}
+
 void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   const auto get_stripe_availability = [&](ServerId id) { return get_availability(stripe, id); };
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
@@ -161,13 +172,19 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
                term_.space_ledger.get_replica_bytes(file_.id, stripe));
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
+  const bool is_for_space = is_move_for_space(stripe);
   const auto has_space = [&](const Candidate& candidate) {
     uint64_t available_bytes = candidate.free_bytes;
     if (is_voluntary) {
       available_bytes = std::min(
           available_bytes, get_move_budget(term_.state, servers_.get_server(candidate.server_id)));
     }
+    if (is_for_space) {
+      available_bytes =
+          std::min(available_bytes, term_.space_ledger.get_max_move_bytes(candidate.server_id));
+    }
     const uint64_t* planned_bytes = find_value(planned_bytes_, candidate.server_id);
+    if (is_for_space && available_bytes == 0) return false;
     return needed_bytes == 0 ||
            needed_bytes + (planned_bytes != nullptr ? *planned_bytes : 0) <= available_bytes;
   };
@@ -180,7 +197,8 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
           const bool is_preferred =
               replica != nullptr || (move != nullptr && move->target_id == candidate.server_id);
           if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
-          return (replica == nullptr ? has_space(candidate) : !replica->is_writable()) &&
+          if (replica != nullptr && replica->is_writable()) return false;
+          return ((replica != nullptr && !is_for_space) || has_space(candidate)) &&
                  std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
                  get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });

@@ -61,6 +61,8 @@ class FilePlanner {
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
   // True if the stripe needs a new replica only for a drain or a rebalance.
   [[nodiscard]] bool is_move_voluntary(uint32_t stripe) const;
+  // True if the stripe has a replica on a full server, and none that has failed.
+  [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   std::vector<Candidate>& get_candidates();
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,

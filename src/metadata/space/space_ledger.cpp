@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 // For the records and the file system's own blocks that a copy adds.
 constexpr uint64_t kReplacementBytesPerMarginByte = 32;
+// For the replica, its growth, and the space that the target then keeps for a replacement.
+constexpr uint64_t kTargetBytesPerMovedByte = 3;
+constexpr Duration kShortageDuration = 2s;
 // The presumed age of free_bytes in a heartbeat without a SpaceReport.
 constexpr Duration kUnreportedSampleAge = 1s;
 
@@ -153,6 +156,12 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   update_replica_charges(server_id);
 }
 
+void SpaceLedger::extend_shortage(ServerId server_id, ClusterTime now) {
+  ServerEntry& server = get_entry(server_id);
+  if (now >= server.shortage_end_time) server.shortage_start_time = now;
+  server.shortage_end_time = now + kShortageDuration.count();
+}
+
 void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize& size) {
   FileSpace* file = find_value(files_, size.file_id());
   if (file == nullptr) return;
@@ -211,6 +220,13 @@ uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) co
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
   const ServerSpace& server = get_server(id);
   return subtract_saturating(server.free_bytes, server.copy_bytes);
+}
+
+uint64_t SpaceLedger::get_max_move_bytes(ServerId id) const {
+  const ServerSpace& server = get_server(id);
+  return subtract_saturating(get_placeable_bytes(id),
+                             server.replacement_bytes + server.get_charged_bytes()) /
+         kTargetBytesPerMovedByte;
 }
 
 uint64_t SpaceLedger::get_replica_bytes(FileId file_id, uint32_t stripe) const {

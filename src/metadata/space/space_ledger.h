@@ -22,6 +22,9 @@ class SpaceLedger {
     bool has_report = false;
     bool is_reclaiming = false;
     ClusterTime sample_time = 0;
+    // The latest period in which requests kept finding the server short of space.
+    ClusterTime shortage_start_time = 0;
+    ClusterTime shortage_end_time = 0;
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
@@ -52,13 +55,20 @@ class SpaceLedger {
   void update_placement(const File& file);
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
+  void extend_shortage(ServerId server_id, ClusterTime now);
 
+  [[nodiscard]] bool is_short(ServerId id, ClusterTime now) const {
+    return now < get_server(id).shortage_end_time;
+  }
   [[nodiscard]] const FileSpace* find_file(FileId id) const { return find_value(files_, id); }
   [[nodiscard]] const ServerSpace& get_server(ServerId id) const;
   // The limit for the charges on the server, if a file like `file` is to be granted more.
   [[nodiscard]] uint64_t get_grantable_bytes(ServerId id, const FileSpace& file) const;
   // The space for a new replica. Grants do not count: the copy waits for their recall.
   [[nodiscard]] uint64_t get_placeable_bytes(ServerId id) const;
+  // The limit for replicas that leave a full server. They may use neither granted space nor that
+  // for a replacement, and their move pays only if the target is not about to be full too.
+  [[nodiscard]] uint64_t get_max_move_bytes(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
 

@@ -21,13 +21,9 @@ constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
 // Keeps the sums of all grants far below 2^64.
 constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 
-// For the replica, its growth, and the space that the target keeps for a replacement.
-constexpr uint64_t kMinTargetBytesPerMovedByte = 3;
-
 constexpr Duration kRecallInterval = 100ms;
 // For this long after a recall, a server's space is granted only where it is required.
 constexpr Duration kRecallDuration = 1s;
-constexpr Duration kShortageDuration = 2s;
 // The time in which a deletion or a stripe record normally reaches a data server.
 constexpr Duration kUpdateDelay = 100ms;
 
@@ -153,10 +149,9 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
                                  pb::Heartbeat::Reply& reply) {
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
   if (request.space().is_copy_blocked()) recall_grants(server_id);
-  const Shortage* shortage = find_value(shortages_, server_id);
   reply.set_space_time(term_.get_time());
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
-  reply.set_is_short_of_space(shortage != nullptr && term_.get_time() < shortage->end_time);
+  reply.set_is_short_of_space(ledger_.is_short(server_id, term_.get_time()));
 }
 
 void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& request,
@@ -283,9 +278,9 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(const SpaceLedger::FileSpace& 
 Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerId server_id,
                                                    uint64_t required_bytes) {
   const std::string& name = term_.state.get_server(server_id).name();
-  const SpaceLedger::ServerSpace server = ledger_.get_server(server_id);
+  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
   if (!server.has_report) return fmt::format("data server {} has not reported its space", name);
-  const ClusterTime shortage_start_time = extend_shortage(server_id).start_time;
+  ledger_.extend_shortage(server_id, term_.get_time());
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   if (!wait_start_time) wait_start_time = term_.get_time();
 
@@ -296,8 +291,9 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
     return fmt::format("the space of data server {} is granted to other writes", name);
   }
   // The server must have had the chance to react to the shortage, and to earlier deletions.
-  const ClusterTime min_sample_time = std::max(
-      shortage_start_time, std::min(*wait_start_time, last_release_time_) + kUpdateDelay.count());
+  const ClusterTime min_sample_time =
+      std::max(server.shortage_start_time,
+               std::min(*wait_start_time, last_release_time_) + kUpdateDelay.count());
   if (server.is_reclaiming || server.sample_time < min_sample_time) {
     return fmt::format("data server {} is reclaiming space", name);
   }
@@ -310,14 +306,6 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
                     "which {} are kept for replacing the replicas that are being written",
                     name, format_size(required_bytes), format_size(server.free_bytes),
                     format_size(server.free_bytes - grantable_bytes));
-}
-
-const SpaceService::Shortage& SpaceService::extend_shortage(ServerId server_id) {
-  const ClusterTime now = term_.get_time();
-  Shortage& shortage = shortages_[server_id];
-  if (now >= shortage.end_time) shortage.start_time = now;
-  shortage.end_time = now + kShortageDuration.count();
-  return shortage;
 }
 
 void SpaceService::recall_grants(ServerId server_id) {
@@ -344,7 +332,6 @@ void SpaceService::recall_grants(ServerId server_id) {
   }
 }
 
-// A move pays only if its target is not about to be full too.
 std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerId server_id,
                                                        uint64_t required_bytes) const {
   std::optional<ServerId> absent_target_id;
@@ -352,14 +339,13 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
     const auto& replicas = file.placement.stripes[stripe].replicas;
     const ReplicaPlacement* source = find_replica(file.placement.stripes[stripe], server_id);
     if (source == nullptr || !source->is_writable()) continue;
-    const uint64_t min_bytes =
-        kMinTargetBytesPerMovedByte * (ledger_.get_replica_bytes(file.id, stripe) + required_bytes);
+    const uint64_t min_bytes = ledger_.get_replica_bytes(file.id, stripe) + required_bytes;
     for (const RegisteredServer& target : servers_.get_servers()) {
       const auto excludes_target = [&](const ReplicaPlacement& replica) {
         return replica.is_writable() && &replica != source &&
                servers_.get_server(replica.server_id).domain_index == target.domain_index;
       };
-      if (target.id == server_id || ledger_.get_placeable_bytes(target.id) < min_bytes ||
+      if (target.id == server_id || ledger_.get_max_move_bytes(target.id) < min_bytes ||
           term_.state.get_server(target.id).is_draining() ||
           std::ranges::any_of(replicas, excludes_target)) {
         continue;

@@ -1,7 +1,6 @@
 // GETSPACE, and the space grants in OPEN, CONNECT and LAYOUTCOMMIT. See docs/protocol.md.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "metadata/placement/repair.h"
@@ -37,11 +36,6 @@ class SpaceService {
     uint64_t max_stored_bytes = UINT64_MAX;  // From the closing LAYOUTCOMMIT.
     std::optional<ClusterTime> wait_start_time;
   };
-  // A period in which requests keep finding a server short of space.
-  struct Shortage {
-    ClusterTime start_time = 0;
-    ClusterTime end_time = 0;
-  };
 
   void presume_grants();
   void handle_effects(const Effects& effects);
@@ -63,7 +57,6 @@ class SpaceService {
   // kNoSpace if nothing will.
   Result<std::string> resolve_shortage(const Layout& layout, ServerId server_id,
                                        uint64_t required_bytes);
-  const Shortage& extend_shortage(ServerId server_id);
   void recall_grants(ServerId server_id);
   [[nodiscard]] std::optional<ServerId> find_move_target(const File& file, ServerId server_id,
                                                          uint64_t required_bytes) const;
@@ -76,7 +69,6 @@ class SpaceService {
   Repair& repair_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
-  absl::btree_map<ServerId, Shortage> shortages_;
   ClusterTime recall_end_time_ = 0;
   ClusterTime next_recall_time_ = 0;
   ClusterTime last_release_time_ = 0;  // Of a change that may free space on data servers.

@@ -212,7 +212,7 @@ TEST_P(SpaceTest, ClusterWithRoomNeedsNoRequest) {
   EXPECT_EQ(request_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
 }  // namespace leasefs::simulation
