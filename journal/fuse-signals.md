@@ -47,7 +47,14 @@ unlock would end a new lock. `ActiveRequest::must_wait_for` lists the pairs.
 A grace of 0.5 s per request adds up: a killed process closes its files one at a time, and killed ranks get the inode lock for
 `fsync` one at a time. So after one killed thread's call has ended, others get no grace for 0.5 s.
 
+`dd` still hung after SIGINT: its `fsync` was interrupted, and its cleanup then blocked in `close`, with no signal pending. For 5 s after
+an interrupted call, that thread's closes therefore count as interrupted too.
+
+Measured with stopped servers and a load average above 100, from the signal to the exit of `ls`, `df`, `cat` and `dd`: at most 0.32 s for
+SIGKILL and 0.52 s for SIGINT, except 1.07 s for `dd`, which needs two interrupted calls.
+Writing 3 GiB under a caught SIGTERM every 10 ms gave no error.
+
 ## Not solved
 
 The kernel discards signals to a process that is already in `exit`. Its closes wait for their commits, because an exit status
-of 0 must not precede them. They are released only if a signal has just interrupted that thread.
+of 0 must not precede them. They are released only if the status is not 0 and a signal has just interrupted that thread.

@@ -18,8 +18,8 @@ constexpr Duration kGraceDuration = 500ms;
 // The handler of a lock wait answers a signal by itself after each reply of the metadata server,
 // which comes every second, and then knows that the lock is not held.
 constexpr Duration kLockWaitGraceDuration = 2s;
-// A thread that exits this soon after an interrupted call does so because of the signal.
-constexpr Duration kMaxExitDelay = 30s;
+// A thread that closes files this soon after an interrupted call is cleaning up after the signal.
+constexpr Duration kCleanupDuration = 5s;
 
 }  // namespace
 
@@ -88,7 +88,7 @@ void InterruptMonitor::run_monitor() {
     if (!is_check_due_ && !is_stopping_) wakeup_.wait_for(lock, kCheckInterval);
     is_check_due_ = false;
     std::erase_if(interrupted_threads_,
-                  [](const auto& pair) { return pair.second + kMaxExitDelay < Clock::now(); });
+                  [](const auto& pair) { return pair.second + kCleanupDuration < Clock::now(); });
     lock.unlock();
     check_requests();
     lock.lock();
@@ -127,21 +127,22 @@ void InterruptMonitor::check_requests() {
 void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalState> state) {
   ActiveRequest& request = *entry.request;
   const Clock::time_point now = Clock::now();
-  if (state == SignalState::kKilled ||
-      (state == SignalState::kExiting && interrupted_threads_.contains(request.thread_id))) {
+  const bool is_cleanup =
+      request.opcode == FUSE_FLUSH && interrupted_threads_.contains(request.thread_id);
+  if (state == SignalState::kKilled || (state == SignalState::kFailing && is_cleanup)) {
     if (now < entry.due_time) return;
     kill_window_end_ = now + kGraceDuration;
     abandon_request(request);
     return;
   }
   // The signal of a thread that /proc does not show may be SIGKILL.
-  if (!entry.is_interrupted ||
-      state.value_or(SignalState::kTerminationRequest) != SignalState::kTerminationRequest)
-    return;
+  const bool has_signal =
+      entry.is_interrupted && (!state || state == SignalState::kTerminationRequest);
+  if (!has_signal && !(is_cleanup && state == SignalState::kNone)) return;
   // The thread goes on. A failed page fault would raise SIGBUS, and the kernel would report the
   // failure of a later part of an append as a short count, after which the program repeats it.
   if (request.is_for_page_cache || (request.is_append && request.has_begun_effect())) return;
-  if (!entry.signal_time) entry.signal_time = now;
+  if (!entry.signal_time) entry.signal_time = has_signal ? now : entry.due_time - kGraceDuration;
   // A program that saves its state on SIGTERM must not lose a write that is merely slow.
   const Clock::time_point stall_time =
       request.is_transfer() ? std::max(*entry.signal_time, progress_time_) : *entry.signal_time;

@@ -37,8 +37,9 @@ uint64_t parse_number(const std::string& text, int base) {
   return std::strtoull(text.c_str(), nullptr, base);
 }
 
-// For exiting threads only: the file waits for an exec(), which may itself wait for the mount.
-bool is_exit_caused_by_signal(pid_t thread_id) {
+// Returns the status for wait(), or 0 if it is hidden. For exiting threads only: the file waits for
+// an exec(), which may itself wait for the mount.
+int read_exit_status(pid_t thread_id) {
   constexpr int kExitCodeField = 52;
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
   std::string text;
@@ -46,7 +47,7 @@ bool is_exit_caused_by_signal(pid_t thread_id) {
   std::istringstream fields(text.substr(text.rfind(')') + 1));  // It ends the second field.
   std::string field;
   for (int number = 3; number <= kExitCodeField; ++number) fields >> field;
-  return fields && WIFSIGNALED(parse_number(field, 10));
+  return fields ? static_cast<int>(parse_number(field, 10)) : 0;
 }
 
 // `directory` lists the descriptors of a process. Returns nothing if the caller may not read it.
@@ -69,9 +70,10 @@ std::optional<SignalState> get_signal_state(pid_t thread_id) {
   const auto get_mask = [&](const char* name) { return parse_number(fields[name], 16); };
   // A thread without memory is closing its files. It handles no more signals.
   if (!fields.contains("VmSize")) {
-    const bool is_killed =
-        (get_mask("ShdPnd") & kSignalMask<SIGKILL>) != 0 || is_exit_caused_by_signal(thread_id);
-    return is_killed ? SignalState::kKilled : SignalState::kExiting;
+    const int status = read_exit_status(thread_id);
+    if (WIFSIGNALED(status) || (get_mask("ShdPnd") & kSignalMask<SIGKILL>) != 0)
+      return SignalState::kKilled;
+    return status != 0 ? SignalState::kFailing : SignalState::kSucceeding;
   }
   const uint64_t pending =
       (get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");

@@ -14,8 +14,10 @@ namespace leasefs::fuse {
 enum class SignalState : uint8_t {
   kNone,                // No signal, or only such as timers and child processes send.
   kTerminationRequest,  // SIGINT, SIGTERM, SIGHUP or SIGQUIT waits for its handler.
-  kExiting,             // It exits by itself. The kernel discards further signals.
-  kKilled,              // A signal terminates the thread.
+  // The thread exits by itself, with status 0 or another. The kernel discards further signals.
+  kSucceeding,
+  kFailing,
+  kKilled,  // A signal terminates the thread.
 };
 
 // Returns nothing if /proc does not show the thread.
