@@ -8,6 +8,9 @@ import pytest
 from cluster.workloads import MIB, ExpectedFiles, generate_bytes
 from support.cluster import get_server_status
 from support.loop_disk import LoopDisk, has_loop_devices
+from support.network import enter_private_network, has_network_privileges
+from support.protocol import Protocol
+from support.rate_limited_cluster import RateLimitedCluster
 
 
 def test_disks_replaced_in_turn_lose_nothing(start_cluster):
@@ -27,6 +30,41 @@ def test_disks_replaced_in_turn_lose_nothing(start_cluster):
             lambda status: status["degraded_stripe_count"] == 0
             and get_server_status(status, node)["state"] == "up", f"{node} has its replicas")
     files.verify_files()
+
+
+@pytest.fixture
+def slow_cluster(work_directory):
+    """Has 3 data servers with links of 4 MiB/s."""
+    if not has_network_privileges():
+        pytest.skip("rate limits need root and network namespaces")
+    with enter_private_network():
+        cluster = RateLimitedCluster(work_directory / "cluster", 3, 4 * MIB, metadata_servers=1)
+        try:
+            cluster.start_all_nodes()
+            yield cluster
+        finally:
+            cluster.shut_down()
+
+
+@pytest.mark.parametrize("does_return", [True, False])
+def test_commit_survives_a_failed_mirror_of_a_large_open_file(slow_cluster, does_return):
+    """A full copy takes 12 s, which is above the client's operation_timeout."""
+    cluster, data = slow_cluster, generate_bytes(48 * MIB)
+    client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="6s"))
+    with client.open_file("/file", "w", striping={"stripe_count": 1}) as file:
+        for offset in range(0, len(data), MIB):
+            file.write(offset, data[offset:offset + MIB])
+        file.sync()
+        mirror = Protocol(client).describe_placement("/file")[0][0]["name"]
+        cluster.kill_nodes(mirror)
+        file.write(len(data), b"tail")
+        cluster.wait_for_status(lambda status: status["syncing_replica_count"] > 0, "a copy starts")
+        if does_return:
+            cluster.start_node(mirror)
+    status = cluster.wait_for_status(lambda status: status["syncing_replica_count"] == 0,
+                                     "the copy has ended")
+    assert get_server_status(status, mirror)["replica_count"] == does_return
+    assert client.open_file("/file").read(len(data) - MIB, 2 * MIB) == data[-MIB:] + b"tail"
 
 
 def test_second_server_with_one_name_exits_with_the_cause(cluster):
