@@ -32,6 +32,8 @@ class SimulatedStore::Client : public journal::Store {
     });
   }
 
+  [[nodiscard]] journal::StoreUsage get_usage() const override { return store_.options_.usage; }
+
   Future<Result<journal::Snapshot>> load_snapshot() override {
     return start_call<journal::Snapshot>(0s,
                                          [this](auto send_reply) { send_reply(store_.snapshot_); });

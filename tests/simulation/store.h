@@ -15,6 +15,7 @@ struct StoreOptions {
   // The probability that a call times out. Half of those calls take effect within `late_delay`.
   double timeout_probability = 0;
   DurationRange late_delay{0s, 3s};
+  journal::StoreUsage usage;  // Reported as it is.
 };
 
 class SimulatedStore {

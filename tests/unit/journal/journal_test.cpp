@@ -360,6 +360,18 @@ TEST(JournalTest, SlowCaptureDelaysNeitherRecordsNorATakeover) {
   cluster.expect_convergence();
 }
 
+TEST(JournalTest, SmallStoreShortensTheIntervalAndPostponesASnapshotThatDoesNotFit) {
+  Cluster cluster;
+  StoreUsage& usage = cluster.store.get_options().usage;
+  usage = {.capacity_bytes = 32 * kMiB, .used_bytes = 27 * kMiB};
+  cluster.commit_record(cluster.wait_for_leader(), std::string(2 * kMiB, 'x'));
+  cluster.simulator.run_for(30s);
+  EXPECT_EQ(cluster.store.get_snapshot().index, 0);
+  usage.used_bytes = 0;
+  cluster.simulator.run_for(30s);
+  EXPECT_GT(cluster.store.get_snapshot().index, 0);
+}
+
 TEST(JournalTest, StandbyThatCannotApplyARecordNeverLeads) {
   Cluster cluster;
   Server& leader = cluster.wait_for_leader();
