@@ -58,6 +58,7 @@ class Storage {
   // What the metadata server has granted to clients.
   void set_granted_bytes(uint64_t byte_count) { granted_bytes_ = byte_count; }
 
+  [[nodiscard]] uint64_t get_granted_bytes() const { return granted_bytes_; }
   // Returns true if check_copy_space() has failed since the last call, only because of grants.
   bool take_blocked_copy() { return std::exchange(is_copy_blocked_, false); }
 

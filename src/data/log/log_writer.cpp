@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/arithmetic.h"
+
 namespace leasefs::data {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr uint64_t kMinPreallocatedLogSize = 256 * kKiB;
 // A log doubles up to this step, and then grows by a quarter, which bounds the unused space.
 constexpr uint64_t kMaxDoublingBytes = 4 * kMiB;
 constexpr uint64_t kMaxPreallocationBytes = 128 * kMiB;
-// One preallocation takes at most this fraction of the free space.
+// One preallocation takes at most this fraction of the free space that is not granted.
 constexpr uint64_t kFreeBytesPerPreallocatedByte = 1024;
 // A log in a spare keeps the spare's unused blocks for at least this long after an append.
 constexpr Duration kMinIdleTime = 100ms;
@@ -184,9 +186,11 @@ LogWriter::GroupWrite LogWriter::form_group(uint64_t max_bytes) {
 
 // File systems serialize direct writes that extend a file, but not those into allocated space.
 Task<> LogWriter::preallocate() {
+  const uint64_t free_bytes =
+      subtract_saturating(storage_.get_disk_free_bytes(), storage_.get_granted_bytes());
   const uint64_t excess =
       std::min({size_, std::max(kMaxDoublingBytes, size_ / 4), kMaxPreallocationBytes,
-                storage_.get_disk_free_bytes() / kFreeBytesPerPreallocatedByte});
+                free_bytes / kFreeBytesPerPreallocatedByte});
   const uint64_t start = std::exchange(allocated_size_, size_);
   if (excess < kMinPreallocatedLogSize) co_return;
   allocated_size_ += round_up(excess, kBlockSize);

@@ -130,8 +130,11 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
     if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});
   }
   // A file's own servers provide the replacement, so there must be one besides a set of mirrors.
-  space.needs_replacement_space = file.mirror_count > 1 && file.placement.stripes.size() > 1 &&
-                                  space.replica_counts.size() > file.mirror_count;
+  // With just one, the replicas have different mirrors, and thus different targets.
+  const size_t server_count = space.replica_counts.size();
+  const bool has_targets = file.mirror_count > 1 && file.placement.stripes.size() > 1 &&
+                           server_count > file.mirror_count;
+  space.target_count = has_targets ? std::max<size_t>(server_count - file.mirror_count, 2) : 0;
   for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
 }
 
@@ -200,9 +203,9 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
       server.copy_bytes += missing_bytes;
       byte_count += missing_bytes;
     }
-    if (!file->needs_replacement_space) continue;
+    if (file->target_count == 0) continue;
     largest_bytes = std::max(largest_bytes, byte_count);
-    share_bytes += byte_count / (file->replica_counts.size() - 1);
+    share_bytes += byte_count / file->target_count;
   }
   server.replacement_bytes = std::max(largest_bytes, share_bytes);
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
@@ -214,7 +217,7 @@ uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) co
       subtract_saturating(server.free_bytes, server.copy_bytes + server.replacement_bytes);
   // A server has at least two replicas of a file with the default striping, so two granted bytes
   // add at most one to the size of a replacement.
-  return file.needs_replacement_space ? byte_count / 3 * 2 : byte_count;
+  return file.target_count > 0 ? byte_count / 3 * 2 : byte_count;
 }
 
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {

@@ -25,6 +25,7 @@ class SpaceLedger {
     // The latest period in which requests kept finding the server short of space.
     ClusterTime shortage_start_time = 0;
     ClusterTime shortage_end_time = 0;
+    ClusterTime recall_end_time = 0;  // Until then, only required bytes are granted.
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
@@ -41,7 +42,8 @@ class SpaceLedger {
   struct FileSpace {
     Placement placement;
     std::vector<ReplicaCount> replica_counts;  // Of the writable replicas.
-    bool needs_replacement_space = false;
+    // The servers among which the replicas of a failed one are spread; 0 if no space is kept.
+    size_t target_count = 0;
     size_t grant_count = 0;
     uint64_t base_bytes = 0;  // This and extra_bytes are the sums of the grants.
     absl::btree_map<uint32_t, uint64_t> extra_bytes;
@@ -56,6 +58,9 @@ class SpaceLedger {
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void extend_shortage(ServerId server_id, ClusterTime now);
+  void extend_recall(ServerId id, ClusterTime end_time) {
+    get_entry(id).recall_end_time = end_time;
+  }
 
   [[nodiscard]] bool is_short(ServerId id, ClusterTime now) const {
     return now < get_server(id).shortage_end_time;

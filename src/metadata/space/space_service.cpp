@@ -24,6 +24,8 @@ constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 constexpr Duration kRecallInterval = 100ms;
 // For this long after a recall, a server's space is granted only where it is required.
 constexpr Duration kRecallDuration = 1s;
+// For this long, a write waits for a server with room that is not up.
+constexpr Duration kRestartTimeout = 10s;
 // The time in which a deletion or a stripe record normally reaches a data server.
 constexpr Duration kUpdateDelay = 100ms;
 
@@ -249,20 +251,22 @@ uint64_t SpaceService::choose_base_bytes(const SpaceLedger::FileSpace& file,
   const uint64_t share_count =
       grants_.size() + kExpectedLayoutsPerClient * term_.state.clients.size();
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
+  const ClusterTime now = term_.get_time();
   for (const auto [server_id, count] : file.replica_counts) {
+    if (now < ledger_.get_server(server_id).recall_end_time) return 0;
     const uint64_t byte_count =
         subtract_saturating(ledger_.get_grantable_bytes(server_id, file) / 2,
                             ledger_.get_server(server_id).get_charged_bytes());
     if (byte_count < pool_bytes * count && is_accounted(server_id)) pool_bytes = byte_count / count;
   }
-  return term_.get_time() < recall_end_time_ ? 0 : pool_bytes / share_count;
+  return pool_bytes / share_count;
 }
 
 pb::SpaceAmount SpaceService::limit_desired_bytes(const SpaceLedger::FileSpace& file,
                                                   const pb::SpaceAmount& desired) const {
-  if (term_.get_time() < recall_end_time_) return {};
   double fraction = 1;
   for (const auto [server_id, byte_count] : sum_by_server(file.placement, desired)) {
+    if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
     const uint64_t max_bytes = get_available_bytes(server_id, file) / kAvailableBytesPerDesiredByte;
     if (byte_count > max_bytes && is_accounted(server_id)) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
@@ -310,7 +314,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
 
 void SpaceService::recall_grants(ServerId server_id) {
   const ClusterTime now = term_.get_time();
-  recall_end_time_ = now + kRecallDuration.count();
+  ledger_.extend_recall(server_id, now + kRecallDuration.count());
   if (now < next_recall_time_) return;
   next_recall_time_ = now + kRecallInterval.count();
   absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
@@ -351,10 +355,11 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
         continue;
       }
       if (target.is_up()) return target.id;
-      absent_target_id = target.id;
+      if (term_.runtime.get_time() - target.health_change_time < kRestartTimeout)
+        absent_target_id = target.id;
     }
   }
-  return servers_.is_any_server_expected_back() ? absent_target_id : std::nullopt;
+  return absent_target_id;
 }
 
 bool SpaceService::move_replicas(const Layout& layout, ServerId server_id,

@@ -69,7 +69,6 @@ class SpaceService {
   Repair& repair_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
-  ClusterTime recall_end_time_ = 0;
   ClusterTime next_recall_time_ = 0;
   ClusterTime last_release_time_ = 0;  // Of a change that may free space on data servers.
 };

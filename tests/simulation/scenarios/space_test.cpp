@@ -146,6 +146,31 @@ TEST_P(SpaceTest, GrantsSurviveDataServerRestart) {
   });
 }
 
+TEST_P(SpaceTest, GrantsSurviveLossOfDataServer) {
+  fill_concurrently(
+      [&] { simulator.get_random().draw_element(cluster.get_data_machines())->crash_process(); });
+}
+
+TEST_P(SpaceTest, GrantsSurviveDrain) {
+  fill_concurrently([&] {
+    pb::SetDraining::Request request;
+    request.set_server_name(
+        simulator.get_random().draw_element(cluster.get_data_machines())->get_name());
+    request.set_is_draining(true);
+    // A drain that cannot finish may be refused.
+    std::ignore = simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request));
+  });
+}
+
+TEST_P(SpaceTest, FilesLeaveServersWithSmallDisks) {
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->get_disk().get_options().capacity_bytes =
+        simulator.get_random().draw_integer(kDiskBytes / 2, 2 * kDiskBytes);
+  }
+  simulator.run_for(1s);
+  fill_concurrently([] {});
+}
+
 TEST_P(SpaceTest, FullClusterHasRoomToReplaceServer) {
   Writer& writer = open_writer("/file");
   ASSERT_THAT(simulator.run_task(fill_cluster(writer), 10s), is_ok());
