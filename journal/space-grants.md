@@ -1,0 +1,54 @@
+# Space grants
+
+## Problem
+
+`write` only copied into the client's buffer, so a full cluster was first reported by `close`. netCDF, gfortran and Open MPI
+drop that result: with 3.4 MB free, `ncks -O in.nc in.nc` on a 4 MB file exited 0 and replaced the original with a damaged file.
+Replicas also moved from one full server to the next, and `close` then waited 120 s for a copy that could not finish.
+
+## Who grants
+
+The main job has 4,000 clients that each write to all of 200 servers. Only the last option was built.
+
+| Option | Cost on a cluster with room | Why not |
+| --- | --- | --- |
+| Each data server grants to each client, as in Lustre | 800,000 grants, and a round trip before a client's first write to each server | That cost. A grant is also useless once its stripe moves. |
+| No accounting until a server is nearly full | None | The clients' buffers hold 500 GiB, so "nearly full" is most of a disk, and the exact mechanism is needed anyway. |
+| The metadata server grants one number per layout | None | It must be charged in full to every server of the file, which is 200 times the need of a large call. |
+| The metadata server grants per layout and stripe, in the reply to OPEN | About 20 bytes in that reply, and one pass over the file's servers | Chosen. |
+
+A grant per stripe follows placement changes without the client, and names the file, which a quota needs. It is not journaled:
+a GETSPACE would then wait for etcd. A new term instead presumes an upper bound for each writer until its client reconnects.
+
+## Measurements
+
+4,000 library clients, 4 files, on one machine with tmpfs. The load average was 100 to 180 on 32 cores, so the times cannot
+resolve a few percent; the request counts are exact.
+
+| Cluster | Checkpoint | GETSPACE requests | Stall, s | MDS CPU, s |
+| --- | --- | --- | --- | --- |
+| 200 servers, 125 GiB free, grants disabled in the client | 2 GiB, strided | 0 | 4.1, 4.2, 3.7 | 7.9, 9.4, 8.2 |
+| The same with grants, alternating | 2 GiB, strided | 0 | 4.4, 6.0, 3.1 | 8.2, 10.4, 7.4 |
+| 40 servers of 400 MiB, filled to half | 4 GiB, segmented | 61,473 | 2.8 | 8.2 |
+| The same | 4 GiB, strided | 124,282 | 4.5 | 11.9 |
+
+On four servers of 64 MiB, a file of 16 MiB got `ENOSPC` after 0.2 to 0.3 s, and after 0.5 to 0.8 s with unequal disks.
+
+## Room for a replacement
+
+A commit needs a full set of mirrors, so the failure of a server loses buffered writes unless others can take its replicas of
+the written files. With two replicas per server, one file can therefore take two thirds of the free space. A cap on the kept
+space would lift that limit, but part of a replica's size replaces nothing. Estimating the size from the file's size fails for
+sparse files and omits uncommitted batches, so heartbeats report the sizes of the logs.
+
+## What failed
+
+- The first version passed its scenarios with 4 seeds. With 60, 13 of 540 runs lost writes or hung: replicas that left a
+  full server took the space that their targets kept for replacements. Such moves now get a third of what is neither kept nor granted.
+- A server's share of the replacements was first divided by the number of other servers. A replica cannot go to its mirror's
+  server, and 16 of 60 runs with five files and a lost server timed out. With the divisor reduced by the mirror count, one did; its
+  writes waited for the lost server's space for `repair_delay`, which is now 10 s.
+- Subtracting grants from the space of a replacement's target counts stored but unreported bytes twice. The planner ignores
+  grants, and a copy that they block has them recalled.
+- Wrong guess: that gfortran reports every failed `write`. It drops the errors of its own buffer, also on a full tmpfs, and reports
+  those of records that bypass the buffer.
