@@ -65,3 +65,26 @@ put the mount into its own PID namespace. The path for kernels before 6.9 is the
 | Raise the kernel's cached size, so that a new call starts at another offset | The descriptor's offset would be wrong, and any `stat` resets the size. |
 
 That case remains a known defect.
+
+## A barrier in place of the counter
+
+The option that I had rejected first closes that gap: the daemon takes the inode lock through its own mount (see
+[fuse-kernel-size.md](fuse-kernel-size.md#restoring-the-size)). When that request arrives, the call has ended, for any
+caller and kernel. Until then, a request at the next offset counts as a continuation. A recall starts the barrier, so
+ordinary log lines never meet a moved end and get no `EINTR`. The counters, the polling thread and the 200 ms guess are gone.
+
+Every other request that holds the inode lock must end the call too. Otherwise a write through a second local handle
+would wait for a recall whose barrier waits for that write.
+
+## RWF_APPEND
+
+`fuse_write_flags` sends the descriptor's flags, so this write looks like a `pwrite` at the kernel's cached size. With an
+outdated size it overwrote another machine's record.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the size raised, so that every append is recognizable | Every cached size and append offset would be wrong. |
+| Fail a write at the cached size if the file is longer | Rank 0 of a checkpoint does exactly that. |
+| Read the flags from `/proc/TID/syscall` | Chosen, for writes at a size that the kernel may have cached. The only writer skips it. |
+
+It needs the right to trace the caller, and does not show the flags of aio or io_uring. Those cases remain.

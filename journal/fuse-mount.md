@@ -9,11 +9,7 @@ Speaking the kernel protocol directly would have replaced a library with 500 lin
 
 ## Shared mappings
 
-The kernel writes back whole pages. Refusing `MAP_SHARED` breaks programs; an exclusive layout for
-each mapped page would need recalls to reach into the page cache. Instead the mount keeps the clean
-content of each page that it hands to the cache, and writes only the bytes that differ. The copy is a
-sparse temporary file, because a mapping can exceed memory. The price: storing the value that a byte
-already has in the page is no write.
+See [fuse-mappings.md](fuse-mappings.md).
 
 ## flock and close
 

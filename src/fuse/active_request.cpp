@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+
+#include "fuse/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -46,6 +49,10 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     case FUSE_OPEN:
       is_modifying = (decode_prefix<fuse_open_in>(body).flags & O_TRUNC) != 0;
       break;
+    case FUSE_SETATTR:
+      is_barrier = is_thread_of_process(thread_id, getpid());
+      is_modifying = !is_barrier;
+      break;
     case FUSE_COPY_FILE_RANGE:
     case FUSE_CREATE:
     case FUSE_FALLOCATE:
@@ -56,7 +63,6 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     case FUSE_RENAME:
     case FUSE_RENAME2:
     case FUSE_RMDIR:
-    case FUSE_SETATTR:
     case FUSE_SETXATTR:
     case FUSE_SYMLINK:
     case FUSE_UNLINK:

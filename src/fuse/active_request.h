@@ -45,6 +45,7 @@ class ActiveRequest {
   pid_t thread_id = 0;
   uint64_t interrupted_id = 0;  // The request to which an INTERRUPT refers.
   bool is_modifying = false;    // It changes data, names or attributes.
+  bool is_barrier = false;      // See inode_barrier.h.
   bool is_append = false;
   bool is_for_page_cache = false;
 

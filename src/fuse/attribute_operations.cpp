@@ -2,7 +2,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -143,8 +142,9 @@ Result<pb::Attributes> truncate_handle(const Request& request, Handle& handle, u
 Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inode,
                                          const struct stat& values, int fields,
                                          fuse_file_info* info) {
-  const bool is_barrier = fields == 0 && is_thread_of_process(request.get_thread_id(), getpid());
-  if (is_barrier) return fetch_attributes(request, make_location(inode));
+  if (ActiveRequest::get_current().is_barrier) {
+    return fetch_attributes(request, make_location(inode));
+  }
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
   const bool is_resize = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (is_resize) resize_tracker.begin_resize(inode);

@@ -102,8 +102,9 @@ Status write_in_place(const Request& request, Handle& handle, DirectWrite& write
   inode.append_tracker.end_call();
   inode.kernel_size.begin_write(write.caller);
   Status status = request.run_task(handle.file->write({&write.piece, 1}, &write.reply_time));
-  const bool may_raise =
-      status && inode.writer_count > 1 && file_system.inode_barrier.is_available();
+  // An abandoned request no longer holds the inode lock.
+  const bool may_raise = !ActiveRequest::get_current().is_abandoned() && status &&
+                         inode.writer_count > 1 && file_system.inode_barrier.is_available();
   const uint64_t end = write.piece.offset + write.piece.bytes.size();
   if (may_raise && inode.kernel_size.must_probe_contention(end) &&
       is_other_writer_blocked(request, handle.file_id)) {
