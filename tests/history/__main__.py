@@ -71,6 +71,7 @@ def record_clients(arguments):
 def record_final_reads(arguments):
     client = Client()
     paths = recorder.list_recorded_paths(client, arguments.directory)
+    recorder.accept_losses(arguments.directory)
     recorder.record_final_reads(create_log(arguments), arguments.directory, paths, client)
 
 

@@ -58,12 +58,15 @@ class PosixFile:
         _check_length(os.write(self._descriptor, data), len(data))
 
     def read(self, offset, length):
-        return os.pread(self._descriptor, length, offset)
+        data = os.pread(self._descriptor, length, offset)
+        self._check_short_read(offset, len(data), length)
+        return data
 
     def read_pieces(self, ranges):
         """The (offset, length) pairs must be adjacent."""
         buffers = [bytearray(b"?" * length) for _, length in ranges]
         byte_count = os.preadv(self._descriptor, buffers, ranges[0][0])
+        self._check_short_read(ranges[0][0], byte_count, sum(map(len, buffers)))
         return b"".join(buffers)[:byte_count]
 
     def sync(self):
@@ -83,6 +86,11 @@ class PosixFile:
 
     def unlock(self, is_flock):
         self._set_lock(fcntl.LOCK_UN, is_flock)
+
+    def _check_short_read(self, offset, byte_count, length):
+        """Raises EIO if the read has stopped at a lost byte, and not at the end of the file."""
+        if 0 < byte_count < length:
+            os.pread(self._descriptor, 1, offset + byte_count)
 
     def _set_lock(self, operation, is_flock):
         (fcntl.flock if is_flock else fcntl.lockf)(self._descriptor, operation)

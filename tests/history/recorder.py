@@ -1,12 +1,15 @@
 """Runs the workload of one client process, and the final reads of a history."""
 
 import contextlib
+import json
 import signal
+import subprocess
 import time
 
 from history import checkpoint_workload, content, rotation
 from history.posix_client import PosixClient
 from history.recorded_file import RecordedFile
+from support.build import BINARY
 from support.client import Client, ClientExited
 
 STRIPE_UNIT = 16 << 10
@@ -63,6 +66,16 @@ def record_posix_client(create_workload, deadline, mount_point):
 def _run_workload(workload, deadline):
     while not deadline.has_passed():
         workload.run_episode()
+
+
+def accept_losses(directory, environment=None):
+    """Makes the holes of incomplete files readable, for the final reads. Returns their paths."""
+    result = subprocess.run([BINARY, "fsck", "--json", directory], env=environment,
+                            stdout=subprocess.PIPE)
+    paths = json.loads(result.stdout)["incomplete_paths"]
+    for path in paths:
+        subprocess.run([BINARY, "accept-loss", path], env=environment, check=True)
+    return paths
 
 
 def record_final_reads(log, directory, paths, client):

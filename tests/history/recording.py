@@ -120,8 +120,13 @@ class Recording:
 
     def _read_back_files(self):
         """Reads everything with all servers, and again after the loss of one."""
-        paths = checker.list_existing_paths(load_operations([self._output]))
+        operations = load_operations([self._output])
+        paths = checker.list_existing_paths(operations)
         self.cluster.wait_until_healthy()
+        incomplete_paths = recorder.accept_losses("/", self.cluster.environment)
+        assert not incomplete_paths or self.checkpoint_failures or not all(
+            operation.is_successful for operation in operations), (
+            f"no call failed, but {incomplete_paths} are incomplete")
         recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
         self.cluster.run_command("fsck")
         self.cluster.wipe_disk("ds0")
