@@ -3,9 +3,9 @@
 
 #include <array>
 
-#include "fuse/calling_thread.h"
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
+#include "fuse/process_inspection.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -106,7 +106,8 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   Handle& handle = get_handle(info);
-  if (handle.is_writable) handle.is_unfinished = is_thread_killed(request.get_thread_id());
+  if (handle.is_writable)
+    handle.is_unfinished = get_signal_state(request.get_thread_id()) == SignalState::kKilled;
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
                                release_descriptor_locks(request, handle, info->lock_owner)};

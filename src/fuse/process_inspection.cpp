@@ -82,6 +82,14 @@ std::optional<SignalState> get_signal_state(pid_t thread_id) {
                                                : SignalState::kNone;
 }
 
+bool is_mpi_rank(pid_t thread_id) {
+  std::ifstream file(fmt::format("/proc/{}/environ", thread_id));
+  for (std::string variable; std::getline(file, variable, '\0');) {
+    if (variable.starts_with("PMIX_RANK=") || variable.starts_with("PMI_RANK=")) return true;
+  }
+  return false;
+}
+
 std::vector<pid_t> list_lineage(pid_t thread_id) {
   std::vector<pid_t> process_ids;
   for (auto fields = read_status(thread_id); !fields.empty();

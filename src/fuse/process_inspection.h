@@ -1,4 +1,4 @@
-// The signals, ancestors and descriptors of other processes, from /proc.
+// The signals, environment, ancestors and descriptors of other processes, from /proc.
 #pragma once
 
 #include <sys/types.h>
@@ -22,6 +22,9 @@ enum class SignalState : uint8_t {
 
 // Returns nothing if /proc does not show the thread.
 std::optional<SignalState> get_signal_state(pid_t thread_id);
+
+// True if the thread's environment comes from an MPI launcher, such as mpirun or srun.
+bool is_mpi_rank(pid_t thread_id);
 
 // Returns the thread's process and then its ancestors, as far as /proc shows them.
 std::vector<pid_t> list_lineage(pid_t thread_id);
