@@ -101,6 +101,10 @@ MUTATIONS = {
     "view_lease_revocation": Mutation(
         [Edit("src/metadata/layout/view_leases.cpp", "position == holders_.end())", "true)")]
     ),
+    # A replica reports no hole in the lost ranges of an incomplete file.
+    "lost_hole_report": Mutation(
+        [Edit("src/data/service/lost_holes.cpp", "return range.is_empty() ?", "return true ?")]
+    ),
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(
         [Edit("src/data/service/client_service.cpp", "< request.min_version()", "< 0")]
