@@ -41,6 +41,12 @@ the written files. With two replicas per server, one file can therefore take two
 space would lift that limit, but part of a replica's size replaces nothing. Estimating the size from the file's size fails for
 sparse files and omits uncommitted batches, so heartbeats report the sizes of the logs.
 
+## Servers on one file system
+
+On one tmpfs, four servers each granted all of the free space, and `close` lost a whole file. Always dividing the space would leave the 200
+servers of a one-machine benchmark in the regime of the last two rows above, so it is divided only below 4 GiB. That is a heuristic: clients
+that have buffered more than this can still overrun a shared file system.
+
 ## What failed
 
 - The first version passed its scenarios with 4 seeds. With 60, 13 of 540 runs lost writes or hung: replicas that left a

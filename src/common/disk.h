@@ -42,6 +42,7 @@ struct OpenedFile {
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
+  std::string file_system_id;  // Equal for the disks that share this space; empty if unknown.
 };
 
 // Creating, renaming and removing are durable after sync_directory().

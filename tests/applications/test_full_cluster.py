@@ -36,21 +36,35 @@ end program
 
 @pytest.fixture
 def start_small_cluster(start_cluster, request):
-    """Returns a function that starts 4 data servers on "tmpfs" or "ext4" of DISK_SIZE bytes."""
+    """Returns a function that starts 4 data servers with DISK_SIZE bytes each.
+
+    Its `file_system` is "tmpfs" or "ext4" for each server, or "shared" for one tmpfs under all.
+    """
+    def mount_path(path, *arguments):
+        subprocess.run(["mount", *arguments, path], check=True)
+        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", path], check=True))
+
+    def mount_tmpfs(path, size):
+        mount_path(path, "-t", "tmpfs", "-o", f"size={size},mode=700", "tmpfs")
+
     def start(file_system="tmpfs"):
         cluster = start_cluster(metadata_servers=1)
         servers = cluster.list_nodes("ds")
+        shared_path = cluster.directory / "shared"
+        if file_system == "shared":
+            shared_path.mkdir()
+            mount_tmpfs(shared_path, len(servers) * DISK_SIZE)
         for node in servers:
             cluster.wipe_disk(node)
             path = cluster.get_disk_path(node)
             if file_system == "ext4":
                 disk = LoopDisk(cluster.directory / f"{node}.image", path, DISK_SIZE)
                 request.addfinalizer(disk.remove)
+            elif file_system == "shared":
+                (shared_path / node).mkdir(mode=0o700)
+                mount_path(path, "--bind", shared_path / node)
             else:
-                subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE},mode=700",
-                                "tmpfs", path], check=True)
-                request.addfinalizer(
-                    lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
+                mount_tmpfs(path, DISK_SIZE)
         cluster.start_nodes(servers)
         cluster.wait_until_healthy()
         return cluster
@@ -86,7 +100,7 @@ def run_program(directory, *command):
                           timeout=COMMAND_TIMEOUT)
 
 
-@pytest.mark.parametrize("file_system", ["tmpfs", "ext4"])
+@pytest.mark.parametrize("file_system", ["tmpfs", "ext4", "shared"])
 def test_write_fails_and_earlier_writes_are_saved(start_small_cluster, file_system):
     cluster = start_small_cluster(file_system)
     writer, reader = cluster.mount().path, cluster.mount().path

@@ -13,6 +13,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <climits>
+#include <fstream>
 
 #include "common/io_vectors.h"
 #include "data/disk/io_ring.h"
@@ -21,6 +22,16 @@ namespace leasefs::data {
 namespace {
 
 constexpr size_t kTransferThreadCount = 32;
+
+// A device number is unique within one run of one kernel.
+std::string get_file_system_id(dev_t device) {
+  static const std::string boot_id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  return boot_id.empty() ? boot_id : fmt::format("{}:{}", boot_id, device);
+}
 
 // Reads, writes and syncs use the ring, if the kernel permits one. Other calls block, on threads.
 struct DiskWorkers {
@@ -310,7 +321,11 @@ class RealDisk final : public Disk {
       struct statvfs status{};
       RETURN_IF_ERROR(
           check_call(fstatvfs(directory_->buffered, &status), "measure", directory_->name));
-      return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+      struct stat directory{};
+      RETURN_IF_ERROR(
+          check_call(fstat(directory_->buffered, &directory), "stat", directory_->name));
+      return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize,
+                       get_file_system_id(directory.st_dev)};
     });
   }
 

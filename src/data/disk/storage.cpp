@@ -105,15 +105,17 @@ Status Storage::check_limit(uint64_t byte_count, uint64_t max_bytes) {
                     format_size(byte_count), format_size(max_bytes));
 }
 
+uint64_t Storage::get_reserve_bytes(uint64_t capacity_bytes) {
+  return std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes);
+}
+
 uint64_t Storage::get_capacity_bytes() const {
   return std::min(capacity_limit_, disk_space_.capacity_bytes);
 }
 
 uint64_t Storage::get_unreserved_bytes(uint64_t reserve_divisor) const {
   const auto subtract_reserve = [=](uint64_t free_bytes, uint64_t capacity_bytes) {
-    return subtract_saturating(
-        free_bytes,
-        std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes) / reserve_divisor);
+    return subtract_saturating(free_bytes, get_reserve_bytes(capacity_bytes) / reserve_divisor);
   };
   return std::min(
       subtract_reserve(disk_space_.free_bytes, disk_space_.capacity_bytes),

@@ -62,12 +62,15 @@ class Storage {
   // Returns true if check_copy_space() has failed since the last call, only because of grants.
   bool take_blocked_copy() { return std::exchange(is_copy_blocked_, false); }
 
+  // The space for records, on a disk of `capacity_bytes`.
+  static uint64_t get_reserve_bytes(uint64_t capacity_bytes);
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   // The space for file data, without the reserve.
   [[nodiscard]] uint64_t get_free_bytes() const { return get_unreserved_bytes(1); }
   // The free space of the disk itself, regardless of `capacity_bytes`.
   [[nodiscard]] uint64_t get_disk_free_bytes() const { return disk_space_.free_bytes; }
+  [[nodiscard]] const DiskSpace& get_disk_space() const { return disk_space_; }
   // True while the last write that check_space() refused would still be refused.
   [[nodiscard]] bool is_full() const { return get_free_bytes() < refused_bytes_; }
 

@@ -1,5 +1,6 @@
 #include "data/service/space_monitor.h"
 
+#include "common/arithmetic.h"
 #include "data/replica/reclaimer.h"
 
 namespace leasefs::data {
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kMaxSampleInterval = 1s;
 // While writes wait for this server's space.
 constexpr Duration kShortageSampleInterval = 30ms;
+// Above this, servers on one file system each count all of its free space. Dividing it would leave
+// hundreds of servers on one test machine with grants that are too small for a single write.
+constexpr uint64_t kMaxSharedFreeBytes = 4 * kGiB;
 // Several heartbeats repeat a replica's size, in case one is lost.
 constexpr Duration kSizeReportDuration = 1s;
 
@@ -22,6 +26,12 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
   report.set_sample_time(sample_time_);
   report.set_is_reclaiming(is_reclaiming_);
   report.set_is_copy_blocked(server_.storage.take_blocked_copy());
+  const DiskSpace& disk = server_.storage.get_disk_space();
+  if (disk.free_bytes < kMaxSharedFreeBytes) {
+    report.set_file_system_id(disk.file_system_id);
+    report.set_file_system_free_bytes(
+        subtract_saturating(disk.free_bytes, Storage::get_reserve_bytes(disk.capacity_bytes)));
+  }
   const LocalTime now = server_.runtime.get_time();
   for (const ReplicaKey key : server_.replicas.get_context().loaded) {
     const ReplicaPointer replica = server_.replicas.find_replica(key);

@@ -179,7 +179,7 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   for (const RegisteredServer& server : servers_.get_servers()) {
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
     capacity_bytes += server.report.capacity_bytes();
-    if (!server.report.is_full()) free_bytes += server.report.free_bytes();
+    if (!server.report.is_full()) free_bytes += term_.space_ledger.get_share(server.id).free_bytes;
   }
   pb::StatFileSystem::Reply reply;
   reply.set_capacity_bytes(capacity_bytes / term_.options.mirror_count);

@@ -14,6 +14,8 @@ constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // For the replica, its growth, and the space that the target then keeps for a replacement.
 constexpr uint64_t kTargetBytesPerMovedByte = 3;
 constexpr Duration kShortageDuration = 2s;
+// A server that is silent for longer no longer counts as a user of a shared file system.
+constexpr Duration kMaxReportAge = 2s;
 // The presumed age of free_bytes in a heartbeat without a SpaceReport.
 constexpr Duration kUnreportedSampleAge = 1s;
 
@@ -142,6 +144,8 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
                                    ClusterTime now) {
   ServerEntry& server = get_entry(server_id);
   server.has_report = true;
+  server.report_time = now;
+  record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
   server.is_reclaiming = request.space().is_reclaiming();
   server.sample_time =
@@ -160,9 +164,58 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
 }
 
 void SpaceLedger::extend_shortage(ServerId server_id, ClusterTime now) {
-  ServerEntry& server = get_entry(server_id);
-  if (now >= server.shortage_end_time) server.shortage_start_time = now;
-  server.shortage_end_time = now + kShortageDuration.count();
+  for (const ServerId id : list_sharing_servers(server_id)) {
+    ServerEntry& server = get_entry(id);
+    if (now >= server.shortage_end_time) server.shortage_start_time = now;
+    server.shortage_end_time = now + kShortageDuration.count();
+  }
+}
+
+void SpaceLedger::record_file_system(ServerId server_id, const pb::SpaceReport& report) {
+  ServerEntry& server = servers_[server_id];
+  server.file_system_free_bytes = report.file_system_free_bytes();
+  if (server.file_system_id == report.file_system_id()) return;
+  if (const auto old = servers_by_file_system_.find(server.file_system_id);
+      old != servers_by_file_system_.end()) {
+    old->second.erase(server_id);
+    if (old->second.empty()) servers_by_file_system_.erase(old);
+  }
+  server.file_system_id = report.file_system_id();
+  if (!server.file_system_id.empty())
+    servers_by_file_system_[server.file_system_id].insert(server_id);
+}
+
+std::vector<ServerId> SpaceLedger::list_sharing_servers(ServerId id) const {
+  if (id >= servers_.size() || servers_[id].file_system_id.empty()) return {id};
+  std::vector<ServerId> server_ids;
+  for (const ServerId other_id : servers_by_file_system_.at(servers_[id].file_system_id)) {
+    if (servers_[id].report_time - servers_[other_id].report_time < kMaxReportAge.count()) {
+      server_ids.push_back(other_id);
+    }
+  }
+  return server_ids;
+}
+
+SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
+  ServerSpace share = servers_[id];
+  ServerSpace total;
+  const std::vector<ServerId> server_ids = list_sharing_servers(id);
+  const uint64_t count = server_ids.size();
+  for (const ServerId other_id : server_ids) {
+    const ServerEntry& other = servers_[other_id];
+    share.free_bytes = std::min(share.free_bytes, other.file_system_free_bytes / count);
+    share.sample_time = std::min(share.sample_time, other.sample_time);
+    share.is_reclaiming |= other.is_reclaiming;
+    total.granted_bytes += other.granted_bytes;
+    total.unsampled_bytes += other.unsampled_bytes;
+    total.copy_bytes += other.copy_bytes;
+    total.replacement_bytes += other.replacement_bytes;
+  }
+  for (const auto field : {&ServerSpace::granted_bytes, &ServerSpace::unsampled_bytes,
+                           &ServerSpace::copy_bytes, &ServerSpace::replacement_bytes}) {
+    share.*field = std::max(share.*field, total.*field / count);
+  }
+  return share;
 }
 
 void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize& size) {
@@ -211,13 +264,11 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
 }
 
-uint64_t SpaceLedger::get_grantable_bytes(ServerId id, const FileSpace& file) const {
-  const ServerSpace& server = get_server(id);
-  const uint64_t byte_count =
-      subtract_saturating(server.free_bytes, server.copy_bytes + server.replacement_bytes);
+uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
+  const uint64_t byte_count = subtract_saturating(free_bytes, copy_bytes + replacement_bytes);
   // A server has at least two replicas of a file with the default striping, so two granted bytes
   // add at most one to the size of a replacement.
-  return file.target_count > 0 ? byte_count / 3 * 2 : byte_count;
+  return target_count > 0 ? byte_count / 3 * 2 : byte_count;
 }
 
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
@@ -226,9 +277,8 @@ uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
 }
 
 uint64_t SpaceLedger::get_max_move_bytes(ServerId id) const {
-  const ServerSpace& server = get_server(id);
-  return subtract_saturating(get_placeable_bytes(id),
-                             server.replacement_bytes + server.get_charged_bytes()) /
+  const ServerSpace server = get_share(id);
+  return subtract_saturating(server.get_grantable_bytes(0), server.get_charged_bytes()) /
          kTargetBytesPerMovedByte;
 }
 

@@ -33,6 +33,8 @@ class SpaceLedger {
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
 
     [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
+    // The limit for the charges, if a file with `target_count` is to be granted more.
+    [[nodiscard]] uint64_t get_grantable_bytes(size_t target_count) const;
   };
   struct ReplicaCount {
     ServerId server_id = 0;
@@ -67,8 +69,13 @@ class SpaceLedger {
   }
   [[nodiscard]] const FileSpace* find_file(FileId id) const { return find_value(files_, id); }
   [[nodiscard]] const ServerSpace& get_server(ServerId id) const;
-  // The limit for the charges on the server, if a file like `file` is to be granted more.
-  [[nodiscard]] uint64_t get_grantable_bytes(ServerId id, const FileSpace& file) const;
+  // As get_server(), limited to an equal share of a file system that the server shares.
+  [[nodiscard]] ServerSpace get_share(ServerId id) const {
+    const bool is_shared = id < servers_.size() && !servers_[id].file_system_id.empty();
+    return is_shared ? divide_file_system(id) : get_server(id);
+  }
+  // The servers whose space is that of `id`, in ascending order and including it.
+  [[nodiscard]] std::vector<ServerId> list_sharing_servers(ServerId id) const;
   // The space for a new replica. Grants do not count: the copy waits for their recall.
   [[nodiscard]] uint64_t get_placeable_bytes(ServerId id) const;
   // The limit for replicas that leave a full server. They may use neither granted space nor that
@@ -79,21 +86,27 @@ class SpaceLedger {
 
  private:
   struct ServerEntry : ServerSpace {
+    std::string file_system_id;  // As in pb::SpaceReport.
+    uint64_t file_system_free_bytes = 0;
+    ClusterTime report_time = 0;
     uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
     std::deque<std::pair<ClusterTime, uint64_t>> releases;  // The rest, by space_time.
     absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
   };
 
   ServerEntry& get_entry(ServerId id);
+  [[nodiscard]] ServerSpace divide_file_system(ServerId id) const;
   void adopt_placement(const File& file, FileSpace& space);
   void charge_servers(const FileSpace& file, const pb::SpaceAmount& amount);
   void discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,
                          uint64_t max_stored_bytes);
+  void record_file_system(ServerId server_id, const pb::SpaceReport& report);
   void record_replica_size(ServerId server_id, const pb::ReplicaSize& size);
   void update_replica_charges(ServerId server_id);
 
   std::vector<ServerEntry> servers_;  // By id.
   absl::node_hash_map<FileId, FileSpace> files_;
+  absl::flat_hash_map<std::string, absl::btree_set<ServerId>> servers_by_file_system_;
 };
 
 // Calls `visit(server_id, byte_count)` for the extra bytes of `amount` on each writable replica.

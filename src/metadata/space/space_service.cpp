@@ -90,6 +90,7 @@ void SpaceService::presume_grants() {
     const File& file = term_.state.files.at(file_id);
     const size_t writer_count = file.writer_ids.size();
     ledger_.add_grant(file, make_base_amount(writer_count * kPresumedBaseBytes), writer_count);
+    presumed_count_ += writer_count;
     for (const Layout* layout : term_.state.prefetch_layouts(file.writer_ids)) {
       grants_[layout->id] = {.file_id = file_id,
                              .client_id = layout->client_id,
@@ -125,12 +126,14 @@ SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::Spa
   LayoutGrant& grant = position->second;
   if (!is_new) ledger_.remove_grant(layout.file_id, grant.amount, max_stored_bytes);
   grant.amount = std::move(amount);
+  if (grant.is_presumed) --presumed_count_;
   grant.is_presumed = grant.is_complete = false;
   return grant;
 }
 
 void SpaceService::remove_grant(LayoutId layout_id, uint64_t max_stored_bytes) {
   const auto node = grants_.extract(layout_id);
+  if (node.mapped().is_presumed) --presumed_count_;
   ledger_.remove_grant(node.mapped().file_id, node.mapped().amount, max_stored_bytes);
 }
 
@@ -150,7 +153,10 @@ void SpaceService::process_request(const Caller& caller, const pb::LayoutCommit:
 void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Request& request,
                                  pb::Heartbeat::Reply& reply) {
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
-  if (request.space().is_copy_blocked()) recall_grants(server_id);
+  const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+  // Another program or server may have taken space since it was granted.
+  const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
+  if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
   reply.set_space_time(term_.get_time());
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
   reply.set_is_short_of_space(ledger_.is_short(server_id, term_.get_time()));
@@ -240,8 +246,9 @@ bool SpaceService::is_accounted(ServerId server_id) const {
 
 uint64_t SpaceService::get_available_bytes(ServerId server_id,
                                            const SpaceLedger::FileSpace& file) const {
-  return subtract_saturating(ledger_.get_grantable_bytes(server_id, file),
-                             ledger_.get_server(server_id).get_charged_bytes());
+  const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+  return subtract_saturating(server.get_grantable_bytes(file.target_count),
+                             server.get_charged_bytes());
 }
 
 // Such grants take at most half of a server's space, so that most requests need no recall, and
@@ -253,10 +260,10 @@ uint64_t SpaceService::choose_base_bytes(const SpaceLedger::FileSpace& file,
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
   const ClusterTime now = term_.get_time();
   for (const auto [server_id, count] : file.replica_counts) {
-    if (now < ledger_.get_server(server_id).recall_end_time) return 0;
-    const uint64_t byte_count =
-        subtract_saturating(ledger_.get_grantable_bytes(server_id, file) / 2,
-                            ledger_.get_server(server_id).get_charged_bytes());
+    const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+    if (now < server.recall_end_time) return 0;
+    const uint64_t byte_count = subtract_saturating(
+        server.get_grantable_bytes(file.target_count) / 2, server.get_charged_bytes());
     if (byte_count < pool_bytes * count && is_accounted(server_id)) pool_bytes = byte_count / count;
   }
   return pool_bytes / share_count;
@@ -282,14 +289,15 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(const SpaceLedger::FileSpace& 
 Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerId server_id,
                                                    uint64_t required_bytes) {
   const std::string& name = term_.state.get_server(server_id).name();
-  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
-  if (!server.has_report) return fmt::format("data server {} has not reported its space", name);
+  if (!ledger_.get_server(server_id).has_report)
+    return fmt::format("data server {} has not reported its space", name);
   ledger_.extend_shortage(server_id, term_.get_time());
+  const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   if (!wait_start_time) wait_start_time = term_.get_time();
 
   const uint64_t grantable_bytes =
-      ledger_.get_grantable_bytes(server_id, *ledger_.find_file(layout.file_id));
+      server.get_grantable_bytes(ledger_.find_file(layout.file_id)->target_count);
   if (required_bytes <= grantable_bytes) {
     recall_grants(server_id);
     return fmt::format("the space of data server {} is granted to other writes", name);
@@ -314,7 +322,8 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
 
 void SpaceService::recall_grants(ServerId server_id) {
   const ClusterTime now = term_.get_time();
-  ledger_.extend_recall(server_id, now + kRecallDuration.count());
+  const std::vector<ServerId> server_ids = ledger_.list_sharing_servers(server_id);
+  for (const ServerId id : server_ids) ledger_.extend_recall(id, now + kRecallDuration.count());
   if (now < next_recall_time_) return;
   next_recall_time_ = now + kRecallInterval.count();
   absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
@@ -322,7 +331,8 @@ void SpaceService::recall_grants(ServerId server_id) {
     if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
       continue;
     }
-    if (std::ranges::binary_search(ledger_.find_file(grant.file_id)->replica_counts, server_id, {},
+    if (server_ids.size() > 1 ||
+        std::ranges::binary_search(ledger_.find_file(grant.file_id)->replica_counts, server_id, {},
                                    &SpaceLedger::ReplicaCount::server_id)) {
       recalls[grant.client_id].add_layout_ids(layout_id);
     }

@@ -69,6 +69,7 @@ class SpaceService {
   Repair& repair_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
+  size_t presumed_count_ = 0;
   ClusterTime next_recall_time_ = 0;
   ClusterTime last_release_time_ = 0;  // Of a change that may free space on data servers.
 };
