@@ -1,7 +1,5 @@
 #include "metadata/placement/repair.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "metadata/placement/file_scan.h"
@@ -20,10 +18,7 @@ constexpr size_t kMaxCopiesPerServer = 4;
 // A copy that cannot finish, for lack of a source, stops counting against the limit.
 constexpr Duration kCopyAccountingTimeout = 10min;
 
-constexpr Duration kUnreachableDuration = 60s;
 constexpr Duration kFullDuration = 1s;  // Until heartbeats say the same.
-// A client that cannot reach more servers than this is cut off itself.
-constexpr size_t kMaxRejectionsPerClient = 2;
 
 }  // namespace
 
@@ -53,25 +48,17 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   const File& file = term_.state.files.at(layout.file_id);
   const LocalTime now = term_.runtime.get_time();
   const RegisteredServer& server = servers_.get_server(server_id);
-  if (request.is_client_isolated()) {
-    reports_.log_isolated_client(term_.state.clients.at(layout.client_id).identity, now);
-    return {};
-  }
-  if (!is_full &&
-      !(request.is_suspicion() ? reports_.confirm_suspicion(server, now)
-                               : reports_.confirm_failure(server, file, layout.id, now))) {
-    return {};
-  }
-  const bool is_known = !server.is_up() || (is_full && server.report.is_full());
-  if (!is_known && (is_full || admit_rejection(layout.client_id, request))) {
+  FailureDetector& detector = servers_.get_failure_detector();
+  if (!is_full && !detector.record_report(layout, request)) return {};
+  if (server.is_up() && !(is_full && server.report.is_full())) {
     LocalTime& rejected_until = hints_[file.id].rejected_until[server_id];
-    rejected_until =
-        std::max(rejected_until, now + (is_full ? kFullDuration : kUnreachableDuration));
+    rejected_until = std::max(
+        rejected_until, now + (is_full ? kFullDuration : FailureDetector::kAvoidanceDuration));
   }
   if (!plan_file(file, {.is_written = true}).contains(server_id) || !is_full) return {};
 
   // A server that is merely avoided, as slow or recently unreachable, may have room.
-  servers_.forget_slow_disks();
+  detector.forget_slow_disks();
   if (PlacementHints* hints = find_value(hints_, file.id)) {
     std::erase_if(hints->rejected_until,
                   [&](const auto& entry) { return entry.second > now + kFullDuration; });
@@ -82,27 +69,6 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
                       term_.state.get_server(server_id).name());
   }
   return {};
-}
-
-bool Repair::admit_rejection(ClientId client_id, const pb::LayoutError::Request& request) {
-  const ServerId server_id = request.server_id();
-  auto& rejections = rejections_[client_id];
-  if (rejections.contains(server_id)) return true;
-  if (rejections.size() >= kMaxRejectionsPerClient) return false;
-  const LocalTime now = term_.runtime.get_time();
-  rejections[server_id] = now + kUnreachableDuration;
-
-  const auto& servers = servers_.get_servers();
-  if (now < servers_.get_server(server_id).suspected_until) return true;
-  spdlog::warn("client {} cannot reach data server {}{}", client_id,
-               term_.state.get_server(server_id).name(),
-               request.is_suspicion() ? ", which receives no writes" : "");
-  const size_t suspected_count = std::ranges::count_if(
-      servers, [&](const RegisteredServer& server) { return now < server.suspected_until; });
-  if (suspected_count < std::max<size_t>(1, servers.size() / 4)) {
-    servers_.suspect_server(server_id, kUnreachableDuration);
-  }
-  return true;
 }
 
 void Repair::forget_rejections(ServerId server_id) {
@@ -232,7 +198,6 @@ Task<> Repair::plan_backlog() {
     std::erase_if(move_deadlines_, [this](const auto& entry) {
       return !term_.state.written_file_ids.contains(entry.first);
     });
-    reports_.remove_expired_reports(term_.runtime.get_time());
 
     const ReplicaIndex& index = term_.state.replicas;
     has_drain_space_ = check_drain_space(term_.state, servers_).has_value();
@@ -290,8 +255,6 @@ void Repair::remove_expired_rejections() {
   const auto has_expired = [now = term_.runtime.get_time()](const auto& entry) {
     return entry.second <= now;
   };
-  for (auto& [client_id, rejections] : rejections_) std::erase_if(rejections, has_expired);
-  std::erase_if(rejections_, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [file_id, hints] : hints_) {
     if (std::erase_if(hints.rejected_until, has_expired) > 0) schedule_file(file_id);
   }

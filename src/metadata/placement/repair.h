@@ -4,7 +4,6 @@
 #pragma once
 
 #include "metadata/placement/file_planner.h"
-#include "metadata/servers/failure_reports.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
@@ -51,7 +50,6 @@ class Repair {
   absl::btree_set<ServerId> plan_file(const File& file, FilePlanner::Options options);
   void plan_background_file(const File& file);
   void remove_finished_moves(const File& file);
-  bool admit_rejection(ClientId client_id, const pb::LayoutError::Request& request);
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
@@ -79,9 +77,6 @@ class Repair {
   std::map<FileId, PlacementHints> hints_;
   // Counted on demand, at most once per backlog interval and change of a server.
   std::optional<CopyCounts> copy_counts_;
-  // The servers that each client has reported as unreachable, and until when that counts.
-  std::map<ClientId, std::map<ServerId, LocalTime>> rejections_;
-  FailureReports reports_;
   TaskScope scope_;
 };
 

@@ -10,21 +10,8 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kCheckInterval = 50ms;
-// A server whose connection has closed is down unless it registers again within this time.
-constexpr Duration kReconnectTimeout = 300ms;
-// A data server needs up to two seconds to notice that the previous term's server is silent.
-constexpr Duration kMinRegistrationTimeout = 4s;
-// Once this many are up for each server that has not registered, those get only failure_timeout.
-constexpr size_t kUpServersPerMissingServer = 3;
 // New files wait at most this long for a minority of servers to register in a new term.
 constexpr Duration kMinorityRegistrationWait = 1s;
-// Multiplies failure_timeout while more than a quarter of the servers are slow together.
-constexpr int kOverloadTimeoutFactor = 10;
-// A slow server is tried again after this time.
-constexpr Duration kSlowDuration = 60s;
-// Leaving a server costs copies, which slow others down. See journal/send-window.md.
-constexpr size_t kServersPerSlowServer = 64;
 constexpr size_t kMaxLabelLength = 255;
 
 Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
@@ -52,19 +39,18 @@ Status check_registration(const pb::Register::Request& request, const stored::Se
   return {};
 }
 
-Duration get_registration_timeout(const MetadataServerOptions& options) {
-  return std::max(kMinRegistrationTimeout, 2 * options.failure_timeout);
-}
-
 }  // namespace
 
-DataServers::DataServers(Term& term) : term_(term) {
+DataServers::DataServers(Term& term)
+    : term_(term), failure_detector_(term, servers_, [this] {
+        map_.reset();
+        notify_observers();
+      }) {
   for (const stored::Server& stored : term.state.servers) {
     track_server(stored.server_id());
     if (stored.is_removed()) servers_.back().health = Health::kDown;
     if (!stored.has_stopped_serving()) servers_.back().serve_until = term.get_inherited_expiry();
   }
-  scope_.spawn(run_failure_detector());
 }
 
 void DataServers::track_server(ServerId id) {
@@ -72,7 +58,7 @@ void DataServers::track_server(ServerId id) {
   if (id > servers_.size()) {
     servers_.push_back({.id = id,
                         .health_change_time = now,
-                        .connect_deadline = now + get_registration_timeout(term_.options)});
+                        .connect_deadline = now + failure_detector_.get_registration_timeout()});
   }
   const stored::Server& stored = term_.state.get_server(id);
   ids_by_name_[stored.name()] = id;
@@ -114,13 +100,8 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   if (server.channel && server.channel != channel) server.channel->close();
   server.channel = channel;
   channel->set_owner_id(id);
-  if (server.is_up()) set_health(server, Health::kConnecting);
-  server.connect_deadline =
-      std::max(server.connect_deadline, server.health_change_time + term_.options.failure_timeout);
-  if (has_started) {
-    server.has_empty_disk = request.cluster_id() == 0;
-    server.suspected_until = server.slow_until = {};
-  }
+  failure_detector_.record_registration(server, has_started);
+  if (has_started) server.has_empty_disk = request.cluster_id() == 0;
   return id;
 }
 
@@ -143,7 +124,7 @@ void DataServers::remove_server(ServerId id) {
   write_server(stored);
   RegisteredServer& server = servers_[id - 1];
   if (const rpc::ChannelPointer channel = std::exchange(server.channel, nullptr)) channel->close();
-  set_health(server, Health::kDown, "it was removed");
+  failure_detector_.record_removal(server);
 }
 
 void DataServers::finish_removals() {
@@ -181,18 +162,10 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
   request.clear_stored_file_ids();
   server.report = request;  // A move would retain the memory of the cleared lists.
 
-  const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
-  const bool is_stalled = stall >= term_.options.failure_timeout / 2;
-  if (request.is_ready()) {
-    server.last_heartbeat_time = term_.runtime.get_time();
-    server.last_progress_time =
-        std::max(server.last_progress_time, term_.runtime.get_time() - stall);
-    if (server.health == Health::kConnecting || !is_stalled) set_health(server, Health::kUp);
-  }
+  failure_detector_.record_heartbeat(server, request);
   if (request.is_full() != was_full) notify_observers();
-  if (server.activity.is_saturated()) detect_slow_disk(server);
   // A server with a hung disk cannot acknowledge fences, so its serve_until must be able to pass.
-  if (server.health != Health::kDown || !is_stalled) {
+  if (server.health != Health::kDown || !failure_detector_.is_disk_stalled(request)) {
     server.serve_until = std::max(server.serve_until, term_.issue_expiry());
   }
   return server.serve_until;
@@ -200,113 +173,11 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
 
 void DataServers::handle_closed_channel(const rpc::Channel& channel) {
   const Result<ServerId> id = identify_server(channel);
-  if (!id) return;
-  RegisteredServer& server = servers_[*id - 1];
-  const LocalTime deadline = term_.runtime.get_time() + kReconnectTimeout;
-  server.connect_deadline = server.is_up() ? deadline : std::min(server.connect_deadline, deadline);
-  if (server.is_up()) set_health(server, Health::kConnecting);
-}
-
-void DataServers::suspect_server(ServerId id, Duration duration) {
-  servers_[id - 1].suspected_until = term_.runtime.get_time() + duration;
-}
-
-void DataServers::forget_slow_disks() {
-  for (RegisteredServer& server : servers_) server.slow_until = {};
-}
-
-void DataServers::set_health(RegisteredServer& server, Health health, std::string reason) {
-  if (server.health == health) return;
-  const std::string& name = term_.state.get_server(server.id).name();
-  if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
-  if (server.health == Health::kDown) spdlog::info("data server {} is up again", name);
-  if (health == Health::kDown || server.health == Health::kDown) map_.reset();
-  if (server.is_up()) server.has_empty_disk = false;
-  server.health = health;
-  server.health_change_time = term_.runtime.get_time();
-  server.down_reason = std::move(reason);
-  notify_observers();
+  if (id) failure_detector_.record_closed_channel(servers_[*id - 1]);
 }
 
 void DataServers::notify_observers() {
   for (const auto& observer : observers_) observer();
-}
-
-Task<> DataServers::run_failure_detector() {
-  while (true) {
-    const LocalTime due_time = term_.runtime.get_time() + kCheckInterval;
-    co_await sleep_for(term_.runtime, kCheckInterval);
-    // Heartbeats that arrived while this process was paused or busy may still be unread.
-    const LocalTime now = term_.runtime.get_time();
-    const Duration lateness = std::max<Duration>(now - due_time, 0s);
-    for (RegisteredServer& server : servers_) {
-      server.connect_deadline += lateness;
-      server.last_heartbeat_time = std::min(now, server.last_heartbeat_time + lateness);
-      server.last_progress_time = std::min(now, server.last_progress_time + lateness);
-    }
-    shorten_registration_deadlines();
-    detect_failures();
-  }
-}
-
-// Running servers notice a takeover within about a second of each other.
-void DataServers::shorten_registration_deadlines() {
-  const auto is_missing = [](const RegisteredServer& server) {
-    return server.health == Health::kConnecting && !server.channel;
-  };
-  const size_t missing_count = std::ranges::count_if(servers_, is_missing);
-  if (missing_count * kUpServersPerMissingServer > count_servers(Health::kUp)) return;
-  const LocalTime deadline = term_.runtime.get_time() + term_.options.failure_timeout;
-  for (RegisteredServer& server : servers_) {
-    if (is_missing(server)) server.connect_deadline = std::min(server.connect_deadline, deadline);
-  }
-}
-
-void DataServers::detect_failures() {
-  const LocalTime now = term_.runtime.get_time();
-  // Stalled disks do not explain a silent server, so silence has its own count of slow servers.
-  const auto get_timeout = [&](LocalTime RegisteredServer::* last_time) {
-    const Duration timeout = term_.options.failure_timeout;
-    const size_t slow_count = std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
-      return server.is_up() && now - server.*last_time > timeout / 2;
-    });
-    const bool is_overloaded = slow_count > std::max<size_t>(1, count_servers(Health::kUp) / 4);
-    return is_overloaded ? timeout * kOverloadTimeoutFactor : timeout;
-  };
-  const Duration heartbeat_timeout = get_timeout(&RegisteredServer::last_heartbeat_time);
-  const Duration progress_timeout = get_timeout(&RegisteredServer::last_progress_time);
-
-  for (RegisteredServer& server : servers_) {
-    const Duration silence = now - server.last_heartbeat_time;
-    if (server.health == Health::kConnecting && now >= server.connect_deadline) {
-      set_health(server, Health::kDown,
-                 server.is_connected() ? "it is starting" : "it is not connected");
-    } else if (server.is_up() && (silence > heartbeat_timeout ||
-                                  now - server.last_progress_time > progress_timeout)) {
-      const bool is_silent = silence > heartbeat_timeout / 2;
-      set_health(server, Health::kDown,
-                 is_silent ? "it sends no heartbeats" : "its disk operations do not complete");
-    }
-  }
-}
-
-void DataServers::detect_slow_disk(RegisteredServer& server) {
-  const LocalTime now = term_.runtime.get_time();
-  if (now < server.slow_until) return;
-  std::vector<const WriteActivity*> others;
-  size_t slow_count = 0;
-  for (const RegisteredServer& other : servers_) {
-    if (now < other.slow_until) ++slow_count;
-    if (other.is_up() && &other != &server) others.push_back(&other.activity);
-  }
-  if (slow_count >= std::max<size_t>(1, servers_.size() / kServersPerSlowServer) ||
-      !server.activity.is_far_slower_than(others)) {
-    return;
-  }
-  spdlog::warn("data server {} is far slower than the others; written files move away from it",
-               term_.state.get_server(server.id).name());
-  server.slow_until = now + kSlowDuration;
-  notify_observers();
 }
 
 std::optional<ServerId> DataServers::find_server_id(std::string_view name) const {
@@ -355,7 +226,7 @@ bool DataServers::is_any_server_expected_back() const {
 }
 
 bool DataServers::is_awaiting_registrations() const {
-  if (term_.get_age() >= get_registration_timeout(term_.options)) return false;
+  if (term_.get_age() >= failure_detector_.get_registration_timeout()) return false;
   const size_t connecting_count =
       std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
         return server.health == Health::kConnecting &&

@@ -1,45 +1,16 @@
-// The registry of data servers, and the failure detector.
+// The registry of data servers.
 #pragma once
 
 #include <deque>
 
 #include "metadata/placement/placement_selection.h"
-#include "metadata/servers/write_activity.h"
+#include "metadata/servers/failure_detector.h"
 #include "metadata/term.h"
 #include "protocol/control.pb.h"
 #include "protocol/layout.pb.h"
 #include "rpc/channel.h"
 
 namespace leasefs::metadata {
-
-enum class Health : uint8_t {
-  kConnecting,  // Neither relied on nor replaced: it has a moment to register and become ready.
-  kUp,
-  kDown,
-};
-
-// What this term knows about one data server.
-struct RegisteredServer {
-  ServerId id = 0;
-  uint32_t domain_index = 0;  // Equal for the servers of one failure domain.
-  rpc::ChannelPointer channel;
-  Health health = Health::kConnecting;
-  LocalTime health_change_time;
-  LocalTime connect_deadline;     // While kConnecting.
-  LocalTime last_heartbeat_time;  // Of a server that is ready.
-  LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
-  LocalTime suspected_until;      // A client could not reach it.
-  LocalTime slow_until;           // Its disk was far slower than the others.
-  LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
-  bool has_empty_disk = false;    // It started without data, and has not been absent since.
-  WriteActivity activity;
-  std::string down_reason;
-  ClusterTime serve_until = 0;    // The latest that any term has granted.
-  pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
-
-  [[nodiscard]] bool is_up() const { return health == Health::kUp; }
-  [[nodiscard]] bool is_connected() const { return channel && channel->is_open(); }
-};
 
 class DataServers {
  public:
@@ -63,10 +34,7 @@ class DataServers {
   // Updates the server's health and returns its new serve_until. Clears the lists of `request`.
   ClusterTime record_heartbeat(ServerId id, pb::Heartbeat::Request& request);
   void handle_closed_channel(const rpc::Channel& channel);
-  // Keeps new replicas away from the server for `duration`, if other servers can take them.
-  void suspect_server(ServerId id, Duration duration);
-  // Lets written files use the servers that were found to be slow.
-  void forget_slow_disks();
+  FailureDetector& get_failure_detector() { return failure_detector_; }
 
   [[nodiscard]] const RegisteredServer& get_server(ServerId id) const { return servers_[id - 1]; }
   [[nodiscard]] const std::deque<RegisteredServer>& get_servers() const { return servers_; }
@@ -99,12 +67,7 @@ class DataServers {
   [[nodiscard]] const ServerMap& get_map() const;
   void track_server(ServerId id);
   void write_server(const stored::Server& server);
-  void set_health(RegisteredServer& server, Health health, std::string reason = {});
   void notify_observers();
-  Task<> run_failure_detector();
-  void shorten_registration_deadlines();
-  void detect_failures();
-  void detect_slow_disk(RegisteredServer& server);
 
   Term& term_;
   std::deque<RegisteredServer> servers_;
@@ -112,7 +75,7 @@ class DataServers {
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
   mutable std::optional<ServerMap> map_;  // Built on demand after each change.
   std::vector<std::function<void()>> observers_;
-  TaskScope scope_;
+  FailureDetector failure_detector_;
 };
 
 }  // namespace leasefs::metadata

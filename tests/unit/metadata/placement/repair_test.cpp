@@ -434,6 +434,22 @@ TEST_F(RepairTest, SuspicionsOfManyServersAreOverload) {
   EXPECT_EQ(get_placement("/file").epoch, 1);
 }
 
+TEST_F(RepairTest, FailuresOfManyBusyServersAreCongestion) {
+  const pb::Layout layout = client_.open_file("/file");
+  for (FakeDataServer& server : data_servers_) server.heartbeat.set_backlog_bytes(kMiB);
+  simulator_.run_for(2s);
+  pb::LayoutError::Request request;
+  request.set_layout_id(layout.layout_id());
+  for (const bool is_suspicion : {true, false}) {
+    request.set_is_suspicion(is_suspicion);
+    for (const FakeDataServer& server : data_servers_) {
+      request.set_server_id(server.id);
+      get_value(client_.call<pb::LayoutError>(request));
+    }
+  }
+  EXPECT_EQ(get_placement("/file").epoch, 1);
+}
+
 TEST_F(RepairTest, ServerThatMostWritersReachIsLeftOnlyAfterRepeatedReports) {
   const pb::Layout layout = client_.open_file("/file");
   for (int count = 0; count < 2; ++count) add_client().open_file("/file");

@@ -1,0 +1,43 @@
+// The state of a data server that is not journaled.
+#pragma once
+
+#include <string>
+
+#include "common/cluster_clock.h"
+#include "metadata/servers/write_activity.h"
+#include "protocol/control.pb.h"
+#include "protocol/limits.h"
+#include "rpc/channel.h"
+
+namespace leasefs::metadata {
+
+enum class Health : uint8_t {
+  kConnecting,  // Neither relied on nor replaced: it has a moment to register and become ready.
+  kUp,
+  kDown,
+};
+
+// What this term knows about one data server.
+struct RegisteredServer {
+  ServerId id = 0;
+  uint32_t domain_index = 0;  // Equal for the servers of one failure domain.
+  rpc::ChannelPointer channel;
+  Health health = Health::kConnecting;
+  LocalTime health_change_time;
+  LocalTime connect_deadline;     // While kConnecting.
+  LocalTime last_heartbeat_time;  // Of a server that is ready.
+  LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
+  LocalTime suspected_until;      // A client could not reach it.
+  LocalTime slow_until;           // Its disk was far slower than the others.
+  LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
+  bool has_empty_disk = false;    // It started without data, and has not been absent since.
+  WriteActivity activity;
+  std::string down_reason;
+  ClusterTime serve_until = 0;    // The latest that any term has granted.
+  pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
+
+  [[nodiscard]] bool is_up() const { return health == Health::kUp; }
+  [[nodiscard]] bool is_connected() const { return channel && channel->is_open(); }
+};
+
+}  // namespace leasefs::metadata
