@@ -1,8 +1,10 @@
 #include "bench/checkpoint.h"
 
 #include <algorithm>
+#include <future>
 
 #include "bench/checkpoint_files.h"
+#include "bench/timeline.h"
 
 namespace leasefs::bench {
 namespace {
@@ -96,7 +98,11 @@ class CheckpointProgram {
       return analysis_files_.run_analysis_reads(view);
     }
     accompany_checkpoint(rank, kTimedPhases);
-    return generation > 1 ? files_.remove_files(rank.get_client(), generation - 1) : Status();
+    auto removal = std::async(std::launch::async, [&] {
+      return generation > 1 ? files_.remove_files(rank.get_client(), generation - 1) : Status();
+    });
+    if (options_.report_timeline) RETURN_IF_ERROR(record_server_timeline(rank, generation));
+    return removal.get();
   }
 
   Status verify_checkpoint(Rank& rank, uint32_t generation) const {
@@ -140,6 +146,9 @@ Json summarize_repeat(const RunRecord& record, size_t index, const CheckpointOpt
                {"write_cpu_s", write.get_samples(kCpuSecondsSample).get_sum()},
                {"read_cpu_s", verify.get_samples(kCpuSecondsSample).get_sum()}};
   if (options.report_series) summary["write_series_mib_s"] = write.get_mib_per_second_series();
+  if (options.report_timeline) {
+    summary["timeline"] = summarize_timeline(record, index + 1, write, create.seconds);
+  }
   return summary;
 }
 
@@ -187,6 +196,9 @@ Status check_options(const JobOptions& job_options, const CheckpointOptions& opt
   if (options.record_size > FileContent::kMaxRangeLength) {
     return make_error(ErrorCode::kInvalidArgument, "--record-size {} exceeds the limit of {}",
                       options.record_size, format_size(FileContent::kMaxRangeLength));
+  }
+  if (options.report_timeline) {
+    RETURN_IF_ERROR(client::load_client_config(job_options.target.config_path));
   }
   if (options.verify_only && !job_options.seed) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -20,6 +20,7 @@ struct CheckpointOptions {
   bool keep_files = false;
   bool verify_only = false;  // Verifies the files that a run with `keep_files` left.
   bool report_series = false;
+  bool report_timeline = false;
 };
 
 // The phases that report progress. Each transfers about `size` bytes.

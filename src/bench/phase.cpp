@@ -8,7 +8,7 @@
 namespace leasefs::bench {
 namespace {
 
-Distribution collect_samples(std::span<const Phase> phases, std::string_view name) {
+std::vector<double> collect_samples(std::span<const Phase> phases, std::string_view name) {
   std::vector<double> values;
   for (const Phase& phase : phases) {
     for (const wire::Samples& samples : phase.measurements.samples()) {
@@ -16,7 +16,7 @@ Distribution collect_samples(std::span<const Phase> phases, std::string_view nam
       values.insert(values.end(), samples.values().begin(), samples.values().end());
     }
   }
-  return Distribution(std::move(values));
+  return values;
 }
 
 }  // namespace
@@ -42,6 +42,10 @@ double Distribution::get_percentile(double percent) const {
 }
 
 Distribution Phase::get_samples(std::string_view sample_name) const {
+  return Distribution(list_samples(sample_name));
+}
+
+std::vector<double> Phase::list_samples(std::string_view sample_name) const {
   return collect_samples({this, 1}, sample_name);
 }
 
@@ -73,6 +77,10 @@ const Phase& RunRecord::get_first_phase(std::string_view name) const {
 }
 
 Distribution RunRecord::get_samples(std::string_view sample_name) const {
+  return Distribution(list_samples(sample_name));
+}
+
+std::vector<double> RunRecord::list_samples(std::string_view sample_name) const {
   return collect_samples(phases_, sample_name);
 }
 

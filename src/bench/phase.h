@@ -45,6 +45,8 @@ struct Phase {
   wire::Arrival measurements;
 
   [[nodiscard]] Distribution get_samples(std::string_view sample_name) const;
+  // In the order of their recording; that of the ranks is the same for every name.
+  [[nodiscard]] std::vector<double> list_samples(std::string_view sample_name) const;
   // Returns the throughput of all machines in each progress interval.
   [[nodiscard]] std::vector<double> get_mib_per_second_series() const;
 };
@@ -57,7 +59,8 @@ class RunRecord {
   [[nodiscard]] std::vector<const Phase*> find_phases(std::string_view name) const;
   // The phase must exist.
   [[nodiscard]] const Phase& get_first_phase(std::string_view name) const;
-  // Both cover all phases.
+  // These cover all phases.
+  [[nodiscard]] std::vector<double> list_samples(std::string_view sample_name) const;
   [[nodiscard]] Distribution get_samples(std::string_view sample_name) const;
   [[nodiscard]] std::vector<std::string> get_mismatches() const;
 

@@ -4,11 +4,8 @@ namespace leasefs::bench {
 
 Result<std::unique_ptr<Target>> Target::create(TargetOptions options) {
   auto target = std::make_unique<Target>();
-  if (options.mount_directories.empty()) {
-    ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
-    target->context_ = std::make_unique<client::Context>(std::move(config));
-  }
   target->options_ = std::move(options);
+  if (target->options_.mount_directories.empty()) RETURN_IF_ERROR(target->load_configuration());
   return target;
 }
 
@@ -19,6 +16,13 @@ Result<std::unique_ptr<FileClient>> Target::connect_client(uint32_t mount_index)
                    admin::BlockingSession::connect(*context_, options_.share_connections));
   session->connect_to_data_servers();
   return create_library_client(std::move(session), options_.open_options);
+}
+
+Status Target::load_configuration() {
+  if (context_) return {};
+  ASSIGN_OR_RETURN(auto config, client::load_client_config(options_.config_path));
+  context_ = std::make_unique<client::Context>(std::move(config));
+  return {};
 }
 
 admin::AdminClient& Target::get_admin_client() {

@@ -23,8 +23,10 @@ class Target {
   // Returns a new library client that is connected to every data server, or a client of the mount
   // at `mount_index` modulo the number of mounts.
   Result<std::unique_ptr<FileClient>> connect_client(uint32_t mount_index);
-  // Only without mount directories.
+  // With mount directories, only after load_configuration().
   admin::AdminClient& get_admin_client();
+  // Has no effect if the configuration is loaded. Not thread-safe.
+  Status load_configuration();
 
  private:
   TargetOptions options_;

@@ -174,6 +174,8 @@ void add_checkpoint_command(CLI::App& group) {
   command.add_flag("--verify-only", options.verify_only,
                    "Verify what a run with --keep, the same --seed and the same options wrote");
   command.add_flag("--series", options.report_series, "Report the write rate over time");
+  command.add_flag("--timeline", options.report_timeline,
+                   "Report what each data server and client did over time");
 }
 
 void add_history_command(CLI::App& group) {

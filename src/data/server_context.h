@@ -6,7 +6,7 @@
 #include "data/replica/compaction_state.h"
 #include "data/replica/replica_table.h"
 #include "data/service/admission.h"
-#include "data/service/write_scheduler.h"
+#include "data/service/transfer_scheduler.h"
 
 namespace leasefs::data {
 
@@ -18,7 +18,7 @@ struct ServerContext {
   Storage storage;
   Admission admission{runtime, options.ticket_key};
   WriteLoad write_load{runtime};
-  WriteScheduler write_scheduler{runtime, write_load};
+  TransferScheduler write_scheduler{runtime, &write_load};
   ReplicaTable replicas{storage};
   CompactionState compaction{runtime};
   bool is_directory_open = false;

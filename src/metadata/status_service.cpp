@@ -63,6 +63,8 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   status.set_written_bytes(report.written_bytes());
   status.set_read_bytes(report.read_bytes());
   status.set_copied_bytes(report.copied_bytes());
+  *status.mutable_flow() = report.flow();
+  status.set_heartbeat_age_ns((term_.runtime.get_time() - server.last_heartbeat_time).count());
   *status.mutable_scrub() = report.scrub();
   status.set_maintenance_remaining_ns(get_remaining_maintenance(term_, server.id).count());
   if (term_.state.is_drained(server.id)) {

@@ -97,6 +97,9 @@ class Network {
   virtual void enable_priorities() {}
   // Gives the frames of accepted peers arrival times. Must be called before any Listener exists.
   virtual void enable_arrival_times() {}
+  // The TCP segments that have reached this machine out of order or twice: signs of
+  // retransmissions.
+  [[nodiscard]] virtual uint64_t count_irregular_segments() const { return 0; }
 };
 
 }  // namespace leasefs::rpc

@@ -205,6 +205,10 @@ class TcpNetwork final : public Network {
     }
   }
 
+  [[nodiscard]] uint64_t count_irregular_segments() const override {
+    return read_irregular_segment_count();
+  }
+
   void enable_arrival_times() override { environment_->has_accepted_arrival_times = true; }
 
   void enable_priorities() override {

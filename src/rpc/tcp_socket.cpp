@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <netinet/tcp.h>
 
+#include <fstream>
+#include <sstream>
+
 namespace leasefs::rpc {
 
 using asio::ip::tcp;
@@ -45,6 +48,21 @@ void replace_rate_based_congestion_control(int descriptor) {
         0)
       return;
   }
+}
+
+uint64_t read_irregular_segment_count() {
+  // A line of names is followed by a line of values.
+  std::ifstream file("/proc/net/netstat");
+  std::string names;
+  std::string values;
+  std::getline(std::getline(file, names), values);
+  std::istringstream name_stream(names);
+  std::istringstream value_stream(values);
+  uint64_t total_count = 0;
+  for (std::string name, value; name_stream >> name && value_stream >> value;) {
+    if (name == "TCPOFOQueue" || name == "TCPDSACKOldSent") total_count += std::stoull(value);
+  }
+  return total_count;
 }
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {

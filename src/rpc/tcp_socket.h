@@ -19,6 +19,9 @@ bool has_unread_bytes(const asio::ip::tcp::socket& socket);
 // connection that starts with BBR keeps its pacing timer. See journal/send-window.md.
 void replace_rate_based_congestion_control(int descriptor);
 
+// Of this network namespace; 0 without /proc.
+uint64_t read_irregular_segment_count();
+
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
 
 }  // namespace leasefs::rpc

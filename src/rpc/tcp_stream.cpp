@@ -1,5 +1,6 @@
 #include "rpc/tcp_stream.h"
 
+#include <linux/pkt_sched.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/dispatch.hpp>
@@ -74,6 +75,9 @@ void TcpStream::start_as_server(Peer peer,
 
 void TcpStream::start_transfer() {
   if (has_arrival_times_) {
+    // These are the connections with the metadata server. Renewals and heartbeats then overtake
+    // file data in this machine's transmit queue.
+    set_socket_option(socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
     set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     last_read_clocks_ = read_clocks();
   }

@@ -1,12 +1,15 @@
 """The main job, and the durability of what it commits."""
 
+import json
 import os
 import random
+import subprocess
 
 import pytest
 
 from cluster.workloads import (MIB, ExpectedFiles, assert_same_bytes, generate_bytes, run_benchmark,
                                scale_count)
+from support.build import REPOSITORY
 
 
 @pytest.mark.parametrize("pattern_flags", [
@@ -17,6 +20,24 @@ def test_checkpoint_is_verified(start_cluster, is_soak, pattern_flags):
     size_flags = [] if "--size" in pattern_flags else ["--size=2G" if is_soak else "--size=128M"]
     run_benchmark(cluster, "checkpoint", "--clients=32", "--files=4", "--readers=2", "--repeat=2",
                   *pattern_flags.split(), *size_flags)
+
+
+@pytest.mark.parametrize("uses_mount", [False, True])
+def test_timeline_covers_servers_and_clients_and_is_plotted(start_cluster, tmp_path, uses_mount):
+    cluster = start_cluster(data_servers=3)
+    flags = ["--mount", cluster.mount().path] if uses_mount else []
+    output = cluster.run_command("bench", "checkpoint", "--clients=5", "--size=32M", "--timeline",
+                                 "--json", *flags).stdout
+    repeat = json.loads(output)["repeats"][0]
+    servers, clients = repeat["timeline"]["servers"], repeat["timeline"]["clients"]
+    assert len(servers) == 3
+    assert all(server["receive_window_bytes"][-1] > 0 for server in servers.values())
+    assert len(clients["closed_s"]) == 5
+    for times in zip(clients["opened_s"], clients["written_s"], clients["closed_s"]):
+        assert [*times, repeat["stall_s"]] == sorted([*times, repeat["stall_s"]])
+    subprocess.run([REPOSITORY / "tools/plot_timeline.py", tmp_path / "timeline.svg"], input=output,
+                   text=True, check=True)
+    assert "Queue delay" in (tmp_path / "timeline.svg").read_text()
 
 
 def test_checkpoint_with_many_clients_and_servers_is_verified(start_cluster, is_soak):

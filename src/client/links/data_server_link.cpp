@@ -124,8 +124,23 @@ Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(const pb::Confirm::Requ
   co_return std::move(response.reply);
 }
 
-Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(const pb::Read::Request& request) {
-  return call<pb::Read>(read_channel_, request, kCallTimeout);
+Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(pb::Read::Request& request) {
+  request.set_confirms_receipt(true);
+  const Promise<Result<rpc::Response<pb::Read>>> promise(runtime_);
+  scope_.spawn(run_read(request, promise));
+  co_return co_await promise.get_future();
+}
+
+Task<> DataServerLink::run_read(const pb::Read::Request& request,
+                                Promise<Result<rpc::Response<pb::Read>>> promise) {
+  auto response = co_await call<pb::Read>(read_channel_, request, kCallTimeout);
+  if (response && response->reply.transfer_id() != 0) {
+    pb::FinishRead::Request receipt;
+    receipt.set_transfer_id(response->reply.transfer_id());
+    receipt.set_byte_count(get_total_size(response->payload));
+    read_channel_->send_notification<pb::FinishRead>(receipt);
+  }
+  promise.set_value(std::move(response));
 }
 
 Task<Status> DataServerLink::connect() {
@@ -159,7 +174,7 @@ std::optional<LocalTime> DataServerLink::get_silence_start() const {
 }
 
 void DataServerLink::ping_write_channel() {
-  ping_scope_.spawn(run_write_channel_ping());
+  scope_.spawn(run_write_channel_ping());
 }
 
 Task<> DataServerLink::run_write_channel_ping() {

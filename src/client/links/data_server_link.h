@@ -50,7 +50,7 @@ class DataServerLink {
   // Each of these serializes `request` before it first suspends.
   Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
   Task<Result<pb::Confirm::Reply>> confirm(const pb::Confirm::Request& request);
-  Task<Result<rpc::Response<pb::Read>>> read(const pb::Read::Request& request);
+  Task<Result<rpc::Response<pb::Read>>> read(pb::Read::Request& request);
 
   // Establishes the write channel, or gives up after a few seconds.
   Task<Status> connect();
@@ -74,6 +74,9 @@ class DataServerLink {
   void record_failure();
   void close_channels();
   Task<Status> send_reserve_request(pb::Reserve::Request request);
+  // Outlives a cancelled read(), because the server waits for its FINISHREAD.
+  Task<> run_read(const pb::Read::Request& request,
+                  Promise<Result<rpc::Response<pb::Read>>> promise);
   Task<> run_write_channel_ping();
   void start_write_call();
   [[nodiscard]] bool has_pending_writes() const;
@@ -94,7 +97,7 @@ class DataServerLink {
   std::optional<LocalTime> probe_time_;
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
   ReservationQueue reservations_;
-  TaskScope ping_scope_;
+  TaskScope scope_;
 };
 
 // True if the peer may not have received the request.

@@ -14,6 +14,7 @@ constexpr Duration kVersionTimeout = 200ms;
 constexpr Duration kConfirmTimeout = 2s;
 // A stamp far in the future would outrank the later writes of every other client.
 constexpr Duration kMaxStampAfterExpiry = 10s;
+constexpr uint64_t kMaxUnscheduledReplyBytes = 128 * kKiB;
 constexpr size_t kFileIdPageSize = 4096;
 
 // Checks byte ranges against the stripe and the segments of a ticket.
@@ -134,11 +135,12 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
 }
 
 ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
-    : server_(server), read_budget_(server.runtime) {
+    : server_(server), read_budget_(server.runtime), reply_scheduler_(server.runtime, nullptr) {
   add_ticket_handler(dispatcher, &ClientService::handle_write);
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_reserve);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_finish_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
@@ -282,8 +284,22 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
+  if (request.confirms_receipt() && byte_count > kMaxUnscheduledReplyBytes) {
+    pb::Reserve::Request reservation;
+    reservation.set_reservation_id(server_.runtime.generate_random() | 1);
+    reservation.set_byte_count(byte_count);
+    CO_RETURN_IF_ERROR(co_await reply_scheduler_.reserve_bytes(reservation, call.channel));
+    reply.set_transfer_id(reservation.reservation_id());
+  }
   read_budget_.attach_permit(std::move(permit), data.buffers);
   co_return rpc::Response<pb::Read>(std::move(reply), std::move(data.buffers));
+}
+
+ClientService::Outcome<pb::FinishRead> ClientService::handle_finish_read(
+    rpc::Call<pb::FinishRead> call) {
+  reply_scheduler_.record_arrival(call.request.transfer_id(), call.request.byte_count(),
+                                  server_.runtime.get_time());
+  co_return pb::FinishRead::Reply();
 }
 
 ClientService::Outcome<pb::Ping> ClientService::handle_ping(rpc::Call<pb::Ping> /*call*/) {

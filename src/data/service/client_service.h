@@ -26,6 +26,7 @@ class ClientService {
   Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);
   Outcome<pb::Confirm> handle_confirm(rpc::Call<pb::Confirm> call);
   Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
+  Outcome<pb::FinishRead> handle_finish_read(rpc::Call<pb::FinishRead> call);
   Outcome<pb::Ping> handle_ping(rpc::Call<pb::Ping> call);
   Outcome<pb::InspectReplica> handle_inspect_replica(rpc::Call<pb::InspectReplica> call);
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
@@ -35,6 +36,7 @@ class ClientService {
 
   ServerContext& server_;
   ReadBudget read_budget_;
+  TransferScheduler reply_scheduler_;
 };
 
 }  // namespace leasefs::data

@@ -210,6 +210,12 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   request.set_copied_bytes(server_.metrics.copied_bytes.Value());
   request.set_backlog_bytes(server_.write_load.get_backlog_bytes());
   request.set_copy_backlog_bytes(copier_.get_backlog_bytes());
+  const TransferScheduler& scheduler = server_.write_scheduler;
+  pb::FlowStatus& flow = *request.mutable_flow();
+  flow.set_waiting_bytes(scheduler.get_waiting_bytes());
+  flow.set_receive_window_bytes(scheduler.get_window().get_size());
+  flow.set_queue_delay_ns(scheduler.get_window().get_queue_delay().count());
+  flow.set_irregular_segment_count(server_.network.count_irregular_segments());
   request.set_write_busy_ns(server_.write_load.get_busy_time().count());
   request.set_write_latency_ns(server_.write_load.get_latency().count());
   return request;
@@ -283,7 +289,7 @@ void ControlLoop::update_gauges() {
   metrics.used_bytes.Set(server_.storage.get_used_bytes());
   metrics.free_bytes.Set(server_.storage.get_free_bytes());
   metrics.backlog_bytes.Set(server_.write_load.get_backlog_bytes());
-  const WriteScheduler& scheduler = server_.write_scheduler;
+  const TransferScheduler& scheduler = server_.write_scheduler;
   metrics.waiting_bytes.Set(scheduler.get_waiting_bytes());
   metrics.receive_window_bytes.Set(scheduler.get_window().get_size());
   metrics.queue_delay_seconds.Set(convert_to_seconds(scheduler.get_window().get_queue_delay()));

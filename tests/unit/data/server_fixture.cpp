@@ -5,7 +5,6 @@
 namespace leasefs::data {
 namespace {
 
-constexpr TicketKey kTicketKey = {1, 2, 3};
 constexpr LayoutId kCommittingLayoutId = 100;
 constexpr LayoutId kReadingLayoutId = 101;
 

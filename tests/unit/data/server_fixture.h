@@ -16,6 +16,7 @@ namespace leasefs::data {
 class ServerFixture : public testing::Test {
  protected:
   static constexpr FileId kFileId = FakeMetadataServer::kFileId;
+  static constexpr TicketKey kTicketKey = {1, 2, 3};
   static constexpr ClientId kClientId = 5;
   static constexpr const char* kLogName = "9-0.log";
 

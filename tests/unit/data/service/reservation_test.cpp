@@ -1,4 +1,5 @@
 // RESERVE on a data server, and its window behind a modelled link.
+#include "protocol/ticket.h"
 #include "unit/data/server_fixture.h"
 
 namespace leasefs::data {
@@ -64,6 +65,35 @@ TEST_F(ReservationTest, UrgentAndThenSmallReservationsGoFirst) {
   std::ignore = reserve_bytes(2, 0);
   EXPECT_EQ(count_replies(5ms), kInitialGrantCount + 1);
   EXPECT_TRUE(small_grant.is_ready());
+}
+
+using ReplyFlowTest = ServerFixture;
+
+TEST_F(ReplyFlowTest, LargeRepliesWaitForTheReceiptOfEarlierOnesAndSmallOnesDoNot) {
+  commit_bytes(0, kMiB);
+  ASSERT_TRUE(read_content(0));
+  pb::Read::Request request;
+  request.set_ticket(sign_ticket(make_ticket(/*layout_id=*/1000), kTicketKey));
+  request.set_confirms_receipt(true);
+  request.add_offsets(0);
+  request.add_lengths(kMiB);
+  std::vector<Future<Result<rpc::Response<pb::Read>>>> reads;
+  reads.reserve(6);
+  while (reads.size() < 6) reads.push_back(start_call<pb::Read>(0, request));
+  request.set_lengths(0, 64 * kKiB);
+  const auto small_read = start_call<pb::Read>(0, request);
+  const auto is_ready = [](const auto& read) { return read.is_ready(); };
+  simulator_.run_for(100ms);
+  EXPECT_TRUE(small_read.is_ready());
+  ASSERT_EQ(std::ranges::count_if(reads, is_ready), 2);
+
+  pb::FinishRead::Request receipt;
+  receipt.set_transfer_id(
+      std::ranges::find_if(reads, is_ready)->await_resume()->reply.transfer_id());
+  receipt.set_byte_count(kMiB);
+  std::ignore = start_call<pb::FinishRead>(0, receipt);
+  simulator_.run_for(10ms);
+  EXPECT_EQ(std::ranges::count_if(reads, is_ready), 3);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// How many bytes a data server lets its clients have on the way to it.
+// How many bytes may be on the way in one direction of a data server's link.
 #pragma once
 
 #include "common/units.h"
@@ -7,7 +7,7 @@ namespace leasefs::data {
 
 // By Little's law, the window settles at the link's rate times the delay that it aims for. It needs
 // no rate estimate and no probes: each grant measures the path. See journal/flow-control.md.
-class ReceiveWindow {
+class TransferWindow {
  public:
   // The times count from when the grant was issued.
   struct Sample {

@@ -1,15 +1,19 @@
-#include "data/service/receive_window.h"
+#include "data/service/transfer_window.h"
 
 #include <algorithm>
 
 namespace leasefs::data {
 namespace {
 
-// Where the clients' links are saturated too, arrivals are irregular, and only a queue of several
-// batches keeps the link busy. It must stay below TCP's shortest retransmission timeout of 200 ms.
-constexpr Duration kTargetQueueDelay = 100ms;
+// Bridges the scheduling delays of clients and of this server.
+constexpr Duration kTargetQueueDelay = 30ms;
 // Every request waits in that queue.
 constexpr Duration kTargetQueueDelayWithReads = 15ms;
+// Where the clients' links are saturated too, arrivals are irregular, and only a window of several
+// grants keeps the link busy. A slow link gets a longer queue for them, though well below TCP's
+// shortest retransmission timeout of 200 ms.
+constexpr double kMinGrantsPerWindow = 8;
+constexpr Duration kMaxQueueDelay = 100ms;
 // A queue that is shorter than the target drops packets instead, which only the last byte shows.
 constexpr Duration kTargetTransferTime = 300ms;
 // TCP's slow start needs about this many round trips for a batch.
@@ -27,9 +31,14 @@ double compute_headroom(Duration delay, Duration target) {
   return std::max(-1.0, 1 - convert_to_seconds(delay) / convert_to_seconds(target));
 }
 
+Duration select_target_delay(const TransferWindow::Sample& sample, double window_size) {
+  if (sample.has_small_reads) return kTargetQueueDelayWithReads;
+  return window_size < kMinGrantsPerWindow * sample.byte_count ? kMaxQueueDelay : kTargetQueueDelay;
+}
+
 }  // namespace
 
-void ReceiveWindow::add_sample(const Sample& sample) {
+void TransferWindow::add_sample(const Sample& sample) {
   // A delay that remains at the smallest window is not this server's queue: the path is longer now.
   if (sample.first_byte_delay < round_trip_time_ || size_ <= kMinSize) {
     round_trip_time_ = sample.first_byte_delay;
@@ -39,15 +48,14 @@ void ReceiveWindow::add_sample(const Sample& sample) {
   mean_transfer_time_ += (sample.last_byte_delay - mean_transfer_time_) / kSmoothingFactor;
 
   const double headroom =
-      std::min(compute_headroom(queue_delay, sample.has_small_reads ? kTargetQueueDelayWithReads
-                                                                    : kTargetQueueDelay),
+      std::min(compute_headroom(queue_delay, select_target_delay(sample, size_)),
                compute_headroom(sample.last_byte_delay,
                                 kTargetTransferTime + kRoundTripsPerTransfer * round_trip_time_));
   if (headroom > 0 && !sample.is_window_limited) return;
   size_ = std::clamp<double>(size_ + kGain * headroom * sample.byte_count, kMinSize, kMaxSize);
 }
 
-Duration ReceiveWindow::get_grant_timeout() const {
+Duration TransferWindow::get_grant_timeout() const {
   return std::clamp(kTransferTimesPerTimeout * mean_transfer_time_, kMinGrantTimeout,
                     kMaxGrantTimeout);
 }

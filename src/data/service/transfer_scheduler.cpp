@@ -1,4 +1,4 @@
-#include "data/service/write_scheduler.h"
+#include "data/service/transfer_scheduler.h"
 
 #include <algorithm>
 
@@ -20,8 +20,8 @@ constexpr Duration kStallTimeout = 10s;
 
 }  // namespace
 
-Future<Status> WriteScheduler::reserve_bytes(const pb::Reserve::Request& request,
-                                             const rpc::ChannelPointer& channel) {
+Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& request,
+                                                const rpc::ChannelPointer& channel) {
   const Promise<Status> promise(runtime_);
   const uint64_t id = request.reservation_id();
   const auto [position, is_new] = reservations_.try_emplace(
@@ -44,20 +44,21 @@ Future<Status> WriteScheduler::reserve_bytes(const pb::Reserve::Request& request
   return promise.get_future();
 }
 
-void WriteScheduler::expedite_reservation(uint64_t id) {
+void TransferScheduler::expedite_reservation(uint64_t id) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state != State::kWaiting) return;
   queue_.erase(position->second.queue_position);
   position->second.queue_position = queue_.emplace(0, id);
 }
 
-void WriteScheduler::release_reservation(uint64_t id) {
+void TransferScheduler::release_reservation(uint64_t id) {
   if (!reservations_.contains(id)) return;
   remove_reservation(id, {});
   issue_grants();
 }
 
-void WriteScheduler::record_arrival(uint64_t id, uint64_t payload_size, LocalTime first_byte_time) {
+void TransferScheduler::record_arrival(uint64_t id, uint64_t payload_size,
+                                       LocalTime first_byte_time) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state == State::kWaiting) return;
   Reservation& reservation = position->second;
@@ -74,21 +75,28 @@ void WriteScheduler::record_arrival(uint64_t id, uint64_t payload_size, LocalTim
   release_reservation(id);
 }
 
-void WriteScheduler::record_completion() {
+void TransferScheduler::record_completion() {
   progress_time_ = runtime_.get_time();
   issue_grants();
 }
 
-void WriteScheduler::record_read(uint64_t byte_count) {
+void TransferScheduler::record_read(uint64_t byte_count) {
   if (byte_count <= kMaxSmallReadBytes) small_reads_until_ = runtime_.get_time() + kSmallReadMemory;
 }
 
-uint64_t WriteScheduler::get_unreserved_bytes() const {
+uint64_t TransferScheduler::get_unreserved_bytes() const {
   if (runtime_.get_time() < congested_until_) return 0;
-  return std::max(kInitialUnreservedBytes, window_.get_size() / 2 / load_.get_channel_count());
+  return std::max(kInitialUnreservedBytes, window_.get_size() / 2 / load_->get_channel_count());
 }
 
-void WriteScheduler::issue_grants() {
+bool TransferScheduler::is_backlog_limit_reached() const {
+  if (load_ == nullptr) return false;
+  const uint64_t backlog_bytes = granted_bytes_ + load_->get_backlog_bytes();
+  return backlog_bytes >= load_->get_backlog_limit() ||
+         backlog_bytes + overdue_bytes_ >= kMemoryLimit;
+}
+
+void TransferScheduler::issue_grants() {
   const LocalTime now = runtime_.get_time();
   while (!queue_.empty()) {
     const uint64_t id = queue_.begin()->second;
@@ -98,9 +106,7 @@ void WriteScheduler::issue_grants() {
       remove_reservation(id, {});
       continue;
     }
-    const uint64_t backlog_bytes = granted_bytes_ + load_.get_backlog_bytes();
-    const bool is_backlog_full = backlog_bytes >= load_.get_backlog_limit() ||
-                                 backlog_bytes + overdue_bytes_ >= kMemoryLimit;
+    const bool is_backlog_full = is_backlog_limit_reached();
     const bool is_window_full =
         granted_count_ >= kMinGrantCount && granted_bytes_ >= window_.get_size();
     if (is_backlog_full || is_window_full) {
@@ -112,7 +118,7 @@ void WriteScheduler::issue_grants() {
   }
 }
 
-void WriteScheduler::grant_reservation(uint64_t id, Reservation& reservation) {
+void TransferScheduler::grant_reservation(uint64_t id, Reservation& reservation) {
   virtual_time_ = std::max(virtual_time_, reservation.queue_position->first);
   queue_.erase(reservation.queue_position);
   waiting_bytes_ -= reservation.byte_count;
@@ -125,7 +131,7 @@ void WriteScheduler::grant_reservation(uint64_t id, Reservation& reservation) {
   reservation.promise.set_value({});
 }
 
-void WriteScheduler::mark_overdue(uint64_t id) {
+void TransferScheduler::mark_overdue(uint64_t id) {
   Reservation& reservation = reservations_.at(id);
   granted_bytes_ -= reservation.byte_count;
   --granted_count_;
@@ -135,7 +141,7 @@ void WriteScheduler::mark_overdue(uint64_t id) {
   issue_grants();
 }
 
-void WriteScheduler::remove_reservation(uint64_t id, Status outcome) {
+void TransferScheduler::remove_reservation(uint64_t id, Status outcome) {
   const auto node = reservations_.extract(id);
   const Reservation& reservation = node.mapped();
   switch (reservation.state) {
@@ -153,7 +159,7 @@ void WriteScheduler::remove_reservation(uint64_t id, Status outcome) {
   }
 }
 
-Task<> WriteScheduler::refuse_reservations_when_stalled() {
+Task<> TransferScheduler::refuse_reservations_when_stalled() {
   while (!queue_.empty()) {
     const LocalTime start_time = runtime_.get_time();
     co_await sleep_for(runtime_, kStallTimeout);

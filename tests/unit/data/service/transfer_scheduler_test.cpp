@@ -1,5 +1,5 @@
 // The scheduler behind a modelled link with an unlimited queue, in simulated time.
-#include "data/service/write_scheduler.h"
+#include "data/service/transfer_scheduler.h"
 
 #include <gtest/gtest.h>
 
@@ -24,7 +24,7 @@ class IdleConnection final : public rpc::Connection {
   rpc::Peer peer_;
 };
 
-class WriteSchedulerTest : public testing::TestWithParam<Path> {
+class TransferSchedulerTest : public testing::TestWithParam<Path> {
  protected:
   Future<Status> reserve_bytes(uint64_t id, uint32_t byte_count) {
     pb::Reserve::Request request;
@@ -70,7 +70,7 @@ class WriteSchedulerTest : public testing::TestWithParam<Path> {
   rpc::ChannelPointer channel =
       rpc::Channel::create(node, std::make_unique<IdleConnection>(), nullptr);
   WriteLoad load{node};
-  WriteScheduler scheduler{node, load};
+  TransferScheduler scheduler{node, &load};
   Path path{100e6, 1ms, kMiB};
   uint64_t next_id = 1;
   LocalTime link_free_time;
@@ -79,11 +79,11 @@ class WriteSchedulerTest : public testing::TestWithParam<Path> {
   TaskScope scope;
 };
 
-INSTANTIATE_TEST_SUITE_P(Paths, WriteSchedulerTest,
+INSTANTIATE_TEST_SUITE_P(Paths, TransferSchedulerTest,
                          testing::Values(Path{16e6, 100us, 47'008}, Path{50e6, 3ms, kMiB},
                                          Path{2e9, 100us, kMiB}, Path{500e6, 80ms, kMiB}));
 
-TEST_P(WriteSchedulerTest, ThousandsOfClientsFillTheLinkAndKeepItsQueueShort) {
+TEST_P(TransferSchedulerTest, ThousandsOfClientsFillTheLinkAndKeepItsQueueShort) {
   path = GetParam();
   start_clients(4000);
   EXPECT_GT(measure_link_share(), 0.98);
@@ -95,13 +95,13 @@ TEST_P(WriteSchedulerTest, ThousandsOfClientsFillTheLinkAndKeepItsQueueShort) {
   EXPECT_LT(max_queue_delay, 50ms);
 }
 
-TEST_F(WriteSchedulerTest, LateClientsDoNotLeaveTheLinkIdle) {
+TEST_F(TransferSchedulerTest, LateClientsDoNotLeaveTheLinkIdle) {
   start_clients(90);
   start_clients(10, 300ms);
   EXPECT_GT(measure_link_share(), 0.85);
 }
 
-TEST_F(WriteSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
+TEST_F(TransferSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
   start_clients(100);
   simulator.run_for(2s);
   path.round_trip_time = 60ms;
@@ -109,7 +109,7 @@ TEST_F(WriteSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
   EXPECT_GT(measure_link_share(), 0.95);
 }
 
-TEST_F(WriteSchedulerTest, FullBacklogDelaysGrantsAndAStalledDiskRefusesThem) {
+TEST_F(TransferSchedulerTest, FullBacklogDelaysGrantsAndAStalledDiskRefusesThem) {
   const uint64_t backlog_bytes = load.get_backlog_limit();
   load.start_write(*channel, backlog_bytes);
   Future<Status> refused = reserve_bytes(1, kMiB);

@@ -1,10 +1,11 @@
-// Decides when each client may send its WRITEs. docs/protocol.md describes the flow control.
+// Decides when each transfer may use one direction of a data server's link: WRITEs, or the replies
+// to large READs. docs/protocol.md describes the flow control.
 #pragma once
 
 #include <map>
 
 #include "common/async.h"
-#include "data/service/receive_window.h"
+#include "data/service/transfer_window.h"
 #include "data/service/write_load.h"
 #include "protocol/data.pb.h"
 #include "rpc/channel.h"
@@ -13,11 +14,12 @@ namespace leasefs::data {
 
 // | Reservation | Counts against          | Ends with                                      |
 // | waiting     |                         | A grant, a release, or kNotReady after a stall |
-// | granted     | Window, backlog, memory | Its last WRITE, a release, the grant timeout   |
-// | overdue     | Memory                  | Its last WRITE, a release, a further timeout   |
-class WriteScheduler {
+// | granted     | Window, backlog, memory | Its last byte, a release, the grant timeout    |
+// | overdue     | Memory                  | Its last byte, a release, a further timeout    |
+class TransferScheduler {
  public:
-  WriteScheduler(Runtime& runtime, const WriteLoad& load) : runtime_(runtime), load_(load) {}
+  // Without a `load`, there is no backlog limit.
+  TransferScheduler(Runtime& runtime, const WriteLoad* load) : runtime_(runtime), load_(load) {}
 
   // Completes when the client may send `request.byte_count()` bytes, which must not be 0, or has
   // released them.
@@ -33,8 +35,9 @@ class WriteScheduler {
   void record_read(uint64_t byte_count);
 
   // What one client may have in flight without a reservation; 0 while reservations have to wait.
+  // Only with a `load`.
   [[nodiscard]] uint64_t get_unreserved_bytes() const;
-  [[nodiscard]] const ReceiveWindow& get_window() const { return window_; }
+  [[nodiscard]] const TransferWindow& get_window() const { return window_; }
   [[nodiscard]] uint64_t get_waiting_bytes() const { return waiting_bytes_; }
 
  private:
@@ -53,6 +56,7 @@ class WriteScheduler {
     Timer timer;
   };
 
+  [[nodiscard]] bool is_backlog_limit_reached() const;
   void issue_grants();
   void grant_reservation(uint64_t id, Reservation& reservation);
   void mark_overdue(uint64_t id);
@@ -60,8 +64,8 @@ class WriteScheduler {
   Task<> refuse_reservations_when_stalled();
 
   Runtime& runtime_;
-  const WriteLoad& load_;
-  ReceiveWindow window_;
+  const WriteLoad* load_;
+  TransferWindow window_;
   std::map<uint64_t, Reservation> reservations_;
   Queue queue_;
   uint64_t virtual_time_ = 0;  // In bytes: the finish time of the latest grant.
