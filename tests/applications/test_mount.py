@@ -12,7 +12,7 @@ import pytest
 from applications.system_calls import expect_error, open_descriptor
 from support.processes import pause_process, wait_until
 
-# A mount in its own PID namespace cannot read the /proc/PID/io of its callers.
+# A mount in its own PID namespace cannot identify its callers.
 NEW_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
@@ -75,14 +75,16 @@ def test_open_succeeds_while_other_machines_replace_the_name(cluster):
 
 
 @needs_root
-def test_large_appends_of_unidentified_callers_stay_contiguous(cluster):
+@pytest.mark.parametrize("buffer_size, buffer_count", [(3_000_001, 1), (3, 1000)])
+def test_split_appends_of_unidentified_callers_stay_contiguous(cluster, buffer_size, buffer_count):
     paths = [cluster.mount(launcher=NEW_PID_NAMESPACE).path / "log" for _ in range(2)]
-    record_size, record_count = 3_000_001, 10
+    record_size, record_count = buffer_size * buffer_count, 10
 
     def append_records(rank):
         with open_descriptor(paths[rank], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
             for value in range(rank * record_count, (rank + 1) * record_count):
-                assert os.write(descriptor, bytes([value]) * record_size) == record_size
+                buffers = [bytes([value]) * buffer_size] * buffer_count
+                assert os.writev(descriptor, buffers) == record_size
 
     with ThreadPoolExecutor(2) as executor:
         list(executor.map(append_records, range(2)))
@@ -95,12 +97,16 @@ def test_large_appends_of_unidentified_callers_stay_contiguous(cluster):
 
 @pytest.mark.parametrize("launcher", [(), pytest.param(NEW_PID_NAMESPACE, marks=needs_root)],
                          ids=["identified", "unidentified"])
-@pytest.mark.parametrize("other_record", [b"other", b""], ids=["appender", "idle_writer"])
-def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other_record, launcher):
+@pytest.mark.parametrize("other_record, head_buffers",
+                         [(b"other", [b"h" * (2 << 20)]), (b"", [b"h" * (2 << 20)]),
+                          (b"other", [b"h"] * 256)],
+                         ids=["appender", "idle_writer", "short_buffers"])
+def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other_record,
+                                                            head_buffers, launcher):
     cluster = start_cluster(lease="3s")
     path, other_path = [cluster.mount(launcher=launcher).path / "log" for _ in range(2)]
     source_mount = cluster.mount()
-    head, tail = b"h" * (2 << 20), b"t" * 4096
+    head, tail = b"".join(head_buffers), b"t" * 4096
     path.touch()
     (source_mount.path / "tail").write_bytes(tail)
     with (open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor,
@@ -109,7 +115,7 @@ def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other
           ThreadPoolExecutor(1) as executor):
         # The call blocks between two requests, in the page fault of its second buffer.
         with pause_process(source_mount.process.pid):
-            append = executor.submit(os.writev, descriptor, [head, mapped_tail])
+            append = executor.submit(os.writev, descriptor, [*head_buffers, mapped_tail])
             wait_until(lambda: path.stat().st_size > 0, "the first request is appended")
             with open(other_path, "ab") as other_file:
                 other_file.write(other_record)
