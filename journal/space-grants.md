@@ -54,6 +54,8 @@ that have buffered more than this can still overrun a shared file system.
 - A server's share of the replacements was first divided by the number of other servers. A replica cannot go to its mirror's
   server, and 16 of 60 runs with five files and a lost server timed out. With the divisor reduced by the mirror count, one did; its
   writes waited for the lost server's space for `repair_delay`, which is now 10 s.
+- A replacement received a batch from the client and from its peer at once and stored both, so it ran out of space in 1 of 60
+  runs. Concurrent appends of one batch now share one log entry.
 - Subtracting grants from the space of a replacement's target counts stored but unreported bytes twice. The planner ignores
   grants, and a copy that they block has them recalled.
 - Wrong guess: that gfortran reports every failed `write`. It drops the errors of its own buffer, also on a full tmpfs, and reports

@@ -80,7 +80,9 @@ void ReplicaStore::register_lost_extents() {
 
 Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> extents,
                                           Buffer payload) {
-  Promise<Status> promise(storage_.get_runtime());
+  auto& promises = appending_batches_[get_batch_id(batch)];
+  Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
+  if (promises.size() > 1) return future;
   const auto& checksums = batch.chunk_checksums();
   auto location = std::make_shared<StoredPayload>(0, payload.size(),
                                                   std::vector(checksums.begin(), checksums.end()));
@@ -89,15 +91,20 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
   *entry.mutable_batch() = std::move(batch);
   ++replay_cost_.entry_count;
   log_.append(std::move(entry), std::move(payload),
-              [this, promise, location, stored](Result<uint64_t> position) {
-                if (!position) return promise.set_value(tl::unexpected(position.error()));
-                location->position = *position;
-                extent_count_ += stored->extents.size();
-                state_.add_batch(stored);
-                ++change_count_;
-                promise.set_value({});
+              [this, location, stored](Result<uint64_t> position) {
+                Status status;
+                if (position) {
+                  location->position = *position;
+                  extent_count_ += stored->extents.size();
+                  state_.add_batch(stored);
+                  ++change_count_;
+                } else {
+                  status = tl::unexpected(position.error());
+                }
+                const auto waiters = appending_batches_.extract(stored->id);
+                for (const Promise<Status>& promise : waiters.mapped()) promise.set_value(status);
               });
-  return promise.get_future();
+  return future;
 }
 
 Future<Result<uint64_t>> ReplicaStore::append_entry(pb::LogEntry entry, Buffer payload) {

@@ -1,6 +1,8 @@
 // One replica in memory, together with its open log.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "data/log/log_recovery.h"
 #include "data/log/payload_reader.h"
 #include "data/log/prefetcher.h"
@@ -23,7 +25,8 @@ class ReplicaStore {
       Semaphore::Permit permit = {});
   ~ReplicaStore();
 
-  // `batch` must be valid, with `extents` as its decoded form, and match `payload`.
+  // `batch` must be valid, with `extents` as its decoded form, and match `payload`. If it is
+  // being appended already, as by a client and a copy at once, both calls share that append.
   Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
   // Stores `data`, the concatenation of `extents`, and returns the extents with their new location.
   // They become visible through install_image() or relocate_extents().
@@ -111,6 +114,7 @@ class ReplicaStore {
   ReplayCost replay_cost_;
   size_t corrupt_region_count_;
   absl::btree_set<uint64_t> corrupt_chunks_;  // Log positions.
+  absl::btree_map<BatchId, absl::InlinedVector<Promise<Status>, 1>> appending_batches_;
   Semaphore index_mutex_;
   Semaphore snapshot_mutex_;
   Condition records_flushed_;

@@ -104,9 +104,9 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
 
   // Fills the cluster from several clients, and calls `inject_fault` meanwhile.
   void fill_concurrently(const std::function<void()>& inject_fault) {
-    std::vector<Writer*> writers;
-    for (int index = 0; index < 5; ++index) {
-      writers.push_back(&open_writer(fmt::format("/file{}", index)));
+    std::vector<Writer*> writers(5);
+    for (size_t index = 0; index < writers.size(); ++index) {
+      writers[index] = &open_writer(fmt::format("/file{}", index));
     }
     TaskGroup tasks(cluster.get_operator_node());
     for (Writer* writer : writers) tasks.spawn_task(fill_cluster(*writer));

@@ -178,6 +178,16 @@ TEST_F(DataServerTest, FullServerKeepsRecordsAndRecoversOnAbort) {
   EXPECT_TRUE(has_bytes(read_content(0), content_));
 }
 
+TEST_F(DataServerTest, ConcurrentWritesOfOneBatchAreStoredOnce) {
+  hosts_[0].disk.get_options().latency = {50ms, 50ms};
+  const TestBatch batch{{1, 1, 0}, 0, std::string(kMiB, 'x'), 100};
+  auto first_write = start_write(0, batch);
+  get_value(write_batch(0, batch));
+  get_value(simulator_.run_task(std::move(first_write)));
+  simulator_.run_for(1s);
+  EXPECT_LT(get_state(0).heartbeat.used_bytes(), 2 * kMiB);
+}
+
 TEST_F(DataServerTest, DiskThatFillsUnexpectedlyGivesNoSpaceWithoutFailingReplica) {
   commit_bytes(0, 1000);
   hosts_[0].disk.get_options().capacity_bytes = 4 * kMiB;
