@@ -73,3 +73,46 @@ query now announces itself, and the mount invalidates the attributes.
 It then failed again, while the second writer was opening the file. The GETATTR that the mount answers
 from the preceding lookup is older than the kernel assumes, with or without preload. That shortcut is now
 off for a file that the mount has written since it was opened. The test also calls `stat` by name.
+
+## Restoring the size
+
+"No program sees that size" was wrong. `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC`, a `SEEK_END` lock and the offset
+after `F_SETFL O_APPEND` use `i_size` without a request. The kernel picks the lock mode before the mount hears of a write,
+so parallel extending writes need a wrong `i_size` between calls. Only removing the ordering wait would end that.
+
+| Option | Verdict |
+| --- | --- |
+| Never raise | Strided writes lose 40 to 50%; see above. |
+| Raise to the true size plus a multiple of 2^32 | Corrects `FIONREAD` alone, and costs a page for each write. Not built. |
+| Raise only under contention, restore when the writes pause, translate locks, and refuse an append with `EINTR` | Chosen. |
+
+No notification lowers `i_size`, and a GETATTR reply is discarded if it races with a write. A SETATTR reply is always
+applied, under the inode lock. So a thread of the daemon calls `chown(-1, -1)` on a private name. It first gives up its
+descriptors: a killed daemon would otherwise keep `/dev/fuse` open while it waits for its own reply.
+
+My first test for contention was two changes of the calling thread. Strided writes then ran at 0.90 of the old speed,
+probably because a writer can retake the lock for 4 ms before a waiter gets it. The mount now also looks for another
+opener in state `D`. Remembering contended threads from file to file gave 0.95 instead of 0.93, within the noise, and was dropped.
+
+New over old, median of alternating pairs. "Old" is the same tree with an immediate, permanent raise, no look at the system
+call and no commit in `stat`. 4 data servers on tmpfs; the load average was 30 to 200 on 32 cores, and single pairs vary by 15%.
+
+| 16 writers on 2 mounts, 4 files, unless stated | Loopback, 15 pairs | 2 ms round trip, 9 pairs |
+| --- | --- | --- |
+| Strided, 47,008 B; 192 and 96 MiB | 0.93 | 0.98 |
+| The same, 1.5 GiB | 0.97 | |
+| Strided, 8 KiB | 1.03 | 0.97 |
+| Segmented | 0.97 | 1.11 |
+| Segmented, 8 KiB, 2 writers, 1 file | 1.00 | 1.00 |
+| One writer, 4 KiB; 1 MiB | 1.00; 1.02 | |
+
+## Sizes and times in `stat`
+
+A size that included uncommitted writes vanished with the lease, and the commit at `close` moved the modification time.
+GETATTR now commits first and reports the committed size. The permission check of `open` sends the same request, so the mount
+skips the commit if `/proc/TID/syscall` shows `openat`. In traces of the MPI example, Open MPI and ROMIO call `stat` around their opens and
+not between data writes; HDF5 also seeks to the end, which commits the machine's other descriptors.
+
+A `stat` during a growing `fallocate` missed another machine's commit. I suspected the client's view, but `strace` showed the
+right size in the reply: Linux 7.3 substitutes its cached size during that call. The source of 6.12 does not. The mount now sends
+a barrier before such a reply. A first resize that starts between the reply and its use can still hide a commit.
