@@ -1,4 +1,5 @@
 // `leasefs put`, `get`, `ls`, `stat`, `du`, `rm`, `mkdir`, `mv` and `accept-loss`.
+#include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 #include <sys/stat.h>
 
@@ -16,6 +17,7 @@ struct StripingFlags {
   uint64_t stripe_unit = 0;
   uint32_t stripe_count = 0;
   uint32_t mirror_count = 0;
+  std::string compression;
 };
 
 struct FileOptions {
@@ -39,6 +41,10 @@ void add_striping_options(CLI::App& command, StripingFlags& flags) {
   command.add_option("--stripe-count", flags.stripe_count, "Number of stripes")
       ->check(CLI::Range(1U, kMaxStripeCount));
   command.add_option("--mirrors", flags.mirror_count, "Replicas of each stripe");
+  command
+      .add_option("--compression", flags.compression,
+                  "auto (the default) compresses unless the client's processor is the limit")
+      ->check(CLI::IsMember({"auto", "always", "never"}, CLI::ignore_case));
 }
 
 Result<pb::StripingOptions> make_striping(const StripingFlags& flags) {
@@ -50,6 +56,10 @@ Result<pb::StripingOptions> make_striping(const StripingFlags& flags) {
   striping.set_stripe_unit(flags.stripe_unit);
   striping.set_stripe_count(flags.stripe_count);
   striping.set_mirror_count(flags.mirror_count);
+  if (pb::Compression compression{}; pb::Compression_Parse(
+          "COMPRESSION_" + absl::AsciiStrToUpper(flags.compression), &compression)) {
+    striping.set_compression(compression);
+  }
   return striping;
 }
 

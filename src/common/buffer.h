@@ -54,5 +54,9 @@ using BufferList = absl::InlinedVector<Buffer, 2>;
 size_t get_total_size(const BufferList& buffers);
 // Copies `buffers` into one new aligned buffer.
 Buffer concatenate_buffers(const BufferList& buffers);
+// Like concatenate_buffers(), but returns a single buffer without a copy.
+inline Buffer make_contiguous(const BufferList& buffers) {
+  return buffers.size() == 1 ? buffers.front() : concatenate_buffers(buffers);
+}
 
 }  // namespace leasefs

@@ -17,9 +17,14 @@ prometheus::Histogram& add_latency_histogram(prometheus::Registry& registry,
 }  // namespace
 
 Metrics::Metrics(prometheus::Registry& registry)
-    : written_bytes(
-          kFactory.add_counter(registry, "written_bytes", "File data written by clients")),
-      read_bytes(kFactory.add_counter(registry, "read_bytes", "File data read by clients")),
+    : written_bytes(kFactory.add_counter(registry, "written_bytes",
+                                         "File data written by clients, as received")),
+      read_bytes(
+          kFactory.add_counter(registry, "read_bytes", "File data read by clients, as sent")),
+      original_written_bytes(kFactory.add_counter(
+          registry, "original_written_bytes", "File data written by clients, before compression")),
+      original_read_bytes(kFactory.add_counter(registry, "original_read_bytes",
+                                               "File data read by clients, after decompression")),
       copied_bytes(kFactory.add_counter(registry, "copied_bytes", "File data copied from peers")),
       reclaimed_bytes(
           kFactory.add_counter(registry, "reclaimed_bytes", "Space freed by compaction")),

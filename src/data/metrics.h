@@ -13,6 +13,8 @@ struct Metrics {
 
   prometheus::Counter& written_bytes;
   prometheus::Counter& read_bytes;
+  prometheus::Counter& original_written_bytes;
+  prometheus::Counter& original_read_bytes;
   prometheus::Counter& copied_bytes;
   prometheus::Counter& reclaimed_bytes;
   prometheus::Counter& fenced_requests;

@@ -1,1 +1,3 @@
-leasefs_add_component(protocol leasefs_common protobuf::libprotobuf PkgConfig::sodium)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+leasefs_add_component(protocol leasefs_common protobuf::libprotobuf PkgConfig::sodium
+                      PkgConfig::zstd)

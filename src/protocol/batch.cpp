@@ -22,6 +22,8 @@ uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
   checksum = extend_checksum(batch.offset_deltas(), checksum);
   checksum = extend_checksum(batch.lengths(), checksum);
   checksum = extend_checksum(batch.stamp_deltas(), checksum);
+  checksum = extend_checksum(batch.blocks().original_sizes(), checksum);
+  checksum = extend_checksum(batch.blocks().stored_sizes(), checksum);
   return extend_checksum(batch.chunk_checksums(), checksum);
 }
 
@@ -29,7 +31,7 @@ uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
 
 // Deltas use unsigned arithmetic, which wraps instead of overflowing.
 pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
-                       std::span<const uint32_t> chunk_checksums) {
+                       std::span<const uint32_t> chunk_checksums, const BlockTable& blocks) {
   pb::Batch batch;
   batch.set_layout_id(id.layout_id);
   batch.set_transaction(id.transaction);
@@ -42,6 +44,7 @@ pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
     previous = extent;
   }
   batch.mutable_chunk_checksums()->Add(chunk_checksums.begin(), chunk_checksums.end());
+  blocks.store_in(batch);
   batch.set_descriptor_checksum(compute_descriptor_checksum(batch));
   return batch;
 }
@@ -77,10 +80,11 @@ Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_
     total_length += extent.length;
     extents.push_back(extent);
   }
-  if (total_length != payload_size) {
+  ASSIGN_OR_RETURN(const BlockTable blocks, BlockTable::decode(batch.blocks(), payload_size));
+  if (total_length != blocks.get_original_size(payload_size)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "malformed batch: extents total {} bytes, payload_size={}", total_length,
-                      payload_size);
+                      "malformed batch: extents total {} bytes, original_size={}", total_length,
+                      blocks.get_original_size(payload_size));
   }
   return extents;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/cluster_clock.h"
+#include "protocol/compression/block_table.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 
@@ -29,10 +30,10 @@ struct Extent {
 };
 
 pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
-                       std::span<const uint32_t> chunk_checksums);
+                       std::span<const uint32_t> chunk_checksums, const BlockTable& blocks = {});
 
 // Checks the descriptor's checksum (kCorrupt), and its limits and that it describes `payload_size`
-// bytes (kInvalidArgument). Does not check the payload.
+// stored bytes (kInvalidArgument). Does not check the payload.
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size);
 
 inline BatchId get_batch_id(const pb::Batch& batch) {

@@ -9,6 +9,7 @@ pb::Placement encode_placement(const Placement& placement) {
   pb::Placement message;
   message.set_epoch(placement.epoch);
   message.set_stripe_unit(placement.stripe_unit);
+  message.set_compression(placement.compression);
   const bool has_changed = std::ranges::any_of(
       placement.stripes, [](const StripePlacement& stripe) { return stripe.changed_epoch != 1; });
   const bool is_in_sync = std::ranges::all_of(placement.stripes, [](const StripePlacement& stripe) {
@@ -42,7 +43,9 @@ Result<Placement> decode_placement(const pb::Placement& message) {
                       "malformed placement: stripe_unit={}, stripe_count={}, replica_count={}",
                       message.stripe_unit(), counts.size(), replica_count);
   }
-  Placement placement{.epoch = message.epoch(), .stripe_unit = message.stripe_unit()};
+  Placement placement{.epoch = message.epoch(),
+                      .stripe_unit = message.stripe_unit(),
+                      .compression = message.compression()};
   placement.stripes.resize(counts.size());
   int entry_index = 0;
   for (int stripe = 0; stripe < counts.size(); ++stripe) {

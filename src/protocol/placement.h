@@ -47,6 +47,7 @@ struct Placement {
   uint64_t epoch = 0;
   uint32_t stripe_unit = kDefaultStripeUnit;
   std::vector<StripePlacement> stripes;
+  pb::Compression compression = pb::COMPRESSION_UNSPECIFIED;
 
   [[nodiscard]] Striping get_striping() const {
     return {stripe_unit, static_cast<uint32_t>(stripes.size())};

@@ -22,6 +22,7 @@ struct WritePermit {
 class DataServerLink {
  public:
   static constexpr Duration kPingTimeout = 1s;
+  static constexpr Duration kBlocksRetryDelay = 1min;
 
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
                  SendWindow& send_window, LinkMonitor& monitor);
@@ -45,6 +46,9 @@ class DataServerLink {
   // Waits for as long as the server is responsive and makes progress.
   Task<Result<WritePermit>> acquire_write_permit(uint64_t payload_size, bool is_urgent);
   [[nodiscard]] uint64_t get_acknowledged_write_count() const { return acknowledged_write_count_; }
+  // False for a while after the server has refused a compressed batch, as older programs do.
+  [[nodiscard]] bool accepts_blocks() const { return runtime_.get_time() >= blocks_retry_time_; }
+  void record_refused_blocks() { blocks_retry_time_ = runtime_.get_time() + kBlocksRetryDelay; }
   void expedite_writes() { reservations_.expedite_reservations(); }
 
   // Each of these serializes `request` before it first suspends.
@@ -94,6 +98,7 @@ class DataServerLink {
   uint64_t acknowledged_write_count_ = 0;
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
+  LocalTime blocks_retry_time_ = LocalTime::min();
   std::optional<LocalTime> probe_time_;
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
   ReservationQueue reservations_;

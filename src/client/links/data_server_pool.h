@@ -3,6 +3,7 @@
 
 #include "client/links/data_server_link.h"
 #include "client/links/send_window.h"
+#include "client/write/batch_compressor.h"
 #include "protocol/layout.pb.h"
 #include "protocol/placement.h"
 
@@ -28,6 +29,7 @@ class DataServerPool {
   SendWindow& get_send_window() { return send_window_; }
   Semaphore& get_read_permits() { return read_permits_; }
   Semaphore& get_replication_permits() { return replication_permits_; }
+  BatchCompressor& get_compressor() { return compressor_; }
   LinkMonitor& get_link_monitor() { return link_monitor_; }
 
   [[nodiscard]] uint64_t get_server_map_version() const { return server_map_version_; }
@@ -52,6 +54,7 @@ class DataServerPool {
   SendWindow send_window_;
   Semaphore read_permits_;
   Semaphore replication_permits_;
+  BatchCompressor compressor_{runtime_};
   std::map<ServerId, DataServerLink> links_;
   LinkMonitor link_monitor_{runtime_, links_};
   uint64_t server_map_version_ = 0;

@@ -7,6 +7,7 @@
 #include "client/read/replica_read.h"
 #include "common/checksum.h"
 #include "common/task_group.h"
+#include "protocol/compression/piece_map.h"
 
 namespace leasefs::client {
 namespace {
@@ -19,38 +20,61 @@ size_t count_chunks(size_t byte_count) {
 struct ReceivedPayload {
   rpc::Response<pb::Read> response;
   std::vector<std::span<char>> destinations;
+  size_t original_size = 0;
   bool is_intact = false;
+  size_t destination_index = 0;
 
   // Copies no byte that it has not verified.
   void verify_and_scatter() {
     const std::string_view bytes = response.payload.front().get_view();
     const std::span checksums(response.reply.chunk_checksums().data(),
                               response.reply.chunk_checksums_size());
-    auto destination = destinations.begin();
+    if (response.reply.has_pieces()) {
+      if (verify_chunk_checksums(bytes, checksums)) expand_and_scatter();
+      return;
+    }
     for (size_t offset = 0; offset < bytes.size(); offset += kCopyStepSize) {
-      std::string_view step = bytes.substr(offset, kCopyStepSize);
+      const std::string_view step = bytes.substr(offset, kCopyStepSize);
       is_intact = verify_chunk_checksums(
           step, checksums.subspan(offset / kChecksumChunkSize, count_chunks(step.size())));
       if (!is_intact) return;
-      while (!step.empty() && destination != destinations.end()) {
-        const size_t length = step.copy(destination->data(), destination->size());
-        step.remove_prefix(length);
-        *destination = destination->subspan(length);
-        if (destination->empty()) ++destination;
-      }
+      scatter_bytes(step);
+    }
+  }
+
+  void expand_and_scatter() {
+    Buffer& bytes = response.payload.front();
+    Result<Buffer> original =
+        expand_pieces(response.reply.pieces(), bytes.get_view(), original_size);
+    is_intact = original.has_value();
+    if (!is_intact) return;
+    bytes = std::move(*original);
+    scatter_bytes(bytes.get_view());
+  }
+
+  void scatter_bytes(std::string_view bytes) {
+    while (!bytes.empty() && destination_index < destinations.size()) {
+      std::span<char>& destination = destinations[destination_index];
+      const size_t length = bytes.copy(destination.data(), destination.size());
+      bytes.remove_prefix(length);
+      destination = destination.subspan(length);
+      if (destination.empty()) ++destination_index;
     }
   }
 };
 
 // Returns false if `response` is not a valid reply to `read`.
 Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb::Read> response) {
-  if (response.payload.size() != 1 || response.payload.front().size() != read.byte_count ||
-      std::cmp_not_equal(response.reply.chunk_checksums_size(), count_chunks(read.byte_count)) ||
+  const size_t payload_size = get_total_size(response.payload);
+  if (response.payload.size() != 1 ||
+      (response.reply.has_pieces() ? payload_size > read.byte_count
+                                   : payload_size != read.byte_count) ||
+      std::cmp_not_equal(response.reply.chunk_checksums_size(), count_chunks(payload_size)) ||
       response.reply.version() < read.request.min_version()) {
     co_return false;
   }
-  auto payload =
-      std::make_shared<ReceivedPayload>(ReceivedPayload{std::move(response), read.destinations});
+  auto payload = std::make_shared<ReceivedPayload>(
+      ReceivedPayload{std::move(response), read.destinations, read.byte_count});
   if (read.byte_count < kMinParallelBytes) {
     payload->verify_and_scatter();
   } else {
@@ -77,16 +101,20 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
     co_return Status();
   }
   read.request.set_min_version(min_version);
+  read.request.set_accepts_blocks(true);
   CorruptionHistory corruption;
   while (true) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await read_from_replicas(layout, read, corruption));
     const uint64_t version = reply.response.reply.version();
+    const bool has_blocks = reply.response.reply.has_pieces() && read.request.accepts_blocks();
     read.first_lost_offset = find_first_lost_offset(read, &reply.response.reply);
     if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
       layout.get_view().observe_version(stripe, version);
       co_return Status();
     }
-    corruption.server_ids.insert(reply.server_id);
+    // A server finds an invalid block, and repairs it, only if it decompresses the block itself.
+    read.request.set_accepts_blocks(false);
+    if (!has_blocks) corruption.server_ids.insert(reply.server_id);
   }
 }
 

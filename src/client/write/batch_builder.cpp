@@ -105,6 +105,12 @@ Task<pb::Batch> BatchBuilder::encode_descriptor(Runtime& runtime, BatchId id) {
   co_return encode_batch(id, extents_, *checksums);
 }
 
+BufferList BatchBuilder::take_payload() {
+  BufferList payload = get_payload();
+  blocks_.clear();
+  return payload;
+}
+
 BufferList BatchBuilder::get_payload() const {
   if (small_payload_) return {Buffer({small_payload_, small_payload_->data()}, size_, size_)};
   BufferList payload;

@@ -41,7 +41,8 @@ class BatchBuilder {
 
   // Returns the descriptor, after computing the checksums that no copy has covered.
   Task<pb::Batch> encode_descriptor(Runtime& runtime, BatchId id);
-  [[nodiscard]] BufferList get_payload() const;
+  // Call it last. The write buffer counts the payload until the builder is destroyed.
+  BufferList take_payload();
 
  private:
   struct Block {
@@ -49,6 +50,7 @@ class BatchBuilder {
     std::vector<uint32_t> checksums;  // One per chunk of the capacity; 0 if not computed yet.
   };
 
+  [[nodiscard]] BufferList get_payload() const;
   void append_to_small_payload(std::string_view bytes);
   void add_block(size_t min_size);
 

@@ -1,5 +1,7 @@
 #include "client/write/batch_sender.h"
 
+#include "protocol/compression/batch_compression.h"
+
 namespace leasefs::client {
 
 // One batch on its way to one server. Destroying it abandons the call.
@@ -14,6 +16,7 @@ struct BatchSender::Delivery {
 struct BatchSender::BatchReplication {
   PendingBatch& batch;
   pb::Write::Request request;
+  BufferList payload;
   std::list<Delivery> deliveries;
 };
 
@@ -98,17 +101,37 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   replication.request.set_stripe(stripe);
   *replication.request.mutable_batch() = co_await batch->builder.encode_descriptor(
       layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
+  replication.payload = batch->builder.take_payload();
+  BatchCompressor& compressor = layout_.get_pool().get_compressor();
+  if (should_compress(replication)) {
+    co_await compressor.compress_batch(*replication.request.mutable_batch(), replication.payload,
+                                       layout_.get_placement()->stripe_unit,
+                                       layout_.get_placement()->compression);
+  }
+  const LocalTime start_time = layout_.get_runtime().get_time();
   while (layout_.get_status() && !update_deliveries(replication) && layout_.get_status()) {
     co_await batch->changed.wait();
   }
   if (!layout_.get_status()) co_return;
 
+  compressor.record_delivery(batch->builder.get_size(),
+                             layout_.get_runtime().get_time() - start_time);
   StripeWrites& writes = transaction->stripes.at(stripe);
   for (const Delivery& delivery : replication.deliveries) {
     add_acknowledgement(writes.acknowledgements[delivery.server_id], *delivery.incarnation,
                         delivery.epoch);
   }
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
+}
+
+bool BatchSender::should_compress(const BatchReplication& replication) const {
+  DataServerPool& pool = layout_.get_pool();
+  const std::shared_ptr<const Placement> placement = layout_.get_placement();
+  return pool.get_compressor().should_compress(replication.payload, placement->compression) &&
+         std::ranges::all_of(placement->stripes[replication.request.stripe()].replicas,
+                             [&](const ReplicaPlacement& replica) {
+                               return pool.get_link(replica.server_id).accepts_blocks();
+                             });
 }
 
 // Makes the deliveries match the current placement. Returns true if all are acknowledged.
@@ -165,14 +188,23 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
 Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& replication,
                                                            Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
+  if (replication.request.batch().has_blocks() && !link.accepts_blocks()) {
+    EncodedBatch batch{replication.request.batch(), replication.payload};
+    CO_RETURN_IF_ERROR(decompress_encoded_batch(batch));
+    *replication.request.mutable_batch() = std::move(batch.descriptor);
+    replication.payload = std::move(batch.payload);
+  }
   CO_ASSIGN_OR_RETURN(
       const WritePermit permit,
-      co_await link.acquire_write_permit(replication.batch.builder.get_size(), is_urgent_));
+      co_await link.acquire_write_permit(get_total_size(replication.payload), is_urgent_));
   replication.request.set_reservation_id(permit.reservation_id);
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
   replication.request.set_ticket(delivery.ticket);
-  co_return co_await link.write(replication.request, replication.batch.builder.get_payload());
+  const bool has_blocks = replication.request.batch().has_blocks();
+  auto reply = co_await link.write(replication.request, replication.payload);
+  if (has_blocks && has_error(reply, ErrorCode::kCorrupt)) link.record_refused_blocks();
+  co_return reply;
 }
 
 }  // namespace leasefs::client

@@ -114,12 +114,14 @@ Task<Result<std::vector<CopySession::BatchTransfer>>> CopySession::plan_batch_tr
 Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
   pb::FetchBatches::Request request;
   request.set_is_background(!target_.replica.is_copy_urgent());
+  request.set_accepts_blocks(true);
   std::vector<uint32_t> sizes;
   uint64_t byte_count = 0;
   for (const auto& [index, entry] : transfer.batches) {
     if (target_.store.has_batch(get_entry_id(entry))) continue;  // Its client has sent it.
     request.add_indexes(index);
-    byte_count += sizes.emplace_back(entry.payload_size());
+    byte_count +=
+        sizes.emplace_back(entry.has_stored_size() ? entry.stored_size() : entry.payload_size());
   }
   if (sizes.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchBatches>(request));
@@ -228,6 +230,7 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
   while (true) {
     pb::FetchExtents::Request request;
     *request.mutable_extents() = encode_extents(extents);
+    request.set_accepts_blocks(true);
     request.set_is_background(!target_.replica.is_copy_urgent());
     CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchExtents>(request));
     CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
@@ -250,12 +253,15 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
 Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& fetched) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_available_extents(extents, fetched));
   if (extents.empty()) co_return Status();
-  const uint64_t byte_count = get_total_length(extents);
+  const bool has_pieces = response.reply.has_pieces();
+  const uint64_t byte_count =
+      has_pieces ? get_total_size(response.payload) : get_total_length(extents);
   CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
   const auto& checksums = response.reply.chunk_checksums();
   CO_RETURN_IF_ERROR(co_await verify_payload(target_.server.storage, payload, checksums));
   CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(byte_count));
   ChecksummedData data{{payload}, {checksums.begin(), checksums.end()}};
+  if (has_pieces) data.pieces = response.reply.pieces();
   CO_ASSIGN_OR_RETURN(extents,
                       co_await target_.store.append_extents(std::move(extents), std::move(data)));
   for (const StoredExtent& extent : extents) fetched.insert(extent);

@@ -1,6 +1,7 @@
 #include "data/copy/copy_source.h"
 
 #include "data/log/snapshot.h"
+#include "protocol/compression/batch_compression.h"
 
 namespace leasefs::data {
 namespace {
@@ -40,6 +41,24 @@ Task<> match_batches(Storage& storage, std::vector<BatchPointer> batches, Stored
     move_matching_parts(batches, lists->first, lists->second);
   });
   std::tie(present, missing) = std::move(*lists);
+}
+
+// Replaces the batches of `response` with their original form.
+Task<Status> decompress_batches(Storage& storage, std::vector<uint32_t> stored_sizes,
+                                rpc::Response<pb::FetchBatches>& response) {
+  const Buffer stored = make_contiguous(std::exchange(response.payload, {}));
+  uint64_t offset = 0;
+  for (size_t i = 0; i < stored_sizes.size(); offset += stored_sizes[i++]) {
+    const auto batch = std::make_shared<EncodedBatch>(
+        response.reply.batches(i), BufferList{stored.get_slice(offset, stored_sizes[i])});
+    const auto status = std::make_shared<Status>();
+    co_await storage.run_computation(
+        stored_sizes[i], [batch, status] { *status = decompress_encoded_batch(*batch); });
+    CO_RETURN_IF_ERROR(*status);
+    *response.reply.mutable_batches(i) = std::move(batch->descriptor);
+    response.payload.push_back(batch->payload.front());
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -126,13 +145,14 @@ Status CopySource::admit_transfer(const DiskReadPlan& plan, bool is_background) 
                     server_.options.name);
 }
 
-Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, DiskReadPlan plan) {
+Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, DiskReadPlan plan,
+                                                        OutputForm form) {
   if (plan.get_size() > kMaxTransferSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "transfer of {} bytes exceeds the limit of {}", plan.get_size(),
                          kMaxTransferSize);
   }
-  co_return co_await store->read(std::move(plan));
+  co_return co_await store->read(std::move(plan), form);
 }
 
 CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
@@ -146,7 +166,8 @@ CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
     entry.set_layout_id(batch->id.layout_id);
     entry.set_transaction(batch->id.transaction);
     entry.set_sequence(batch->id.sequence);
-    entry.set_payload_size(batch->payload->size);
+    entry.set_payload_size(batch->payload->get_original_size());
+    entry.set_stored_size(batch->payload->size);
     entry.set_extent_count(batch->extents.size());
   }
   co_return reply;
@@ -157,19 +178,28 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
   pb::FetchBatches::Reply reply;
   DiskReadPlan plan;
+  std::vector<uint32_t> stored_sizes;
+  std::optional<uint64_t> previous_index;
   for (const uint64_t index : call.request.indexes()) {
-    if (index >= session->batches.size() || plan.get_size() > kMaxTransferSize) {
+    if (index >= session->batches.size() || std::exchange(previous_index, index) >= index ||
+        plan.get_size() > kMaxTransferSize) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "cannot fetch batch {} of {} after {} bytes", index,
                            session->batches.size(), plan.get_size());
     }
     *reply.add_batches() = session->batches[index]->encode();
     plan.add_payload(session->batches[index]->payload);
+    stored_sizes.push_back(session->batches[index]->payload->size);
   }
   CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
-  CO_ASSIGN_OR_RETURN(ChecksummedData data,
-                      co_await read_transfer(session->store, std::move(plan)));
-  co_return rpc::Response<pb::FetchBatches>(std::move(reply), std::move(data.buffers));
+  CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await read_transfer(session->store, std::move(plan),
+                                                                   OutputForm::kVerifiedBlocks));
+  rpc::Response<pb::FetchBatches> response(std::move(reply), std::move(data.buffers));
+  if (data.pieces && !call.request.accepts_blocks()) {
+    CO_RETURN_IF_ERROR(
+        co_await decompress_batches(server_.storage, std::move(stored_sizes), response));
+  }
+  co_return response;
 }
 
 CopySource::Outcome<pb::ListExtents> CopySource::handle_list_extents(
@@ -196,8 +226,11 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
     DiskReadPlan plan;
     plan.add_extents(present);
     CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
-    Result<ChecksummedData> data = co_await read_transfer(store, std::move(plan));
+    Result<ChecksummedData> data = co_await read_transfer(
+        store, std::move(plan),
+        call.request.accepts_blocks() ? OutputForm::kVerifiedBlocks : OutputForm::kOriginal);
     if (data) {
+      if (data->pieces) *reply.mutable_pieces() = std::move(*data->pieces);
       reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),
                                            data->chunk_checksums.end());
       co_return rpc::Response<pb::FetchExtents>(std::move(reply), std::move(data->buffers));

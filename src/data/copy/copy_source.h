@@ -34,7 +34,8 @@ class CopySource {
   Result<Session*> use_session(uint64_t session_id);
   // Each target limits its own rate, but a draining server is the source for many of them.
   Status admit_transfer(const DiskReadPlan& plan, bool is_background);
-  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, DiskReadPlan plan);
+  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, DiskReadPlan plan,
+                                                     OutputForm form);
 
   ServerContext& server_;
   std::map<uint64_t, Session> sessions_;

@@ -49,7 +49,12 @@ Task<Result<pb::DiskIdentity>> load_identity(Storage& storage) {
     const Result<Buffer> block = co_await opened.file->read(copy * kBlockSize, kBlockSize);
     auto identity =
         block.and_then([](const Buffer& bytes) { return decode_identity(bytes.get_view()); });
-    if (identity && copy > 0) CO_RETURN_IF_ERROR(co_await save_identity(storage, *identity));
+    // The present version keeps older programs, which would discard newer groups, from starting.
+    if (identity &&
+        (copy > 0 ||
+         read_header<IdentityHeader>(block->get_view())->prefix.format_version < kFormatVersion)) {
+      CO_RETURN_IF_ERROR(co_await save_identity(storage, *identity));
+    }
     if (identity || copy + 1 == kIdentityCopyCount) co_return identity;
   }
 }

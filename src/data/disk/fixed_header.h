@@ -11,7 +11,8 @@ namespace leasefs::data {
 
 static_assert(std::endian::native == std::endian::little, "stored integers are little-endian");
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Version 2 adds compressed payloads, so it includes version 1.
+inline constexpr uint32_t kFormatVersion = 2;
 
 struct HeaderPrefix {
   uint32_t magic;
@@ -38,7 +39,7 @@ void write_header(Header header, char* target) {
   std::memcpy(target, &header, sizeof(header));
 }
 
-// Fails with kCorrupt, or with kNotSupported for an intact header of another format version.
+// Fails with kCorrupt, or with kNotSupported for an intact header of an unknown format version.
 template <typename Header>
 Result<Header> read_header(std::string_view bytes) {
   Header header{};
@@ -47,8 +48,9 @@ Result<Header> read_header(std::string_view bytes) {
       header.prefix.checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::kCorrupt, "invalid header");
   }
-  if (header.prefix.format_version != kFormatVersion) {
-    return make_error(ErrorCode::kNotSupported, "format version {} is not supported; expected {}",
+  if (header.prefix.format_version == 0 || header.prefix.format_version > kFormatVersion) {
+    return make_error(ErrorCode::kNotSupported,
+                      "format version {} is not supported; expected 1 to {}",
                       header.prefix.format_version, kFormatVersion);
   }
   return header;

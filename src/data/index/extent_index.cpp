@@ -11,6 +11,11 @@ bool is_lost_payload(const PayloadPointer& payload) {
   return payload && payload->position == StoredPayload::kLostPosition;
 }
 
+uint64_t estimate_stored_length(const PayloadPointer& payload, uint64_t length) {
+  if (!payload || payload->blocks.is_empty()) return length;
+  return length * payload->size / payload->get_original_size() + 1;
+}
+
 }  // namespace
 
 StoredExtent StoredExtent::get_slice(ByteRange range) const {
@@ -170,6 +175,7 @@ StoredExtent ExtentIndex::get_extent(const Entry& entry) const {
 ExtentIndex::Entry ExtentIndex::add_entry(const StoredExtent& extent) {
   ++extent_count_;
   visible_bytes_ += extent.length;
+  stored_bytes_ += estimate_stored_length(extent.payload, extent.length);
   return {.offset = extent.offset,
           .stamp = static_cast<uint64_t>(extent.stamp),
           .layout_id = extent.layout_id,
@@ -181,6 +187,8 @@ ExtentIndex::Entry ExtentIndex::add_entry(const StoredExtent& extent) {
 void ExtentIndex::remove_entry(const Entry& entry) {
   --extent_count_;
   visible_bytes_ -= entry.length;
+  stored_bytes_ -=
+      estimate_stored_length(payloads_.get_payload(entry.payload_number), entry.length);
   payloads_.remove_reference(entry.payload_number);
 }
 

@@ -10,6 +10,7 @@
 
 #include "common/cluster_clock.h"
 #include "data/index/extent_page.h"
+#include "protocol/compression/block_table.h"
 
 namespace leasefs::data {
 
@@ -18,9 +19,12 @@ struct StoredPayload {
   // Stands for bytes that were corrupt at the source of a copy. Reading them fails with kCorrupt.
   static constexpr uint64_t kLostPosition = 0;
 
-  uint64_t position = 0;  // In the log.
-  uint32_t size = 0;
-  std::vector<uint32_t> chunk_checksums;
+  uint64_t position = 0;                  // In the log.
+  uint32_t size = 0;                      // As stored.
+  std::vector<uint32_t> chunk_checksums;  // Of the stored bytes.
+  BlockTable blocks;
+
+  [[nodiscard]] uint32_t get_original_size() const { return blocks.get_original_size(size); }
 };
 using PayloadPointer = std::shared_ptr<const StoredPayload>;
 
@@ -28,7 +32,7 @@ using PayloadPointer = std::shared_ptr<const StoredPayload>;
 struct StoredExtent {
   uint64_t offset = 0;  // In the file.
   uint32_t length = 0;
-  uint32_t payload_offset = 0;
+  uint32_t payload_offset = 0;  // In the original bytes.
   ClusterTime stamp = 0;
   LayoutId layout_id = 0;
   PayloadPointer payload;  // Null for an extent that is only described, such as a peer's.
@@ -122,6 +126,8 @@ class ExtentIndex {
   [[nodiscard]] static Iterator end() { return {}; }
   [[nodiscard]] size_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t get_visible_bytes() const { return visible_bytes_; }
+  // Counts each extent with the compression ratio of its whole payload.
+  [[nodiscard]] uint64_t estimate_stored_bytes() const { return stored_bytes_; }
   [[nodiscard]] bool has_lost_extents() const { return payloads_.has_lost_payload(); }
   // One past the last visible byte.
   [[nodiscard]] uint64_t get_end_offset() const;
@@ -146,6 +152,7 @@ class ExtentIndex {
   PayloadTable payloads_;
   size_t extent_count_ = 0;
   uint64_t visible_bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
 };
 
 }  // namespace leasefs::data

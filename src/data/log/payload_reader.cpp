@@ -5,11 +5,13 @@
 #include <cstring>
 
 #include "common/checksum.h"
+#include "data/log/stored_parts.h"
+#include "protocol/compression/block_codec.h"
 
 namespace leasefs::data {
 namespace {
 
-using Part = DiskReadPlan::Part;
+using Part = StoredPart;
 
 // Reading across a gap of this size costs less than another disk operation.
 constexpr uint64_t kMaxCoalescedGap = 8 * kKiB;
@@ -21,14 +23,16 @@ constexpr uint64_t kMaxRunningReadBytes = 16 * kMiB;
 constexpr uint64_t kMaxUnbudgetedReadBytes = 256 * kKiB;
 // Parts of this mean length or more are returned without a copy.
 constexpr uint64_t kMinUncopiedPartLength = 16 * kKiB;
+// Decompressing a byte takes about as long as verifying and copying this many.
+constexpr uint64_t kWorkBytesPerDecompressedByte = 4;
 // After this many consecutive unreadable blocks, the rest of a failed read counts as unreadable.
 constexpr size_t kMaxSalvageErrors = 16;
 
 // Returns the log range of the whole chunks that contain `part`.
 ByteRange get_chunk_range(const Part& part) {
   const StoredPayload& payload = *part.payload;
-  const uint64_t start = part.payload_offset / kChecksumChunkSize * kChecksumChunkSize;
-  const uint64_t end = round_up(part.payload_offset + part.length, kChecksumChunkSize);
+  const uint64_t start = part.stored_offset / kChecksumChunkSize * kChecksumChunkSize;
+  const uint64_t end = round_up(part.stored_offset + part.stored_length, kChecksumChunkSize);
   return {payload.position + start, payload.position + std::min<uint64_t>(end, payload.size)};
 }
 
@@ -43,12 +47,18 @@ struct DiskRead {
 // The state of one plan. Parallel work shares its ownership.
 class PlanExecution {
  public:
-  explicit PlanExecution(DiskReadPlan plan) : size_(plan.get_size()), parts_(plan.take_parts()) {
+  explicit PlanExecution(StoredParts stored)
+      : size_(stored.output_size), parts_(std::move(stored.parts)) {
+    outcome_.data.pieces = std::move(stored.pieces);
     std::ranges::sort(parts_, {}, [](const Part& part) { return part.get_position(); });
-    uint64_t stored_size = 0;
-    for (const Part& part : parts_) stored_size += part.length;
-    has_holes_ = stored_size < size_;
-    if (has_holes_ || size_ < parts_.size() * kMinUncopiedPartLength) {
+    uint64_t filled_size = 0;
+    bool has_blocks = false;
+    for (const Part& part : parts_) {
+      filled_size += part.get_output_length();
+      has_blocks |= part.block_size > 0;
+    }
+    has_holes_ = filled_size < size_;
+    if (has_holes_ || has_blocks || size_ < parts_.size() * kMinUncopiedPartLength) {
       output_ = Buffer::allocate(size_);
     }
   }
@@ -58,7 +68,7 @@ class PlanExecution {
   // Replaces the reads with the next ones.
   std::vector<DiskRead>& plan_reads() {
     reads_.clear();
-    buffer_bytes_ = 0;
+    buffer_bytes_ = decompressed_bytes_ = 0;
     while (has_unread_parts() && reads_.size() < kMaxRunningReadCount &&
            buffer_bytes_ < kMaxRunningReadBytes) {
       const DiskRead& read = reads_.emplace_back(plan_read());
@@ -68,6 +78,7 @@ class PlanExecution {
   }
   // The memory that the planned reads need.
   [[nodiscard]] uint64_t get_buffer_bytes() const { return buffer_bytes_; }
+  [[nodiscard]] uint64_t get_decompressed_bytes() const { return decompressed_bytes_; }
 
   // Verifies and collects the bytes of the reads; after the last ones, completes the outcome.
   void process_reads() {
@@ -75,7 +86,7 @@ class PlanExecution {
     for (const DiskRead& read : reads_) {
       for (size_t i = read.first_part; i < read.end_part; ++i) {
         verify_chunks(parts_[i], read);
-        if (outcome_.corrupt_chunks.empty()) collect_part(parts_[i], read);
+        if (get_chunk_range(parts_[i]).offset >= corrupt_end_) collect_part(parts_[i], read);
       }
     }
     if (!has_unread_parts() && outcome_.corrupt_chunks.empty()) complete_outcome();
@@ -84,6 +95,10 @@ class PlanExecution {
   ReadOutcome take_outcome() { return std::move(outcome_); }
 
  private:
+  [[nodiscard]] bool starts_block(size_t index) const {
+    return index == 0 || parts_[index].get_position() != parts_[index - 1].get_position();
+  }
+
   DiskRead plan_read() {
     DiskRead read{.range = get_chunk_range(parts_[next_part_]), .first_part = next_part_};
     for (++next_part_; has_unread_parts(); ++next_part_) {
@@ -95,6 +110,9 @@ class PlanExecution {
       read.range = read.range.get_hull(range);
     }
     read.end_part = next_part_;
+    for (size_t i = read.first_part; i < read.end_part; ++i) {
+      if (starts_block(i)) decompressed_bytes_ += parts_[i].block_size;
+    }
     return read;
   }
 
@@ -112,6 +130,7 @@ class PlanExecution {
           compute_crc32c(bytes.substr(offset, length)) !=
               part.payload->chunk_checksums[chunk_index]) {
         outcome_.corrupt_chunks.push_back(position);
+        corrupt_end_ = std::max(corrupt_end_, position + length);
       }
     }
     verified_end_ = std::max(verified_end_, range.end);
@@ -119,11 +138,24 @@ class PlanExecution {
 
   void collect_part(const Part& part, const DiskRead& read) {
     const size_t offset = part.get_position() - read.range.offset;
+    std::string_view bytes = read.bytes.get_view().substr(offset, part.stored_length);
+    if (part.block_size > 0 && !load_block(part, bytes)) return;
+    if (part.slice_length > 0) bytes = {block_.data() + part.slice_offset, part.slice_length};
     if (output_.empty()) {
-      slices_.emplace_back(part.output_offset, read.bytes.get_slice(offset, part.length));
+      slices_.emplace_back(part.output_offset, read.bytes.get_slice(offset, bytes.size()));
     } else {
-      std::memcpy(output_.data() + part.output_offset, read.bytes.data() + offset, part.length);
+      bytes.copy(output_.data() + part.output_offset, bytes.size());
     }
+  }
+
+  // Returns true if block_ holds the original bytes of the block of `part`.
+  bool load_block(const Part& part, std::string_view stored) {
+    if (std::exchange(block_position_, part.get_position()) != part.get_position()) {
+      block_.resize(part.block_size);
+      is_block_valid_ = decompress_block(stored, block_).has_value();
+      if (!is_block_valid_) outcome_.corrupt_chunks.push_back(get_invalid_block_position(part));
+    }
+    return is_block_valid_;
   }
 
   void complete_outcome() {
@@ -138,12 +170,12 @@ class PlanExecution {
   bool reuse_stored_checksums() {
     if (parts_.size() != 1) return false;
     const Part& part = parts_.front();
-    if (part.length != size_ ||
+    if (part.slice_length > 0 || part.stored_length != size_ ||
         get_chunk_range(part) != ByteRange{part.get_position(), part.get_position() + size_}) {
       return false;
     }
     const auto first =
-        part.payload->chunk_checksums.begin() + part.payload_offset / kChecksumChunkSize;
+        part.payload->chunk_checksums.begin() + part.stored_offset / kChecksumChunkSize;
     outcome_.data.chunk_checksums.assign(
         first, first + round_up(size_, kChecksumChunkSize) / kChecksumChunkSize);
     return true;
@@ -154,8 +186,13 @@ class PlanExecution {
   bool has_holes_ = false;
   size_t next_part_ = 0;
   uint64_t verified_end_ = 0;
+  uint64_t corrupt_end_ = 0;  // Of the last chunk that failed its checksum.
   std::vector<DiskRead> reads_;
   uint64_t buffer_bytes_ = 0;
+  uint64_t decompressed_bytes_ = 0;
+  std::optional<uint64_t> block_position_;
+  std::vector<char> block_;
+  bool is_block_valid_ = false;
   Buffer output_;                                    // Empty if the parts are not copied.
   std::vector<std::pair<uint64_t, Buffer>> slices_;  // The uncopied parts, with output offsets.
   ReadOutcome outcome_;
@@ -202,6 +239,13 @@ Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>
 
 }  // namespace
 
+ByteRange DiskReadPlan::Part::estimate_log_range() const {
+  const auto get_position = [this](uint64_t offset) {
+    return payload->position + offset * payload->size / payload->get_original_size();
+  };
+  return {get_position(payload_offset), get_position(payload_offset + length - 1) + 1};
+}
+
 void DiskReadPlan::add_part(const PayloadPointer& payload, uint32_t payload_offset,
                             uint32_t length) {
   parts_.push_back({payload, payload_offset, length, size_});
@@ -223,8 +267,9 @@ void DiskReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
 }
 
 Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    DiskReadPlan plan) {
-  const auto execution = std::make_shared<PlanExecution>(std::move(plan));
+                                    DiskReadPlan plan, OutputForm form) {
+  const auto execution =
+      std::make_shared<PlanExecution>(resolve_stored_parts(std::exchange(plan, {}), form));
   do {
     std::vector<DiskRead>& reads = execution->plan_reads();
     Semaphore::Permit permit;
@@ -233,6 +278,7 @@ Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> 
     }
     uint64_t byte_count = 0;
     if (!reads.empty()) byte_count = co_await run_reads(storage, *file, reads);
+    byte_count += execution->get_decompressed_bytes() * kWorkBytesPerDecompressedByte;
     co_await storage.run_computation(byte_count, [execution] { execution->process_reads(); });
   } while (execution->has_unread_parts());
   co_return execution->take_outcome();

@@ -8,7 +8,7 @@
 
 namespace leasefs::data {
 
-// Describes a byte sequence as parts of stored payloads and holes.
+// Describes a byte sequence as holes and parts of the original bytes of stored payloads.
 class DiskReadPlan {
  public:
   struct Part {
@@ -17,17 +17,19 @@ class DiskReadPlan {
     uint32_t length = 0;
     uint64_t output_offset = 0;
 
-    [[nodiscard]] uint64_t get_position() const { return payload->position + payload_offset; }
+    // In a compressed payload, an estimate by its mean ratio.
+    [[nodiscard]] ByteRange estimate_log_range() const;
   };
 
-  void add_payload(const PayloadPointer& payload) { add_part(payload, 0, payload->size); }
+  void add_payload(const PayloadPointer& payload) {
+    add_part(payload, 0, payload->get_original_size());
+  }
   void add_extents(const StoredExtents& extents);
   // Adds the visible bytes of `range`, with zeros for holes.
   void add_range(const ExtentIndex& index, ByteRange range);
 
   [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] const std::vector<Part>& get_parts() const { return parts_; }
-  [[nodiscard]] std::vector<Part> take_parts() { return std::move(parts_); }
 
  private:
   void add_part(const PayloadPointer& payload, uint32_t payload_offset, uint32_t length);
@@ -36,20 +38,30 @@ class DiskReadPlan {
   uint64_t size_ = 0;
 };
 
+// How the bytes of compressed blocks are returned. With blocks, whole payloads are as stored.
+enum class OutputForm {
+  kOriginal,
+  kBlocks,          // For a client, which detects a block that cannot be decompressed.
+  kVerifiedBlocks,  // Each block has been decompressed once.
+};
+
 struct ChecksummedData {
   BufferList buffers;
   std::vector<uint32_t> chunk_checksums;  // Of the concatenation of `buffers`.
+  // Describes `buffers` if blocks were allowed and any of the bytes are stored compressed.
+  std::optional<pb::PieceMap> pieces;
 };
 
 struct ReadOutcome {
   ChecksummedData data;  // Valid only if no chunk is corrupt.
-  // The log positions of the chunks that failed their checksum or could not be read.
+  // The log positions of the chunks that failed their checksum or could not be read, and
+  // those from get_invalid_block_position().
   std::vector<uint64_t> corrupt_chunks;
 };
 
 // `file` may be null if `plan` has only holes.
 Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    DiskReadPlan plan);
+                                    DiskReadPlan plan, OutputForm form = OutputForm::kOriginal);
 
 // Fails with kCorrupt unless `checksums` are the chunk checksums of `payload`.
 Task<Status> verify_payload(Storage& storage, Buffer payload, absl::Span<const uint32_t> checksums);

@@ -23,8 +23,9 @@ LogRegions find_scattered_regions(const DiskReadPlan& plan) {
   if (plan.get_size() < kMinScatteredReadSize) return {};
   LogRegions regions;
   for (const DiskReadPlan::Part& part : plan.get_parts()) {
-    regions.insert(part.get_position() / kRegionSize);
-    regions.insert((part.get_position() + part.length - 1) / kRegionSize);
+    const ByteRange range = part.estimate_log_range();
+    regions.insert(range.offset / kRegionSize);
+    regions.insert((range.end - 1) / kRegionSize);
   }
   if (regions.size() < std::max(kMinRegionCount, plan.get_size() / kMaxUsedBytesPerRegion))
     return {};

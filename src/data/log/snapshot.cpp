@@ -79,6 +79,7 @@ class SnapshotEncoder {
       location.set_size(payload.size);
       location.mutable_chunk_checksums()->Add(payload.chunk_checksums.begin(),
                                               payload.chunk_checksums.end());
+      payload.blocks.store_in(location);
     }
     part_.add_payload_indexes(entry->second);
     part_.add_payload_offsets(extent.payload_offset);
@@ -130,8 +131,11 @@ Result<std::vector<PayloadPointer>> decode_payloads(const pb::Snapshot& message,
       return make_error(ErrorCode::kCorrupt, "payload of {} bytes has {} checksums",
                         location.size(), checksums.size());
     }
+    auto blocks = BlockTable::decode(location.blocks(), location.size());
+    if (!blocks) return make_error(ErrorCode::kCorrupt, "{}", blocks.error().message);
     payloads.push_back(std::make_shared<StoredPayload>(
-        location.position(), location.size(), std::vector(checksums.begin(), checksums.end())));
+        location.position(), location.size(), std::vector(checksums.begin(), checksums.end()),
+        std::move(*blocks)));
   }
   return payloads;
 }
@@ -147,8 +151,8 @@ Result<std::shared_ptr<ExtentIndex>> decode_index(const pb::Snapshot& message,
   RETURN_IF_ERROR(visit_extents(message.extents(), [&](int i, StoredExtent extent) -> Status {
     const uint32_t payload_index = message.payload_indexes(i);
     extent.payload_offset = message.payload_offsets(i);
-    if (payload_index >= payloads.size() ||
-        uint64_t{extent.payload_offset} + extent.length > payloads[payload_index]->size) {
+    if (payload_index >= payloads.size() || uint64_t{extent.payload_offset} + extent.length >
+                                                payloads[payload_index]->get_original_size()) {
       return make_error(ErrorCode::kCorrupt, "extent at offset {} lies outside payload {}",
                         extent.offset, payload_index);
     }

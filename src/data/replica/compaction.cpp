@@ -27,14 +27,14 @@ uint64_t count_uncommitted_bytes(const ReplicaState& state) {
   return byte_count;
 }
 
-// An upper bound, so that a compacted log is never found to hold garbage.
+// Exceeds the size of a compacted log, so that it is never found to hold garbage.
 uint64_t estimate_compacted_size(const ReplicaImage& image) {
   constexpr uint64_t kFixedBytes = 5 * kBlockSize;
   constexpr uint64_t kBytesPerExtent = 64;
   constexpr uint64_t kBytesPerLayout = 20;
   constexpr uint64_t kDataBytesPerOverheadByte = 128;
   uint64_t size =
-      image.index->get_visible_bytes() + image.index->get_extent_count() * kBytesPerExtent;
+      image.index->estimate_stored_bytes() + image.index->get_extent_count() * kBytesPerExtent;
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
     size += batch->payload->size + batch->extents.size() * kBytesPerExtent + 2 * kBlockSize;
   }
@@ -126,7 +126,7 @@ class Compaction {
       CO_RETURN_IF_ERROR(source_.check_unchanged(change_count_));
     }
     CO_RETURN_IF_ERROR(source_.get_log().get_status());
-    co_return co_await source_.read(std::move(plan));
+    co_return co_await source_.read(std::move(plan), OutputForm::kVerifiedBlocks);
   }
 
   Task<Status> copy_extents(StoredExtents extents) {
@@ -147,8 +147,8 @@ class Compaction {
     DiskReadPlan plan;
     plan.add_payload(batch->payload);
     CO_ASSIGN_OR_RETURN(const ChecksummedData data, co_await read_source(std::move(plan)));
-    CO_RETURN_IF_ERROR(
-        co_await target_.append_batch(batch->encode(), batch->extents, data.buffers.front()));
+    CO_RETURN_IF_ERROR(co_await target_.append_batch(batch->encode(), batch->extents,
+                                                     make_contiguous(data.buffers)));
     const BatchPointer copy = target_.get_state().get_uncommitted_batches().at(batch->id);
     for (const StoredExtent& extent : copy->get_stored_extents()) batch_extents_.insert(extent);
     co_return Status();

@@ -33,18 +33,23 @@ void insert_batches(const std::vector<const StoredBatch*>& batches, ExtentIndex&
 
 }  // namespace
 
+std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, uint64_t position,
+                                                   uint32_t size) {
+  const auto& checksums = message.chunk_checksums();
+  return std::make_shared<StoredPayload>(position, size,
+                                         std::vector(checksums.begin(), checksums.end()),
+                                         BlockTable::decode(message.blocks(), size).value());
+}
+
 Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, uint64_t position,
                                          uint32_t size) {
   ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(message, size));
-  const auto& checksums = message.chunk_checksums();
-  return std::make_shared<StoredBatch>(
-      get_batch_id(message), std::move(extents),
-      std::make_shared<StoredPayload>(position, size,
-                                      std::vector(checksums.begin(), checksums.end())));
+  return std::make_shared<StoredBatch>(get_batch_id(message), std::move(extents),
+                                       make_stored_payload(message, position, size));
 }
 
 pb::Batch StoredBatch::encode() const {
-  return encode_batch(id, extents, payload->chunk_checksums);
+  return encode_batch(id, extents, payload->chunk_checksums, payload->blocks);
 }
 
 StoredExtent StoredBatch::get_stored_extent(size_t index, uint32_t payload_offset) const {

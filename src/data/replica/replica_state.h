@@ -11,6 +11,10 @@
 
 namespace leasefs::data {
 
+// `message` must be valid for a payload of `size` stored bytes.
+std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, uint64_t position,
+                                                   uint32_t size);
+
 struct StoredBatch {
   BatchId id;
   std::vector<Extent> extents;

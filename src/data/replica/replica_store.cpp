@@ -4,6 +4,8 @@
 
 #include "common/checksum.h"
 #include "data/log/snapshot.h"
+#include "data/log/stored_parts.h"
+#include "protocol/compression/piece_map.h"
 
 namespace leasefs::data {
 namespace {
@@ -20,6 +22,9 @@ constexpr uint64_t kMinEntriesPerSnapshot = 64;
 constexpr uint64_t kMemoryBytesPerExtent = 64;
 constexpr uint64_t kMemoryBytesPerEntry = 256;
 
+// Compressing a byte takes about as long as verifying and copying this many.
+constexpr uint64_t kWorkBytesPerCompressedByte = 16;
+
 uint64_t count_extents(const std::vector<IndexChange>& changes) {
   uint64_t extent_count = 0;
   for (const IndexChange& change : changes) {
@@ -29,15 +34,19 @@ uint64_t count_extents(const std::vector<IndexChange>& changes) {
   return extent_count;
 }
 
-// Appends the parts of `extent` that lie in `chunks` to `parts`.
-void find_parts_in_chunks(const absl::btree_set<uint64_t>& chunks, const StoredExtent& extent,
-                          StoredExtents& parts) {
-  const uint64_t start = extent.payload->position + extent.payload_offset;
-  for (auto chunk = chunks.lower_bound(start - extent.payload_offset % kChecksumChunkSize);
-       chunk != chunks.end() && *chunk < start + extent.length; ++chunk) {
-    parts.push_back(extent.get_slice({extent.offset + (std::max(*chunk, start) - start),
-                                      extent.offset + (*chunk + kChecksumChunkSize - start)}));
+Task<Result<CompressedPayload>> make_payload(Storage& storage, ChecksummedData data,
+                                             uint64_t original_size) {
+  if (!data.pieces) {
+    co_return CompressedPayload{make_contiguous(data.buffers), {}, std::move(data.chunk_checksums)};
   }
+  const auto payload = std::make_shared<Result<CompressedPayload>>();
+  co_await storage.run_computation(
+      original_size * kWorkBytesPerCompressedByte,
+      [payload, original_size, data = std::move(data)] {
+        *payload =
+            repack_pieces(*data.pieces, make_contiguous(data.buffers).get_view(), original_size);
+      });
+  co_return std::move(*payload);
 }
 
 pb::LogEntry make_entry(const std::vector<uint32_t>& chunk_checksums) {
@@ -83,9 +92,7 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
   auto& promises = appending_batches_[get_batch_id(batch)];
   Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
   if (promises.size() > 1) return future;
-  const auto& checksums = batch.chunk_checksums();
-  auto location = std::make_shared<StoredPayload>(0, payload.size(),
-                                                  std::vector(checksums.begin(), checksums.end()));
+  auto location = make_stored_payload(batch, 0, payload.size());
   auto stored = std::make_shared<StoredBatch>(get_batch_id(batch), std::move(extents), location);
   pb::LogEntry entry;
   *entry.mutable_batch() = std::move(batch);
@@ -117,12 +124,15 @@ Future<Result<uint64_t>> ReplicaStore::append_entry(pb::LogEntry entry, Buffer p
 
 Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
                                                          ChecksummedData data) {
-  const Buffer payload =
-      data.buffers.size() == 1 ? data.buffers.front() : concatenate_buffers(data.buffers);
+  CO_ASSIGN_OR_RETURN(CompressedPayload payload,
+                      co_await make_payload(storage_, std::move(data), get_total_length(extents)));
+  pb::LogEntry entry = make_entry(payload.chunk_checksums);
+  payload.blocks.store_in(entry);
   CO_ASSIGN_OR_RETURN(const uint64_t position,
-                      co_await append_entry(make_entry(data.chunk_checksums), payload));
-  const auto location =
-      std::make_shared<StoredPayload>(position, payload.size(), std::move(data.chunk_checksums));
+                      co_await append_entry(std::move(entry), payload.bytes));
+  const auto location = std::make_shared<StoredPayload>(position, payload.bytes.size(),
+                                                        std::move(payload.chunk_checksums),
+                                                        std::move(payload.blocks));
   uint32_t payload_offset = 0;
   for (StoredExtent& extent : extents) {
     extent.payload = location;
@@ -219,8 +229,9 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
   co_return image;
 }
 
-Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan) {
-  ReadOutcome outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(plan));
+Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm form) {
+  ReadOutcome outcome =
+      co_await execute_read_plan(storage_, log_.get_file(), std::move(plan), form);
   if (outcome.corrupt_chunks.empty()) co_return std::move(outcome.data);
   const std::string message =
       fmt::format("log {} has {} corrupt chunks from position {}", log_.get_name(),
@@ -306,7 +317,7 @@ void ReplicaStore::close() {
 }
 
 void ReplicaStore::find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const {
-  find_parts_in_chunks(corrupt_chunks_, extent, parts);
+  find_dependent_parts(corrupt_chunks_, extent, parts);
 }
 
 Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
@@ -318,14 +329,14 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
   co_await storage_.process_extents(
       image.count_extents(), [image, chunks = corrupt_chunks_, visible, plan] {
         for (const StoredExtent& extent : *image.index)
-          find_parts_in_chunks(chunks, extent, *visible);
+          find_dependent_parts(chunks, extent, *visible);
         StoredExtents needed = *visible;
         for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
           for (const auto& extent : batch->get_stored_extents()) {
-            find_parts_in_chunks(chunks, extent, needed);
+            find_dependent_parts(chunks, extent, needed);
           }
         }
-        // One byte of each part is enough to have its chunk verified.
+        // One byte of each part is enough to have its chunk or block verified.
         for (StoredExtent& part : needed) part.length = 1;
         plan->add_extents(needed);
       });

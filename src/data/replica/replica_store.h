@@ -29,6 +29,7 @@ class ReplicaStore {
   // being appended already, as by a client and a copy at once, both calls share that append.
   Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
   // Stores `data`, the concatenation of `extents`, and returns the extents with their new location.
+  // Data with pieces is stored compressed, and gives kCorrupt if they are malformed.
   // They become visible through install_image() or relocate_extents().
   Task<Result<StoredExtents>> append_extents(StoredExtents extents, ChecksummedData data);
   // See ReplicaState::apply_record().
@@ -43,7 +44,7 @@ class ReplicaStore {
   Task<View> get_view();
   Task<ReplicaImage> capture_image();
   // Fails with kCorrupt, and remembers the chunks for repair, if the stored bytes are damaged.
-  Task<Result<ChecksummedData>> read(DiskReadPlan plan);
+  Task<Result<ChecksummedData>> read(DiskReadPlan plan, OutputForm form = OutputForm::kOriginal);
 
   // Durably jumps to `summary` and `index`, unless the store is already at a later version.
   Task<Status> install_image(RecordSummary summary, std::shared_ptr<const ExtentIndex> index);

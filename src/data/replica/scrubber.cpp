@@ -16,7 +16,9 @@ Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, DiskReadPla
                          pb::ScrubProgress& progress, uint64_t& corrupt_count) {
   const uint64_t byte_count = plan.get_size();
   co_await server.write_load.pace_scrub(byte_count);
-  if (!store.get_log().is_closed() && !co_await store.read(std::move(plan))) ++corrupt_count;
+  if (!store.get_log().is_closed() &&
+      !co_await store.read(std::move(plan), OutputForm::kVerifiedBlocks))
+    ++corrupt_count;
   progress.set_checked_bytes(progress.checked_bytes() + byte_count);
   co_return Status();
 }

@@ -1,5 +1,7 @@
 #include "data/service/client_service.h"
 
+#include <numeric>
+
 #include "data/index/index_limits.h"
 #include "data/replica/reclaimer.h"
 #include "data/service/lost_holes.h"
@@ -170,6 +172,8 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
   const Admission::WriteGuard guard(server_.admission, ticket);
   const uint64_t byte_count = call.payload.size();
+  const auto& lengths = call.request.batch().lengths();
+  const uint64_t original_size = std::accumulate(lengths.begin(), lengths.end(), uint64_t{0});
   const LocalTime start_time = server_.runtime.get_time();
   server_.write_load.start_write(*call.channel, byte_count);
   const Status status = co_await store_batch(ticket, call, std::move(extents));
@@ -178,6 +182,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   server_.write_scheduler.record_completion();
   CO_RETURN_IF_ERROR(postpone_full_disk(server_, status));
   server_.metrics.written_bytes.Increment(byte_count);
+  server_.metrics.original_written_bytes.Increment(original_size);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
   reply.set_incarnation(server_.admission.get_incarnation());
@@ -277,17 +282,23 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     co_await store->get_prefetcher().prefetch_regions(std::move(regions), request.offsets(0),
                                                       byte_count);
   }
-  CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await store->read(std::move(plan)));
+  CO_ASSIGN_OR_RETURN(
+      ChecksummedData data,
+      co_await store->read(std::move(plan),
+                           request.accepts_blocks() ? OutputForm::kBlocks : OutputForm::kOriginal));
+  const uint64_t payload_size = get_total_size(data.buffers);
+  if (payload_size < byte_count) *reply.mutable_pieces() = std::move(data.pieces.value());
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
-  server_.metrics.read_bytes.Increment(byte_count);
+  server_.metrics.read_bytes.Increment(payload_size);
+  server_.metrics.original_read_bytes.Increment(byte_count);
   server_.metrics.read_seconds.Observe(convert_to_seconds(server_.runtime.get_time() - start_time));
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
-  if (request.confirms_receipt() && byte_count > kMaxUnscheduledReplyBytes) {
+  if (request.confirms_receipt() && payload_size > kMaxUnscheduledReplyBytes) {
     pb::Reserve::Request reservation;
     reservation.set_reservation_id(server_.runtime.generate_random() | 1);
-    reservation.set_byte_count(byte_count);
+    reservation.set_byte_count(payload_size);
     CO_RETURN_IF_ERROR(co_await reply_scheduler_.reserve_bytes(reservation, call.channel));
     reply.set_transfer_id(reservation.reservation_id());
   }

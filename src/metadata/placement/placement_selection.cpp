@@ -89,6 +89,11 @@ Status check_striping(const pb::StripingOptions& striping) {
     return make_error(ErrorCode::kInvalidArgument, "mirror_count {} exceeds {}",
                       striping.mirror_count(), kMaxMirrorCount);
   }
+  if (!pb::Compression_IsValid(striping.compression())) {
+    return make_error(ErrorCode::kInvalidArgument, "compression {} is outside 0 to {}",
+                      static_cast<int>(striping.compression()),
+                      static_cast<int>(pb::Compression_MAX));
+  }
   return {};
 }
 
@@ -116,7 +121,8 @@ Placement select_placement(Runtime& runtime, ServerRing& ring, std::vector<Candi
                            const pb::StripingOptions& striping) {
   const uint32_t mirror_count = striping.mirror_count();
   drop_poor_candidates(candidates, mirror_count);
-  Placement placement{.epoch = 1, .stripe_unit = striping.stripe_unit()};
+  Placement placement{
+      .epoch = 1, .stripe_unit = striping.stripe_unit(), .compression = striping.compression()};
   const size_t spare_count = count_spares(candidates, mirror_count);
   const size_t full_width = candidates.size() - spare_count;
   placement.stripes.resize(choose_stripe_count(striping, full_width), {.changed_epoch = 1});

@@ -18,8 +18,8 @@ ByteRange get_range(const Extent& extent) {
 }
 
 std::vector<Extent> decode_extents(const pb::Batch& batch) {
-  const auto size = std::accumulate(batch.lengths().begin(), batch.lengths().end(), size_t{0});
-  return decode_batch(batch, size).value();
+  const auto& sizes = batch.has_blocks() ? batch.blocks().stored_sizes() : batch.lengths();
+  return decode_batch(batch, std::accumulate(sizes.begin(), sizes.end(), size_t{0})).value();
 }
 
 }  // namespace

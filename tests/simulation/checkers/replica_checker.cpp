@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/compression/batch_compression.h"
+#include "protocol/compression/piece_map.h"
 #include "protocol/segments.h"
 
 namespace leasefs::simulation {
@@ -70,8 +72,11 @@ FileId ReplicaChecker::get_file_id(const std::string& ticket) const {
 void ReplicaChecker::record_batch(const pb::Write::Request& request, const BufferList& payload) {
   const BatchId id = get_batch_id(request.batch());
   Batch& batch = files_[get_file_id(request.ticket())].stripes[request.stripe()].batches[id];
-  std::string bytes(concatenate_buffers(payload).get_view());
-  std::vector<Extent> extents = decode_batch(request.batch(), bytes.size()).value();
+  if (request.batch().has_blocks()) report_.increment_counter("compressed batches sent");
+  EncodedBatch original{request.batch(), payload};
+  LEASEFS_CHECK(decompress_encoded_batch(original));
+  std::string bytes(make_contiguous(original.payload).get_view());
+  std::vector<Extent> extents = decode_batch(original.descriptor, bytes.size()).value();
   if (!batch.extents.empty() && (batch.extents != extents || batch.bytes != bytes)) {
     report_.add_violation("I2: batch {}/{}/{} was resent with other content", id.layout_id,
                           id.transaction, id.sequence);
@@ -201,7 +206,13 @@ void ReplicaChecker::check_read(const ObservedCall& call, const pb::Read::Reques
     expected += piece;
   }
   report_.increment_counter("replica reads checked");
-  const Buffer actual = concatenate_buffers(payload);
+  Buffer actual = concatenate_buffers(payload);
+  if (reply.has_pieces()) {
+    report_.increment_counter("compressed replies checked");
+    const auto original = expand_pieces(reply.pieces(), actual.get_view(), expected.size());
+    if (!original) return report_read(original.error().message);
+    actual = *original;
+  }
   if (actual.get_view() == expected) return;
   report_read(fmt::format("payload byte {} of offsets {} lengths {} is wrong",
                           std::ranges::mismatch(expected, actual.get_view()).in1 - expected.begin(),

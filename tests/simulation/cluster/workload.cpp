@@ -23,6 +23,15 @@ bool needs_writable_handle(FileOperation operation) {
          operation == FileOperation::kTruncate || operation == FileOperation::kAcquireLayout;
 }
 
+// Turns a random part of `bytes` into values that differ only in their first byte.
+void make_compressible(Random& random, std::string& bytes) {
+  const auto width = random.draw_value<size_t>({3, 4, 8});
+  const size_t start = random.draw_boolean() ? 0 : random.draw_integer(0, bytes.size());
+  for (size_t index = start + width; index < bytes.size(); ++index) {
+    if (index % width != 0) bytes[index] = bytes[index - width];
+  }
+}
+
 Status ignore_missing_path(Status status) {
   return has_error(status, ErrorCode::kNotFound) ? Status() : status;
 }
@@ -132,6 +141,7 @@ Task<Status> Workload::use_handle(Node& node, RecordedSession session) {
   request.set_truncate(request.write() && has_operation(FileOperation::kTruncate) &&
                        random_.draw_boolean(0.05));
   request.mutable_striping()->set_stripe_count(random_.draw_integer(0, 3));
+  if (random_.draw_boolean()) request.mutable_striping()->set_compression(pb::COMPRESSION_ALWAYS);
   if (random_.draw_boolean(0.2)) request.set_iomode(pb::IOMODE_READ);
   const client::OpenOptions open_options{random_.draw_boolean(options_.relaxed_probability)};
   CO_ASSIGN_OR_RETURN(RecordedFile file,
@@ -211,6 +221,7 @@ Task<Status> Workload::write_random_pieces(RecordedFile& file) {
     const ByteRange range = draw_range();
     offset = range.offset;
     bytes = random_.draw_bytes(range.end - range.offset);
+    if (random_.draw_boolean(0.7)) make_compressible(random_, bytes);
     std::ranges::replace(bytes, '\0', '\1');
   }
   return file.write_pieces(std::move(writes));

@@ -40,7 +40,7 @@ Task<Status> CheckpointFixture::write_segment(size_t rank, std::string path,
                                               uint64_t segment_size) {
   client::Session& session = *cluster.get_client_machines()[rank]->get_session();
   CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(make_open_request(path, true)));
-  const std::string bytes(kWriteSize, 'x');
+  const std::string bytes = Random(rank).draw_bytes(kWriteSize);  // Incompressible.
   for (uint64_t offset = 0; offset < segment_size; offset += kWriteSize) {
     const std::array pieces{client::WritePiece{rank * segment_size + offset, bytes}};
     CO_RETURN_IF_ERROR(co_await file->write(pieces));

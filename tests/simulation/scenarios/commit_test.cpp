@@ -188,7 +188,7 @@ TEST_F(CommitScenario, WritesOfACrashedClientStayInvisibleAndTheirSpaceComesBack
   };
   Client& crashed = add_client();
   Client& other = add_client();
-  ASSERT_THAT(run_task(crashed.write_text(0, std::string(kSize, 'x'))), is_ok());
+  ASSERT_THAT(run_task(crashed.write_text(0, Random(1).draw_bytes(kSize))), is_ok());
   hold_frames<pb::LayoutCommit>(crashed, FrameKind::kRequest);
   std::ignore = start_task(crashed.file->sync_file());
   ASSERT_GE(get_used_bytes(), 2 * kSize);

@@ -1,0 +1,65 @@
+#include "client/write/batch_compressor.h"
+
+#include <algorithm>
+
+#include "common/arithmetic.h"
+#include "common/background.h"
+#include "protocol/compression/batch_compression.h"
+
+namespace leasefs::client {
+namespace {
+
+// A smaller batch costs its frame and its tasks rather than its bytes.
+constexpr SizeLimit kMinBatchSize{"min_compressed_batch_size", 4 * kKiB, kMinCompressedBlockSize};
+constexpr SizeLimit kMaxBlockSize{"max_compressed_block_size", kDefaultCompressedBlockSize,
+                                  kMinCompressedBlockSize};
+// One for each background thread.
+constexpr uint64_t kMaxRunningJobCount = 4;
+
+// A client that waits for the servers fills its send window, which takes several times as long.
+constexpr Duration kMinSlowLatency = 50ms;
+// Compression stops above this many fast bytes. The count saturates at twice as many.
+constexpr uint64_t kMaxFastBytes = 4 * kMiB;
+// A checkpoint starts with compression, because its first batches say nothing about the servers.
+constexpr Duration kDeliveryMemory = 10s;
+
+}  // namespace
+
+BatchCompressor::BatchCompressor(Runtime& runtime)
+    : runtime_(runtime), running_jobs_(runtime, kMaxRunningJobCount) {}
+
+uint64_t BatchCompressor::get_fast_bytes() const {
+  return runtime_.get_time() - last_delivery_time_ < kDeliveryMemory ? fast_bytes_ : 0;
+}
+
+bool BatchCompressor::is_enabled(pb::Compression mode) const {
+  return mode == pb::COMPRESSION_ALWAYS ||
+         (mode != pb::COMPRESSION_NEVER && get_fast_bytes() <= kMaxFastBytes);
+}
+
+bool BatchCompressor::should_compress(const BufferList& payload, pb::Compression mode) const {
+  return is_enabled(mode) && get_total_size(payload) >= runtime_.get_size_limit(kMinBatchSize) &&
+         std::ranges::any_of(payload, is_likely_compressible, &Buffer::get_view);
+}
+
+Task<> BatchCompressor::compress_batch(pb::Batch& descriptor, BufferList& payload,
+                                       uint32_t stripe_unit, pb::Compression mode) {
+  const auto permit = co_await running_jobs_.acquire();
+  if (!is_enabled(mode)) co_return;
+  const auto batch = std::make_shared<EncodedBatch>(descriptor, payload);
+  co_await run_in_background(
+      runtime_, [batch, stripe_unit, block_size = runtime_.get_size_limit(kMaxBlockSize)] {
+        compress_encoded_batch(*batch, stripe_unit, block_size);
+      });
+  descriptor = std::move(batch->descriptor);
+  payload = std::move(batch->payload);
+}
+
+void BatchCompressor::record_delivery(uint64_t original_size, Duration latency) {
+  const uint64_t fast_bytes = get_fast_bytes();
+  fast_bytes_ = latency < kMinSlowLatency ? std::min(fast_bytes + original_size, 2 * kMaxFastBytes)
+                                          : subtract_saturating(fast_bytes, original_size);
+  last_delivery_time_ = runtime_.get_time();
+}
+
+}  // namespace leasefs::client

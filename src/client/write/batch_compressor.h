@@ -1,0 +1,37 @@
+// Compresses sealed batches, and decides when that shortens their delivery.
+#pragma once
+
+#include "common/async.h"
+#include "common/buffer.h"
+#include "protocol/data.pb.h"
+#include "protocol/types.pb.h"
+
+namespace leasefs::client {
+
+// The Sessions of one DataServerPool share it. With COMPRESSION_AUTO, it compresses while most
+// batches wait for the network or the disks, and stops when the client's own processor is the
+// limit. See journal/compression.md.
+class BatchCompressor {
+ public:
+  explicit BatchCompressor(Runtime& runtime);
+
+  // Returns false, quickly, if compress_batch() is not worth calling.
+  [[nodiscard]] bool should_compress(const BufferList& payload, pb::Compression mode) const;
+  // Replaces `descriptor` and `payload`, unless they do not shrink or the servers have caught up.
+  Task<> compress_batch(pb::Batch& descriptor, BufferList& payload, uint32_t stripe_unit,
+                        pb::Compression mode);
+  // `latency` is the time from the first attempt to send a batch to its last acknowledgement.
+  void record_delivery(uint64_t original_size, Duration latency);
+
+ private:
+  [[nodiscard]] bool is_enabled(pb::Compression mode) const;
+  [[nodiscard]] uint64_t get_fast_bytes() const;
+
+  Runtime& runtime_;
+  Semaphore running_jobs_;
+  // The bytes of recent fast deliveries, less those of slow ones.
+  uint64_t fast_bytes_ = 0;
+  LocalTime last_delivery_time_;
+};
+
+}  // namespace leasefs::client
