@@ -3,7 +3,8 @@
 
 Servers that share one disk or processor hide an uneven load, because the busiest one gets a larger
 share. Here each has a network namespace with a rate limit in both directions. Needs root. Prints
-one JSON object; `link_share` is the stall that the links allow, divided by the measured one.
+one JSON object; `link_share` is the stall that the links allow, divided by the measured one. It
+exceeds 1 if the data is compressed.
 """
 
 import argparse
@@ -91,6 +92,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
                 for node, byte_count in cluster.get_received_bytes().items()]
 
     flags = ["--files", options.files, "--readers", options.readers]
+    if options.data_file:
+        flags += ["--data-file", options.data_file]
     if options.record_size:
         flags += ["--record-size", options.record_size]
     if options.mounts:
@@ -104,7 +107,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     start_event(cluster, options.event)
     result = checkpoint.result()
     metadata_logs = "".join(cluster.read_log(node) for node in cluster.list_nodes("mds"))
-    figures = {"verified": result["verified"], "stall_s": round(result["stall_s"], 2),
+    figures = {"data": result["data"], "verified": result["verified"],
+               "stall_s": round(result["stall_s"], 2), "read_mib_s": round(result["read_mib_s"]),
                "link_share": round(options.seconds / result["stall_s"], 3),
                "resent_share": round(cluster.get_resent_share(), 4)}
     figures |= {name: metadata_logs.count(message) for name, message in COUNTED_MESSAGES.items()}
@@ -125,6 +129,7 @@ def parse_options() -> argparse.Namespace:
                         help="each has a link like a server's; by default clients have no limit")
     parser.add_argument("--mounts", type=int, default=0,
                         help="the clients share this many; by default they use the library")
+    parser.add_argument("--data-file", help="real data; by default it is incompressible")
     parser.add_argument("--record-size", type=int)
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--pattern", default="segmented")

@@ -1,6 +1,7 @@
 #include "bench/checkpoint.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <future>
 
 #include "bench/checkpoint_files.h"
@@ -220,10 +221,16 @@ const std::map<std::string, PatternKind>& get_pattern_names() {
 Result<Json> run_checkpoint_benchmark(const JobOptions& job_options,
                                       const CheckpointOptions& options) {
   RETURN_IF_ERROR(check_options(job_options, options));
+  JobOptions loaded_options = job_options;
+  if (!options.data_file_path.empty()) {
+    ASSIGN_OR_RETURN(loaded_options.data_file, FileContent::load_data_file(options.data_file_path));
+  }
+  const std::string data_file_name = std::filesystem::path(options.data_file_path).filename();
   const Json workload{
       {"benchmark", "checkpoint"},
       {"pattern", get_pattern_name(options.pattern)},
       {"read_pattern", get_pattern_name(options.read_pattern)},
+      {"data", data_file_name.empty() ? "incompressible" : data_file_name},
       {"size_bytes", options.size},
       {"files", options.file_count},
       {"record_size", options.record_size == 0 ? Json("default") : Json(options.record_size)},
@@ -231,7 +238,7 @@ Result<Json> run_checkpoint_benchmark(const JobOptions& job_options,
       {"skew", options.skew},
       {"repeat", options.repeat_count},
       {"verify_only", options.verify_only}};
-  ASSIGN_OR_RETURN(const auto job, Job::join(job_options, workload));
+  ASSIGN_OR_RETURN(const auto job, Job::join(std::move(loaded_options), workload));
   const CheckpointProgram program(*job, job_options, options);
   return job->run_program([&](Rank& rank) { return program.run_rank(rank); },
                           [&](const RunRecord& record) { return summarize_run(record, options); });

@@ -132,8 +132,11 @@ std::vector<WorkerOptions> Job::plan_workers() const {
     };
     const uint32_t end = scale_rank(offset + count);
     for (uint32_t first = scale_rank(offset); first < end; first += per_process) {
-      workers.push_back(
-          {role, {first, std::min(per_process, end - first)}, seed_, options_.target});
+      workers.push_back({role,
+                         {first, std::min(per_process, end - first)},
+                         seed_,
+                         options_.target,
+                         options_.data_file});
     }
   }
   return workers;

@@ -14,6 +14,7 @@ struct JobOptions {
   uint32_t reader_count = 0;         // Divided among the machines like the writers.
   uint32_t clients_per_process = 0;  // 0: one process per core, within the open-file limit.
   std::optional<uint64_t> seed;      // Absent: random.
+  FileContent::Stream data_file;     // Null: incompressible bytes.
   std::string directory;             // Empty: "/bench-<seed>".
 
   std::optional<RankRange> local_ranks;  // Absent: all writers.

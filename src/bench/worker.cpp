@@ -37,7 +37,7 @@ std::shared_ptr<const FileContent> Worker::get_content(uint64_t generation) {
   const MutexLock lock(content_mutex_);
   auto content = contents_[generation].lock();
   if (!content) {
-    content = std::make_shared<const FileContent>(options_.seed, generation);
+    content = std::make_shared<const FileContent>(options_.seed, generation, options_.data_file);
     contents_[generation] = content;
   }
   return content;

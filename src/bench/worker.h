@@ -20,6 +20,7 @@ struct WorkerOptions {
   RankRange ranks;
   uint64_t seed = 0;
   TargetOptions target;
+  FileContent::Stream data_file;
 };
 
 class Worker {

@@ -154,6 +154,8 @@ void add_checkpoint_command(CLI::App& group) {
                          bench::run_checkpoint_benchmark);
   bench::CheckpointOptions& options = flags.options;
   add_size_option(command, "--size", options.size, "Size of all files together");
+  command.add_option("--data-file", options.data_file_path,
+                     "Write repetitions of this file instead of incompressible bytes");
   add_count_option(command, "--files", options.file_count, "Shared files");
   add_pattern_option(command, "--pattern", options.pattern, {"segmented", "strided", "grid"},
                      "Decomposition of the writers");
