@@ -13,6 +13,7 @@ from pathlib import Path
 
 from history import checker, clock, recorder
 from history.checkpoint_workload import CheckpointWorkload
+from history.descriptor_workload import DescriptorWorkload
 from history.events import HistoryLog, load_operations
 from history.workload import LibraryWorkload, Workload
 from support.client import Client
@@ -38,6 +39,8 @@ def record_client(arguments):
     def create_workload(client):
         if arguments.workload == "checkpoint":
             return CheckpointWorkload(log, client, arguments.directory, interface)
+        if arguments.workload == "descriptors":
+            return DescriptorWorkload(log, client, arguments.directory, interface)
         if arguments.mount:
             return Workload(log, client, arguments.directory, interface)
         return LibraryWorkload(log, client, arguments.directory, int(arguments.lease * 1e9),
@@ -71,8 +74,9 @@ def record_clients(arguments):
 def record_final_reads(arguments):
     client = Client()
     paths = recorder.list_recorded_paths(client, arguments.directory)
-    recorder.accept_losses(arguments.directory)
-    recorder.record_final_reads(create_log(arguments), arguments.directory, paths, client)
+    log = create_log(arguments)
+    recorder.accept_losses(log, arguments.directory, paths)
+    recorder.record_final_reads(log, arguments.directory, paths, client)
 
 
 def serve_clock(arguments):
@@ -113,7 +117,8 @@ def parse_arguments():
     command = add_command("record", record_clients, "run and log the workload", logging)
     command.add_argument("--duration", type=float, required=True, help="in seconds")
     command.add_argument("--clients", type=int, default=1, help="the number of processes")
-    command.add_argument("--workload", choices=["mixed", "checkpoint"], default="mixed")
+    command.add_argument("--workload", choices=["mixed", "checkpoint", "descriptors"],
+                         default="mixed")
     command.add_argument("--lease", type=float, default=10, help="the cluster's, in seconds")
     command.add_argument("--no-evictions", action="store_true")
     command.add_argument("--mount", help="use this mount point, with one client per mount")

@@ -3,18 +3,22 @@
 import collections
 import concurrent.futures
 import dataclasses
+import errno
 import itertools
 import multiprocessing
 import re
 
-from history import data_rules, metadata_rules, name_rules
+from history import data_rules, loss_rules, metadata_rules, name_rules
 from history.file_history import FileHistory
-from history.normalization import cut_at_unlink, split_vectored_calls
+from history.normalization import cut_at_unlink, shorten_stopped_reads, split_vectored_calls
 
 FILE_RULES = (
     data_rules.check_provenance,
     data_rules.check_visibility,
     data_rules.check_appends,
+    loss_rules.check_lost_writes,
+    loss_rules.check_marks,
+    loss_rules.check_space,
     metadata_rules.check_size_lower_bound,
     metadata_rules.check_size_provenance,
     metadata_rules.check_existence,
@@ -22,7 +26,8 @@ FILE_RULES = (
     metadata_rules.check_evictions,
     metadata_rules.check_failed_handles,
 )
-COUNTED_VARIANTS = ("final", "relaxed", "shared", "flock", "additional")
+COUNTED_VARIANTS = ("final", "relaxed", "shared", "flock", "additional", "mapped", "threaded",
+                    "unchecked")
 MAX_VIOLATIONS_PER_RULE = 3  # For each file.
 
 
@@ -50,7 +55,10 @@ def check_history(operations, process_count=1, includes_previous_release=False):
                 operation.end, evictions.get(operation.client_id, operation.end))
         elif operation.path:
             operations_by_path[operation.path].append(operation)
+    healthy_periods = [operation for operation in operations
+                       if operation.kind == "healthy" and operation.is_successful]
     arguments = (operations_by_path.values(), itertools.repeat(evictions),
+                 itertools.repeat(healthy_periods),
                  itertools.repeat(includes_previous_release))
     if process_count == 1:
         results = list(map(_check_file, *arguments))
@@ -69,9 +77,9 @@ def list_existing_paths(operations):
     return opened_paths - {operation.path for operation in operations if operation.kind == "unlink"}
 
 
-def _check_file(operations, evictions, includes_previous_release):
-    history = FileHistory(list(split_vectored_calls(cut_at_unlink(operations))), evictions,
-                          includes_previous_release)
+def _check_file(operations, evictions, healthy_periods, includes_previous_release):
+    operations = split_vectored_calls(shorten_stopped_reads(cut_at_unlink(operations)))
+    history = FileHistory(list(operations), evictions, healthy_periods, includes_previous_release)
     return [violation for check_rule in FILE_RULES
             for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
 
@@ -95,7 +103,8 @@ def _count_coverage(operations):
 def _count_errors(operations):
     """A file that is not yet created or already unlinked causes no error."""
     return collections.Counter(
-        f"{operation.kind}: {re.sub(r'(?<!Errno )(?<![0-9])[0-9]+', 'N', operation.error)}"
+        f"{operation.kind}{' (mapped file)' if '.mapped' in (operation.path or '') else ''}: "
+        f"{re.sub(r'(?<!Errno )(?<![0-9])[0-9]+', 'N', operation.error)}"
         for operation in operations
         if operation.error and not (
-            operation.kind in ("open", "stat", "unlink") and "[Errno 2]" in operation.error))
+            operation.kind in ("open", "stat", "unlink") and operation.has_errno(errno.ENOENT)))

@@ -47,6 +47,10 @@ def _list_required_ranges(history, read, seen_runs):
             continue
         if write.committed_by < read.view_time:
             yield ("saved-write" if write.is_saved else "atomic-commit"), write, write.offset, end
+        elif write.is_saved and write.age_deadline < read.view_time:
+            yield "commit-age", write, write.offset, end
+        elif read.is_mapped:
+            continue
         elif read.is_writable and write.end < read.start:
             yield "writable-read", write, write.offset, end
         elif precedes_locally(write, read):

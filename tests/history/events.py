@@ -58,6 +58,9 @@ class Operation:
         if not self.is_successful:
             self.end = math.inf
 
+    def has_errno(self, error_number):
+        return f"[Errno {error_number}]" in (self.error or "")
+
     def copy_with_fields(self, **fields):
         operation = Operation()
         vars(operation).update(vars(self), **fields)

@@ -6,12 +6,13 @@ data server fault ends only when redundancy is full again, which is the limit of
 
 import concurrent.futures
 import contextlib
+import errno
 import random
 import threading
 import time
 
 from support import failures
-from support.processes import kill_processes, list_child_processes, pause_process
+from support.processes import kill_processes, list_child_processes, pause_process, wait_until
 from support.protocol import Protocol
 
 
@@ -154,6 +155,57 @@ class EtcdFaults(DiskFaults):
 
     def wait_for_recovery(self, _):
         self.cluster.wait_until_etcd_is_healthy()
+
+
+class SpaceFaults(FaultGroup):
+    """Fills data servers of a limited size with files of its own."""
+
+    LABEL = "space"
+    FILLER_WRITE_SIZES = (4 << 10, 64 << 10, 1 << 20)
+    NO_SPACE_PATTERN = rb"\[Errno 28]"
+
+    def __init__(self, cluster, log, max_duration, recording):
+        super().__init__(cluster, log, max_duration)
+        self._recording = recording
+
+    def choose_target(self):
+        return self.random.choice(self.cluster.list_nodes("ds"))
+
+    def inject_full_cluster(self, _):
+        with self._fill_cluster():
+            self.wait_briefly()
+
+    def inject_restart_in_full_cluster(self, node):
+        with self._fill_cluster(), failures.kill_node(self.cluster, node):
+            self.wait_briefly()
+        self.cluster.wait_until_healthy()
+
+    @contextlib.contextmanager
+    def _fill_cluster(self):
+        """Adds files until a recorder has got ENOSPC, because compaction keeps freeing space."""
+        def add_filler():
+            path = f"/filler{len(sizes)}"
+            sizes[path] = 0
+            with client.open_file(path, "w") as file:
+                try:
+                    while True:
+                        length = self.random.choice(self.FILLER_WRITE_SIZES)
+                        file.write(sizes[path], self.random.randbytes(length))
+                        sizes[path] += length
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+            return self._recording.count_events(self.NO_SPACE_PATTERN) > refusal_count
+
+        client = self.cluster.start_client()
+        sizes = {}
+        refusal_count = self._recording.count_events(self.NO_SPACE_PATTERN)
+        wait_until(add_filler, "a recorder gets ENOSPC")
+        yield
+        for path, size in sizes.items():
+            assert client.get_size(path) == size, path
+            client.remove_file(path)
+        client.disconnect()
 
 
 class ClientFaults(FaultGroup):

@@ -4,9 +4,13 @@ Adds these attributes to the operations:
   write.committed_by  A time by which the write was certainly committed; infinite if unknown.
   write.is_saved      True if a sync, unlock, truncate or close of its handle succeeded after it.
   write.ordered_by    A time after which every write that starts outranks this one.
+  write.age_deadline  A time by which a mount has committed it by age, or marked its loss.
   read.view_time      The time before which every commit must be visible.
   read.is_writable    True if the handle is open for writing.
   call.instance_id    Identifies the library client or the mount of the call's handle.
+  call.interface      "library" or "mount".
+
+Each thread of a shared descriptor has a handle of its own, and its calls name the `descriptor`.
 """
 
 import collections
@@ -14,26 +18,35 @@ import math
 
 COMMIT_KINDS = ("sync", "unlock", "truncate", "close")
 REFRESH_KINDS = ("sync", "lock", "fstat")
+# docs/posix.md: a mount commits after this time without a write, or at this age of a write.
+MAX_IDLE_TIME_NS = 10**9
+MAX_WRITE_AGE_NS = 15 * 10**9
+COMMIT_ALLOWANCE_NS = 5 * 10**9  # For the commit itself, on a loaded machine.
 
 
 class FileHistory:
     """`evictions` maps a client id to the time by which its lease had certainly ended.
 
+    No fault lasts into one of the `healthy_periods`.
+
     With `includes_previous_release`, the rules of that release apply: a read-only handle need not
     see later commits, and a truncate that does not shrink need not affect uncommitted writes.
     """
 
-    def __init__(self, operations, evictions, includes_previous_release=False):
+    def __init__(self, operations, evictions, healthy_periods=(), includes_previous_release=False):
         self.operations = operations
         self.writes = {write.id: write for write in self.select("write", "append")}
         self.reads = [read for read in self.select("read") if read.is_successful]
         self.truncates = self.select("truncate")
         self.handles = collections.defaultdict(list)  # Each in program order, from its open.
+        self.descriptors = collections.defaultdict(list)  # The calls of all threads.
         for operation in operations:
             if operation.handle or operation.kind == "open":
                 handle_operations = self.handles[operation.handle or operation.id]
                 handle_operations.append(operation)
                 operation.instance_id = handle_operations[0].instance_id
+                operation.interface = handle_operations[0].interface
+                self.descriptors[operation.descriptor or handle_operations[0].id].append(operation)
         for write in self.writes.values():
             write.committed_by = write.partly_committed_by = math.inf
         self._divisible_writes = [write for write in self.writes.values() if write.is_divisible]
@@ -42,6 +55,9 @@ class FileHistory:
         self._apply_size_reports()
         for handle_operations in self.handles.values():
             _propagate_commits(handle_operations, evictions)
+        for descriptor_operations in self.descriptors.values():
+            _propagate_commits_between_threads(descriptor_operations)
+            _assign_age_deadlines(descriptor_operations, healthy_periods)
         self._apply_exclusive_layouts()
         for handle_operations in self.handles.values():
             _assign_views(handle_operations, includes_previous_release)
@@ -67,6 +83,16 @@ class FileHistory:
                           if write.offset < report.size < write.offset + write.length]
         return [source for source in self._sources_by_size[report.size] + partial_writes
                 if source.start <= report.end]
+
+    def list_unsaved_mount_writes(self):
+        return [write for write in self.writes.values()
+                if write.interface == "mount" and not write.is_saved]
+
+    def may_have_size(self, size):
+        return bool(self._sources_by_size[size]) or any(
+            write.offset is None
+            or (write.is_divisible and write.offset < size < write.offset + write.length)
+            for write in self.writes.values())
 
     def get_truncation_limit(self, start, end):
         """Returns the lowest size of the truncates that may have taken effect in [start, end]."""
@@ -172,19 +198,50 @@ def _propagate_commits(handle_operations, evictions):
             committed_by = min(committed_by, operation.partly_committed_by)
 
 
+def _propagate_commits_between_threads(descriptor_operations):
+    """A commit includes every write of the descriptor that has returned, in any thread."""
+    if not any(operation.descriptor for operation in descriptor_operations):
+        return
+    writes = [call for call in descriptor_operations if call.kind in ("write", "append")]
+    commits = [call for call in descriptor_operations
+               if call.kind in COMMIT_KINDS and call.is_successful]
+    for write in sorted(writes, key=lambda write: -write.start):
+        commit_ends = [commit.end for commit in commits if write.end < commit.start]
+        write.is_saved = write.is_saved or bool(commit_ends)
+        write.committed_by = min([write.committed_by, *commit_ends, *(
+            later.committed_by for later in writes if write.end < later.start)])
+
+
+def _assign_age_deadlines(descriptor_operations, healthy_periods):
+    writes = [call for call in descriptor_operations if call.kind in ("write", "append")]
+    idle_time = max((write.return_time for write in writes), default=0) + MAX_IDLE_TIME_NS
+    for write in writes:
+        due_time = min(idle_time, write.end + MAX_WRITE_AGE_NS)
+        write.age_deadline = min((
+            deadline for period in healthy_periods
+            if write.interface == "mount" and not write.is_mapped
+            and (deadline := max(due_time, period.start) + COMMIT_ALLOWANCE_NS) < period.end
+        ), default=math.inf)
+
+
 def _assign_order(handle_operations):
     is_relaxed = handle_operations[0].is_relaxed
     for write in handle_operations:
         if write.kind in ("write", "append"):
-            write.ordered_by = write.committed_by if is_relaxed else write.end
+            is_ordered_at_commit = is_relaxed or write.is_mapped
+            write.ordered_by = write.committed_by if is_ordered_at_commit else write.end
 
 
 def _assign_views(handle_operations, includes_previous_release):
     opening = handle_operations[0]
-    view_time = opening.start
+    view_time = mapping_time = opening.start
     for operation in handle_operations:
         if operation.kind in REFRESH_KINDS and operation.is_successful:
             view_time = operation.start
+        if operation.kind in ("map", "lock") and operation.is_successful:
+            mapping_time = operation.start
+        elif operation.kind == "read" and operation.is_mapped:
+            operation.view_time = mapping_time
         elif operation.kind == "read":
             operation.is_writable = "w" in opening.access
             may_be_stale = includes_previous_release and not operation.is_writable

@@ -1,5 +1,7 @@
 """Rules for sizes, names, locks and fences. Each yields (rule, message) for its violations."""
 
+import collections
+import errno
 import itertools
 
 from history.clock import MAX_DRIFT
@@ -47,7 +49,7 @@ def check_existence(history):
     lookups = history.select("open", "stat")
     created_by = min((lookup.end for lookup in lookups), default=0)
     for lookup in lookups:
-        if lookup.start > created_by and "[Errno 2]" in (lookup.error or ""):
+        if lookup.start > created_by and lookup.has_errno(errno.ENOENT):
             yield "existence", f"{lookup} did not find an existing file"
     for operations in history.handles.values():
         if operations[0].is_final and operations[0].start > created_by:
@@ -83,14 +85,18 @@ def check_evictions(history):
 
 
 def list_calls_after_loss(operations):
-    """Yields (call, failure) for each write or commit whose handle has reported lost writes."""
-    failures = {}
-    for operation in operations:
-        if operation.kind in ("write", "append", "sync", "close"):
-            if failure := failures.get(operation.handle):
-                yield operation, failure
-            elif "[Errno 5]" in (operation.error or ""):
-                failures[operation.handle] = operation
+    """Yields (call, failure) for each write or commit whose descriptor has reported lost writes."""
+    failures = collections.defaultdict(list)
+    for call in operations:
+        if call.kind in ("write", "append", "sync", "close"):
+            descriptor_failures = failures[call.descriptor or call.handle]
+            for failure in descriptor_failures:
+                if failure.return_time < call.start or (
+                        failure.handle == call.handle and not failure.is_mapped):
+                    yield call, failure
+                    break
+            if call.has_errno(errno.EIO):
+                descriptor_failures.append(call)
 
 
 def check_failed_handles(history):

@@ -1,6 +1,9 @@
 """Reduces the logged calls on one file to the operations that the rules know."""
 
+import itertools
 import math
+
+from history.file_history import COMMIT_KINDS
 
 # docs/library.md: a commit may split a write call that has been running for this long.
 MIN_SPLIT_DURATION_NS = 100 * 10**6
@@ -17,6 +20,41 @@ def cut_at_unlink(operations):
                    default=math.inf)
     return [operation if operation.return_time <= cut_time else operation.copy_without_outcome()
             for operation in operations if operation.start < cut_time]
+
+
+def shorten_stopped_reads(operations):
+    """A read on a mount stops before a lost byte, and then implies nothing about later bytes.
+
+    Returns `operations`, in which each read that may have stopped requests only what it returned.
+    """
+    mount_handles = {opening.id for opening in operations
+                     if opening.kind == "open" and opening.interface == "mount"}
+    saved_ids = {call.handle: call.id for call in operations
+                 if call.kind in COMMIT_KINDS and call.is_successful}
+    unsaved_writes = [call for call in operations
+                      if call.kind in ("write", "writev", "append") and call.handle in mount_handles
+                      and not (call.is_successful and call.id < saved_ids.get(call.handle, 0))]
+
+    def shorten_read(read):
+        runs = read.runs or list(itertools.chain(*read.piece_runs or []))
+        if not runs or read.handle not in mount_handles:
+            return read
+        data_end = runs[-1][1]
+        if not any(write.start < read.end and _may_cover(write, data_end)
+                   for write in unsaved_writes):
+            return read
+        if read.kind == "read":
+            return read.copy_with_fields(length=data_end - read.offset)
+        return read.copy_with_fields(ranges=[(offset, min(length, data_end - offset))
+                                             for offset, length in read.ranges
+                                             if offset < data_end])
+
+    return [shorten_read(call) if call.kind in ("read", "readv") else call for call in operations]
+
+
+def _may_cover(write, offset):
+    ranges = write.ranges or [(write.offset, write.length)]
+    return any(start is None or start <= offset < start + length for start, length in ranges)
 
 
 def split_vectored_calls(operations):

@@ -1,6 +1,8 @@
 """The interface of support.client.Client, with system calls on a mount."""
 
+import errno
 import fcntl
+import mmap
 import os
 import socket
 
@@ -58,16 +60,16 @@ class PosixFile:
         _check_length(os.write(self._descriptor, data), len(data))
 
     def read(self, offset, length):
-        data = os.pread(self._descriptor, length, offset)
-        self._check_short_read(offset, len(data), length)
-        return data
+        return os.pread(self._descriptor, length, offset)
 
     def read_pieces(self, ranges):
         """The (offset, length) pairs must be adjacent."""
         buffers = [bytearray(b"?" * length) for _, length in ranges]
         byte_count = os.preadv(self._descriptor, buffers, ranges[0][0])
-        self._check_short_read(ranges[0][0], byte_count, sum(map(len, buffers)))
         return b"".join(buffers)[:byte_count]
+
+    def map_pages(self, length):
+        return Mapping(self._descriptor, length)
 
     def sync(self):
         os.fsync(self._descriptor)
@@ -87,13 +89,33 @@ class PosixFile:
     def unlock(self, is_flock):
         self._set_lock(fcntl.LOCK_UN, is_flock)
 
-    def _check_short_read(self, offset, byte_count, length):
-        """Raises EIO if the read has stopped at a lost byte, and not at the end of the file."""
-        if 0 < byte_count < length:
-            os.pread(self._descriptor, 1, offset + byte_count)
-
     def _set_lock(self, operation, is_flock):
         (fcntl.flock if is_flock else fcntl.lockf)(self._descriptor, operation)
+
+
+class Mapping:
+    """The kernel copies the bytes, so that a failed page fault gives EFAULT and not SIGBUS."""
+
+    def __init__(self, descriptor, length):
+        self._pages = mmap.mmap(descriptor, length)
+        self._scratch_descriptor = os.memfd_create("scratch")
+
+    def load(self, offset, length):
+        self._copy_bytes(os.pwritev, offset, length)
+        return os.pread(self._scratch_descriptor, length, 0)
+
+    def store(self, offset, data):
+        os.pwrite(self._scratch_descriptor, data, 0)
+        self._copy_bytes(os.preadv, offset, len(data))
+
+    def close(self):
+        self._pages.close()
+        os.close(self._scratch_descriptor)
+
+    def _copy_bytes(self, transfer, offset, length):
+        with memoryview(self._pages)[offset:offset + length] as view:
+            if transfer(self._scratch_descriptor, [view], 0) != length:
+                raise OSError(errno.EFAULT, "a page fault has failed")
 
 
 def _check_length(written_length, expected_length):

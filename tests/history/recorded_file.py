@@ -1,5 +1,7 @@
 """An open handle that logs every call."""
 
+import contextlib
+import copy
 import io
 
 from history import content
@@ -23,6 +25,17 @@ class RecordedFile:
             self._file = client.open_file(path, access, is_relaxed)
             results["size"] = self.size_at_open = self._file.size
         self._handle = results["id"]
+        self._descriptor = None
+        self._interface = labels.get("interface")
+
+    def share_with_thread(self):
+        """Returns a RecordedFile of the same descriptor, for another thread. Do not close it."""
+        file = copy.copy(self)
+        with self._log.record_operation(
+                "open", path=self.path, access=self.access, instance_id=self._client.instance_id,
+                interface=self._interface, descriptor=self._handle, is_threaded=True) as results:
+            file._handle, file._descriptor = results["id"], self._handle
+        return file
 
     def write(self, offset, length):
         write_id = self._log.allocate_id()
@@ -61,6 +74,29 @@ class RecordedFile:
             results["piece_runs"] = [content.decode_runs(self.path, offset, stream.read(length))
                                      for offset, length in ranges]
 
+    @contextlib.contextmanager
+    def map_pages(self, length):
+        """Within the context, load() and store() use a shared mapping of `length` bytes."""
+        with self._record_call("map"):
+            self._mapping = self._file.map_pages(length)
+        with contextlib.closing(self._mapping):
+            yield
+
+    def load(self, offset, length):
+        with self._record_call("read", offset=offset, length=length, is_mapped=True) as results:
+            data = self._mapping.load(offset, length)
+            self._finish_transfer(results)
+            results["runs"] = content.decode_runs(self.path, offset, data)
+
+    @contextlib.contextmanager
+    def store(self, offset, length):
+        """A store counts as a write that lasts until the end of the context, which commits it."""
+        write_id = self._log.allocate_id()
+        with self._record_call("write", id=write_id, offset=offset, length=length, is_mapped=True,
+                               is_divisible=True):
+            self._mapping.store(offset, content.encode_write(write_id, self.path, offset, length))
+            yield
+
     def acquire_exclusive_layout(self, offset, length):
         with self._record_call("layout", offset=offset, length=length) as results:
             self._file.acquire_exclusive_layout(offset, offset + length)
@@ -85,4 +121,6 @@ class RecordedFile:
         results["client_id"] = self._client.client_id
 
     def _record_call(self, kind, **arguments):
+        if self._descriptor:
+            arguments["descriptor"] = self._descriptor
         return self._log.record_operation(kind, path=self.path, handle=self._handle, **arguments)

@@ -7,6 +7,7 @@ import subprocess
 import time
 
 from history import checkpoint_workload, content, rotation
+from history.descriptor_workload import DescriptorWorkload
 from history.posix_client import PosixClient
 from history.recorded_file import RecordedFile
 from support.build import BINARY
@@ -66,16 +67,25 @@ def record_posix_client(create_workload, deadline, mount_point):
 def _run_workload(workload, deadline):
     while not deadline.has_passed():
         workload.run_episode()
+    if isinstance(workload, DescriptorWorkload):
+        workload.close_files()
 
 
-def accept_losses(directory, environment=None):
-    """Makes the holes of incomplete files readable, for the final reads. Returns their paths."""
-    result = subprocess.run([BINARY, "fsck", "--json", directory], env=environment,
-                            stdout=subprocess.PIPE)
-    paths = json.loads(result.stdout)["incomplete_paths"]
-    for path in paths:
-        subprocess.run([BINARY, "accept-loss", path], env=environment, check=True)
-    return paths
+def accept_losses(log, directory, paths, environment=None):
+    """Makes every incomplete file readable, and logs the lost ranges of those among `paths`.
+
+    Returns the paths of the others.
+    """
+    def run_command(*arguments):
+        return json.loads(subprocess.run([BINARY, *arguments, "--json"], env=environment,
+                                         stdout=subprocess.PIPE).stdout)
+
+    incomplete_paths = run_command("fsck", directory)["incomplete_paths"]
+    for path in incomplete_paths:
+        with log.record_operation("accept_loss", path=path if path in paths else None) as results:
+            results["lost_ranges"] = [[lost_range["offset"], lost_range["end"]] for lost_range
+                                      in run_command("accept-loss", path)["lost_ranges"]]
+    return [path for path in incomplete_paths if path not in paths]
 
 
 def record_final_reads(log, directory, paths, client):

@@ -7,6 +7,7 @@ import re
 import signal
 import sys
 import threading
+import time
 
 from history import checker, recorder
 from history.clock import LocalClock
@@ -17,10 +18,11 @@ from support.processes import CORE_COUNT, wait_until
 
 DIRECTORY = "/history"
 SERVER_COUNT = 5
+HEALTHY_DURATION = 9  # Seconds. Leaves 3 s of reads after the commits by age are due.
 # Of the recorders of one history. Two mounts stand for two machines.
 INTERFACES = ("library", "mount", "mount")
 FILE_OPERATIONS = ("open", "stat", "write", "append", "read", "sync", "truncate", "lock", "unlock",
-                   "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink")
+                   "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink", "map")
 # By workload and interface.
 REQUIRED_COVERAGE = {
     ("mixed", "library"): ["write", "append", "read", "sync", "lock", "lock:shared", "lock:flock",
@@ -29,6 +31,7 @@ REQUIRED_COVERAGE = {
     ("mixed", "mount"): ["write", "read"],
     ("checkpoint", "library"): ["writev", "readv", "open:relaxed", "layout", "unlink"],
     ("checkpoint", "mount"): ["writev", "readv"],
+    ("descriptors", "mount"): ["open:threaded", "open:unchecked", "read:mapped", "write:mapped"],
 }
 
 
@@ -78,11 +81,15 @@ class Recording:
         self._wait_for_exit(name, -signal.SIGKILL)
         self.clients[name] = self._process_starters[name](), mount
 
+    def count_events(self, pattern, name="*"):
+        """Returns the matches of `pattern` in the logs of recorder `name`, by default of all."""
+        return sum(len(re.findall(pattern, path.read_bytes()))
+                   for path in self._output.glob(f"{name}/*.jsonl"))
+
     def wait_for_transfers(self):
         """Waits until each recorder on a mount has started one more read or write."""
         def count_transfers(name):
-            return sum(len(re.findall(rb'"kind":"(?:read|write)v?"', path.read_bytes()))
-                       for path in (self._output / name).glob("*.jsonl"))
+            return self.count_events(rb'"kind":"(?:read|write)v?"', name)
 
         counts = {name: count_transfers(name) for name in self.list_recorders_on_mounts()}
         for name, count in counts.items():
@@ -97,6 +104,13 @@ class Recording:
                 group=self.cluster.get_group_id("client-benchmark"))
         if result.returncode != 0 or not parse_json_output(result.stdout)["verified"]:
             self.checkpoint_failures.append(result.stdout + result.stderr[-1000:])
+
+    def record_healthy_period(self):
+        """Call this after the faults. The checker requires the commits by age only then."""
+        self.cluster.wait_until_healthy()
+        self.wait_for_transfers()
+        with self.log.record_operation("healthy"):
+            time.sleep(HEALTHY_DURATION)
 
     def finish_history(self, includes_previous_release=False):
         """Stops the recorders and returns the checker's report, which has no violations."""
@@ -123,13 +137,13 @@ class Recording:
         operations = load_operations([self._output])
         paths = checker.list_existing_paths(operations)
         self.cluster.wait_until_healthy()
-        incomplete_paths = recorder.accept_losses("/", self.cluster.environment)
+        incomplete_paths = recorder.accept_losses(self.log, "/", paths, self.cluster.environment)
         assert not incomplete_paths or self.checkpoint_failures or not all(
             operation.is_successful for operation in operations), (
             f"no call failed, but {incomplete_paths} are incomplete")
         recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
         self.cluster.run_command("fsck")
-        self.cluster.wipe_disk("ds0")
+        self.cluster.kill_nodes("ds0")
         recorder.record_final_reads(self.log, DIRECTORY, paths, self.cluster.start_client())
 
 

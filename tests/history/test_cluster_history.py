@@ -8,9 +8,11 @@ from history import faults
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
+from support.loop_disk import limit_disk_sizes
 from support.processes import CORE_COUNT
 
 SOAK_DURATION = 300
+SMALL_DISK_SIZE = 128 << 20
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
@@ -24,14 +26,21 @@ def start_recording(start_cluster, lease, may_evict):
     mount = None  # Shared, as by the ranks of one machine.
     for interface in interfaces * RECORDERS_PER_INTERFACE:
         mount = recording.start_recorder(interface, workload="checkpoint", mount=mount) or mount
-    recording.wait_for_transfers()
+    start_descriptor_recorders(recording, interfaces)
     return recording
+
+
+def start_descriptor_recorders(recording, interfaces):
+    for interface in interfaces:
+        recording.start_recorder(interface, workload="descriptors")
+    recording.wait_for_transfers()
 
 
 def run_faults(recording, groups, duration):
     """Returns the checker's report, which has no violations, and the failed checkpoints."""
     with repeat_in_background(recording.run_checkpoint, BINARY):
         faults.run_fault_groups(groups, duration)
+    recording.record_healthy_period()
     return recording.finish_history(), recording.checkpoint_failures
 
 
@@ -55,3 +64,19 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluste
     report, checkpoint_failures = run_faults(recording, groups, SOAK_DURATION * is_soak or 60)
     assert report.coverage["evict"] > 0 and report.coverage["replay:after expiry"] > 0
     assert not [failure for failure in checkpoint_failures if '"verified":false' in failure]
+
+
+def test_full_disks_refuse_writes_and_lose_none(start_cluster, request, is_soak):
+    cluster = start_cluster(data_servers=SERVER_COUNT, metadata_servers=1, is_partitionable=True)
+    limit_disk_sizes(cluster, SMALL_DISK_SIZE, request.addfinalizer)
+    recording = Recording(cluster, lease=10, may_evict=False)
+    for interface in INTERFACES:
+        recording.start_recorder(interface)
+    start_descriptor_recorders(recording, INTERFACES)
+    group = faults.SpaceFaults(cluster, recording.log, 3, recording)
+    faults.run_fault_groups([group], 30 * is_soak)  # The recorders never remove their files.
+    report = recording.finish_history()
+    errors = list_application_errors(report)
+    # A store that finds no space at its write-back is lost, which fails the descriptor.
+    assert not [error for error in errors
+                if "[Errno 28]" not in error and "(mapped file)" not in error], report.format_text()

@@ -16,7 +16,6 @@ from support.client import make_location
 from support.protocol import Protocol
 
 GENERATION_NS = 2 * 10**9
-FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "flocked": 1, "truncated": 2, "log": 2}
 WRITTEN_FILE_SIZE = 256 << 10
 MAX_WRITE_SIZE = 48 << 10
 MAX_APPEND_SIZE = 512
@@ -27,7 +26,7 @@ REPLAY_TIMEOUT = 0.25
 class Workload:
     """Uses one file at a time, so a stat and the first open report no uncommitted write."""
 
-    REFRESH_METHODS = ("sync", "fstat")  # For read-only handles.
+    FILE_TYPE_WEIGHTS = {"overlap": 5, "locked": 1, "flocked": 1, "truncated": 2, "log": 2}
 
     def __init__(self, log, client, directory, interface):
         self._log = log
@@ -68,7 +67,8 @@ class Workload:
         generation = self._get_generation()
         if is_old:
             generation = self._random.randint(min(self._first_generation, generation), generation)
-        [file_type] = self._random.choices(list(FILE_TYPE_WEIGHTS), FILE_TYPE_WEIGHTS.values())
+        weights = self.FILE_TYPE_WEIGHTS
+        [file_type] = self._random.choices(list(weights), weights.values())
         return f"{self._directory}/{generation}.{file_type}"
 
     def _record_size(self, path):
@@ -106,12 +106,13 @@ class Workload:
             if is_log_file(file.path):
                 file.append(content.CELL_SIZE)
             else:
-                file.write(*self._choose_range(MAX_WRITE_SIZE))
+                file.write(*self._choose_range(file, MAX_WRITE_SIZE))
         with contextlib.suppress(OSError):
             file.call("sync")
 
     def _sync_or_refresh(self, file):
-        file.call(self._random.choice(self.REFRESH_METHODS) if file.access == "r" else "sync")
+        may_use_fstat = file.access == "r" and self._interface == "mount"
+        file.call(self._random.choice(["sync", "fstat"]) if may_use_fstat else "sync")
 
     def _finish_episode(self, file):
         file.call("close")
@@ -120,7 +121,7 @@ class Workload:
         is_flock = file.path.endswith(".flocked")
         file.call("lock", is_shared=self._random.random() < 0.25, is_flock=is_flock)
         self._read_range(file)
-        file.write(*self._choose_range(MAX_WRITE_SIZE))
+        file.write(*self._choose_range(file, MAX_WRITE_SIZE))
         if self._random.random() < 0.7:
             file.call("sync")
         file.call("unlock", is_flock=is_flock)
@@ -136,9 +137,9 @@ class Workload:
         elif is_log_file(file.path):
             file.append(self._choose_length(MAX_APPEND_SIZE))
         elif file.path.endswith(".truncated") and choice > 0.95:
-            file.truncate(self._choose_range(content.CELL_SIZE)[0])
+            file.truncate(self._choose_range(file, content.CELL_SIZE)[0])
         else:
-            file.write(*self._choose_range(MAX_WRITE_SIZE))
+            file.write(*self._choose_range(file, MAX_WRITE_SIZE))
 
     def _read_range(self, file):
         choice = self._random.random()
@@ -147,32 +148,31 @@ class Workload:
         elif choice < 0.3:
             self._scan_file(file)
         else:
-            file.read(*self._choose_range(2 * MAX_WRITE_SIZE))
+            file.read(*self._choose_range(file, 2 * MAX_WRITE_SIZE))
 
     def _scan_file(self, file):
         """Constant strides start the read-ahead, which a sync must invalidate."""
-        offset, length = self._choose_range(MAX_SCAN_READ_SIZE)
+        offset, length = self._choose_range(file, MAX_SCAN_READ_SIZE)
         stride = length * self._random.randint(1, 2)
         for index in range(8):
             file.read(offset + index * stride, length)
             if self._random.random() < 0.2:
                 self._sync_or_refresh(file)
 
-    def _choose_length(self, maximum):
-        """Log-uniform."""
-        return content.CELL_SIZE * int((maximum // content.CELL_SIZE) ** self._random.random())
+    def _choose_length(self, maximum, cell_size=content.CELL_SIZE):
+        """Log-uniform, and at least one cell."""
+        return cell_size * int(max(1, maximum // cell_size) ** self._random.random())
 
-    def _choose_range(self, max_length):
+    def _choose_range(self, file, max_length):
         """Half of the offsets lie in the first 6% of a range that grows during a generation."""
         age = self._log.clock.get_earliest_time() % GENERATION_NS / GENERATION_NS
-        cell = int(self._random.random() ** 4 * age * WRITTEN_FILE_SIZE / content.CELL_SIZE)
-        return cell * content.CELL_SIZE, self._choose_length(max_length)
+        cell_size = content.get_cell_size(file.path)
+        cell = int(self._random.random() ** 4 * age * WRITTEN_FILE_SIZE / cell_size)
+        return cell * cell_size, self._choose_length(max_length, cell_size)
 
 
 class LibraryWorkload(Workload):
     """Also aborts handles, and replays tickets after a recall, an eviction or their expiry."""
-
-    REFRESH_METHODS = ("sync",)
 
     def __init__(self, log, client, directory, lease_ns, may_evict):
         super().__init__(log, client, directory, "library")

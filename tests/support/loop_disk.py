@@ -33,6 +33,22 @@ def cycle_power(cluster, disks, clients=()):
         disk.restore_power()
 
 
+def limit_disk_sizes(cluster, size, add_finalizer, file_system="tmpfs"):
+    """Restarts each data server on an empty "tmpfs" or "ext4" of `size` bytes."""
+    servers = cluster.list_nodes("ds")
+    for node in servers:
+        cluster.wipe_disk(node)
+        path = cluster.get_disk_path(node)
+        if file_system == "ext4":
+            add_finalizer(LoopDisk(cluster.directory / f"{node}.image", path, size).remove)
+        else:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "tmpfs", path],
+                           check=True)
+            add_finalizer(lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
+    cluster.start_nodes(servers)
+    cluster.wait_until_healthy()
+
+
 class LoopDisk:
     """Mounts a new file system of `size` bytes at the existing directory `path`."""
 
