@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 from history.content import HOLE
 from history.file_history import is_overlapping, must_outrank, precedes_locally
@@ -35,7 +36,9 @@ def check_visibility(history):
         for read in operations:
             if read.kind == "read" and read.is_successful:
                 yield from _check_read(history, read, seen_runs, overwrites)
-                seen_runs.update(tuple(run) for run in read.runs if run[2] in history.writes)
+                seen_runs.update(  # A descriptor can read its own write and then lose it.
+                    tuple(run) for run in read.runs if run[2] in history.writes
+                    and history.writes[run[2]].committed_by < math.inf)
     yield from check_ranking(history, overwrites)
 
 

@@ -180,6 +180,12 @@ class SpaceFaults(FaultGroup):
             self.wait_briefly()
         self.cluster.wait_until_healthy()
 
+    def inject_failover_in_full_cluster(self, _):
+        with self._fill_cluster():
+            with failures.kill_node(self.cluster, self.cluster.get_active_metadata_server()):
+                self.cluster.wait_until_healthy()
+            self.wait_briefly()
+
     @contextlib.contextmanager
     def _fill_cluster(self):
         """Adds files until a recorder has got ENOSPC, because compaction keeps freeing space."""

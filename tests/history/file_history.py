@@ -119,11 +119,12 @@ class FileHistory:
                    for write in self.committed_writes)
 
     def _apply_reads(self):
-        """Reads return only committed bytes."""
+        """Reads return only committed bytes, and those of their own descriptor."""
         for read in self.reads:
             for offset, _, write_id in read.runs:
                 if write := self.writes.get(write_id):
-                    _mark_observed(write, read.end)
+                    if (write.descriptor or write.handle) != (read.descriptor or read.handle):
+                        _mark_observed(write, read.end)
                     if write.offset is None:
                         write.offset = offset
 

@@ -22,7 +22,8 @@ HEALTHY_DURATION = 9  # Seconds. Leaves 3 s of reads after the commits by age ar
 # Of the recorders of one history. Two mounts stand for two machines.
 INTERFACES = ("library", "mount", "mount")
 FILE_OPERATIONS = ("open", "stat", "write", "append", "read", "sync", "truncate", "lock", "unlock",
-                   "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink", "map")
+                   "close", "fstat", "stage", "rename", "remove", "fetch", "layout", "unlink",
+                   "map")
 # By workload and interface.
 REQUIRED_COVERAGE = {
     ("mixed", "library"): ["write", "append", "read", "sync", "lock", "lock:shared", "lock:flock",

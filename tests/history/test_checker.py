@@ -183,6 +183,13 @@ def part_of_a_transaction_is_visible(history, is_wrong):
 
 
 @violates("atomic-commit")
+def write_that_another_descriptor_has_read_is_lost(history, is_wrong):
+    handle = history.open("rw")
+    history.read(history.write(handle), handle=None if is_wrong else handle)
+    history.read()
+
+
+@violates("atomic-commit")
 def size_includes_a_lost_write(history, is_wrong):
     history.write(history.open("w"))
     history.add("stat", size=8 if is_wrong else 0)

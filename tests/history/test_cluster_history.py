@@ -67,7 +67,7 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluste
 
 
 def test_full_disks_refuse_writes_and_lose_none(start_cluster, request, is_soak):
-    cluster = start_cluster(data_servers=SERVER_COUNT, metadata_servers=1, is_partitionable=True)
+    cluster = start_cluster(data_servers=SERVER_COUNT, is_partitionable=True)
     limit_disk_sizes(cluster, SMALL_DISK_SIZE, request.addfinalizer)
     recording = Recording(cluster, lease=10, may_evict=False)
     for interface in INTERFACES:
