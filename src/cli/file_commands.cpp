@@ -7,6 +7,7 @@
 #include <csignal>
 #include <set>
 
+#include "admin/stored_size.h"
 #include "admin/transfer.h"
 #include "cli/cluster_connection.h"
 
@@ -29,6 +30,7 @@ struct FileOptions {
   bool is_recursive = false;
   bool is_forced = false;
   bool no_replace = false;
+  bool shows_stored_bytes = false;
 };
 
 std::string strip_trailing_slashes(std::string path) {
@@ -146,6 +148,19 @@ Status list_path(ClusterConnection& cluster, const FileOptions& options) {
   return {};
 }
 
+void add_stored_flag(CLI::App& command, FileOptions& options) {
+  command.add_flag("--stored", options.shows_stored_bytes,
+                   "Also show the space of one mirror, after compression; needs operator rights");
+}
+
+// Returns nullopt without --stored.
+Result<std::optional<admin::StoredSizeReader>> create_stored_size_reader(
+    ClusterConnection& cluster, const FileOptions& options) {
+  if (!options.shows_stored_bytes) return std::nullopt;
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  return admin::StoredSizeReader::create(*admin_client);
+}
+
 Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ASSIGN_OR_RETURN(const auto attributes,
@@ -158,6 +173,12 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   result["open_transaction_count"] = attributes.open_transaction_count();
   result["lost_transaction_count"] = attributes.lost_transaction_count();
   result["is_incomplete"] = attributes.is_incomplete();
+  ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
+  if (reader && S_ISREG(attributes.mode())) {
+    ASSIGN_OR_RETURN(
+        result["stored_bytes"],
+        admin::add_error_subject(options.path, reader->read_stored_bytes(attributes.file_id())));
+  }
   cluster.print_result(result);
   return {};
 }
@@ -182,6 +203,14 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
   struct Usage {
     uint64_t byte_count = 0;
     uint64_t file_count = 0;
+    uint64_t stored_bytes = 0;
+  };
+  ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
+  const auto describe_usage = [&](const Usage& usage) {
+    Json row{{"size_bytes", usage.byte_count}};
+    if (reader) row["stored_bytes"] = usage.stored_bytes;
+    row["file_count"] = usage.file_count;
+    return row;
   };
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   const std::string root = strip_trailing_slashes(options.path);
@@ -196,6 +225,10 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     if (S_ISREG(entry.mode()) &&
         (entry.link_count() == 1 || linked_files.insert(entry.file_id()).second)) {
       usage = {entry.size(), 1};
+      if (reader) {
+        ASSIGN_OR_RETURN(usage.stored_bytes, admin::add_error_subject(
+                                                 path, reader->read_stored_bytes(entry.file_id())));
+      }
     }
     if (__builtin_add_overflow(totals[depth].byte_count, usage.byte_count,
                                &totals[depth].byte_count)) {
@@ -203,16 +236,16 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
                         path);
     }
     totals[depth].file_count += usage.file_count;
+    totals[depth].stored_bytes += usage.stored_bytes;
     if (S_ISDIR(entry.mode()) && depth <= options.depth) {
-      rows.push_back(
-          {{"size_bytes", usage.byte_count}, {"file_count", usage.file_count}, {"path", path}});
+      rows.emplace_back(describe_usage(usage))["path"] = path;
     }
     return Status();
   };
   RETURN_IF_ERROR(admin::walk_tree(*session, root, add_entry));
-  cluster.print_result({{"size_bytes", totals[0].byte_count},
-                        {"file_count", totals[0].file_count},
-                        {"directories", rows}});
+  Json result = describe_usage(totals[0]);
+  result["directories"] = rows;
+  cluster.print_result(result);
   return {};
 }
 
@@ -289,6 +322,7 @@ void add_file_commands(CLI::App& app) {
   auto stat = add_client_command(
       app, "stat", "Show attributes, and open and lost write transactions", stat_path);
   stat.command.add_option("PATH", stat.options.path, "Any entry")->required();
+  add_stored_flag(stat.command, stat.options);
 
   auto accept = add_client_command(
       app, "accept-loss", "Clear the mark of an incomplete file; its lost bytes then read as zeros",
@@ -297,6 +331,7 @@ void add_file_commands(CLI::App& app) {
 
   auto du = add_client_command(app, "du", "Sum the file sizes of each directory", report_usage);
   du.command.add_option("PATH", du.options.path, "Directory")->capture_default_str();
+  add_stored_flag(du.command, du.options);
   du.command.add_option("-d,--depth", du.options.depth, "Levels of subdirectories to list")
       ->capture_default_str();
 

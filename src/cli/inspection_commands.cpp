@@ -47,6 +47,7 @@ Status show_status(ClusterConnection& cluster, const InspectionOptions& options)
   result["data_servers"] = Json::array();
   for (const pb::DataServerStatus& server : status.data_servers()) {
     Json& row = result["data_servers"].emplace_back(describe_server(server));
+    row["logical_bytes"] = server.logical_bytes();
     row["address"] = server.address();
     row["failure_domain"] = server.failure_domain();
     row["maintenance_s"] = convert_to_seconds(Duration(server.maintenance_remaining_ns()));
@@ -179,6 +180,8 @@ Status show_layout(ClusterConnection& cluster, const InspectionOptions& options)
                         {"stripe_unit", placement.stripe_unit},
                         {"stripe_count", placement.stripes.size()},
                         {"mirror_count", layout.mirror_count()},
+                        {"compression", format_enumerator(pb::Compression_Name(std::max(
+                                            placement.compression, pb::COMPRESSION_AUTO)))},
                         {"stripes", describe_stripes(placement, layout.view(), server_map)},
                         {"holders", holders}});
   return {};

@@ -59,7 +59,10 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   status.set_failure_domain(stored.failure_domain());
   status.set_used_bytes(report.used_bytes());
   status.set_capacity_bytes(report.capacity_bytes());
-  status.set_replica_count(term_.state.replicas.get_replicas(server.id).replica_count);
+  const ServerReplicas& replicas = term_.state.replicas.get_replicas(server.id);
+  status.set_replica_count(replicas.replica_count);
+  status.set_logical_bytes(
+      static_cast<uint64_t>(std::min<absl::uint128>(replicas.estimated_bytes, UINT64_MAX)));
   status.set_written_bytes(report.written_bytes());
   status.set_read_bytes(report.read_bytes());
   status.set_copied_bytes(report.copied_bytes());

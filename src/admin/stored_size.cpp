@@ -1,0 +1,49 @@
+#include "admin/stored_size.h"
+
+#include "protocol/placement.h"
+
+namespace leasefs::admin {
+
+Result<StoredSizeReader> StoredSizeReader::create(AdminClient& admin_client) {
+  ASSIGN_OR_RETURN(const auto server_map, admin_client.call<pb::GetServers>({}));
+  StoredSizeReader reader(admin_client);
+  for (const pb::ServerAddress& server : server_map.servers()) {
+    if (server.is_up()) reader.addresses_[server.server_id()] = server.address();
+  }
+  return reader;
+}
+
+Result<uint64_t> StoredSizeReader::read_stored_bytes(FileId file_id) {
+  pb::Location location;
+  location.set_base_id(file_id);
+  const auto layout = admin_client_->describe_layout(std::move(location));
+  if (has_error(layout, ErrorCode::kNotFound) || has_error(layout, ErrorCode::kStaleFile)) return 0;
+  RETURN_IF_ERROR(layout);
+  ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout->placement()));
+  const auto& versions = layout->view().stripe_versions();
+  std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls;
+  for (int stripe = 0; stripe < std::min<int>(placement.stripes.size(), versions.size());
+       ++stripe) {
+    if (versions[stripe] == 0) continue;
+    const auto& replicas = placement.stripes[stripe].replicas;
+    const auto* source = std::ranges::find_if(replicas, [this](const ReplicaPlacement& replica) {
+      return replica.state == pb::REPLICA_IN_SYNC && addresses_.contains(replica.server_id);
+    });
+    if (source == replicas.end()) {
+      return make_error(ErrorCode::kIo, "stripe {} has no replica that is in sync and up", stripe);
+    }
+    auto& call = calls.emplace_back();
+    call.address = addresses_.at(source->server_id);
+    call.request.set_file_id(file_id);
+    call.request.set_stripe(stripe);
+  }
+  uint64_t stored_bytes = 0;
+  for (const auto& response :
+       admin_client_->call_data_servers<pb::InspectReplica>(std::move(calls))) {
+    RETURN_IF_ERROR(response);
+    stored_bytes += response->reply.stored_bytes();
+  }
+  return stored_bytes;
+}
+
+}  // namespace leasefs::admin
