@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/checksum.h"
+#include "protocol/compression/batch_compression.h"
 
 namespace leasefs::client {
 
@@ -32,6 +33,7 @@ Result<pb::Ticket> ScriptedDataServer::check_ticket(const std::string& bytes) co
 
 Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::Write>& call) {
   ASSIGN_OR_RETURN(const pb::Ticket ticket, check_ticket(call.request.ticket()));
+  if (refuses_blocks) call.request.mutable_batch()->clear_blocks();
   const pb::Batch& batch = call.request.batch();
   ASSIGN_OR_RETURN(auto extents, decode_batch(batch, call.payload.size()));
   const std::vector<uint32_t> checksums(batch.chunk_checksums().begin(),
@@ -43,8 +45,10 @@ Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::W
                                                             extent.length));
     EXPECT_TRUE(segments.covers({extent.offset, extent.offset + extent.length}, pb::IOMODE_WRITE));
   }
-  batches[{call.request.stripe(), get_batch_id(batch)}] = {std::move(extents),
-                                                           std::string(call.payload.get_view())};
+  EncodedBatch original{batch, {call.payload}};
+  RETURN_IF_ERROR(decompress_encoded_batch(original));
+  batches[{call.request.stripe(), get_batch_id(batch)}] = {
+      std::move(extents), std::string(original.payload.front().get_view())};
   pb::Write::Reply reply;
   reply.set_incarnation(incarnation);
   reply.set_unreserved_bytes(unreserved_bytes);
@@ -104,6 +108,13 @@ Result<rpc::Response<pb::Read>> ScriptedDataServer::serve_read(rpc::Call<pb::Rea
     bytes += read_range(request.stripe(), {offset, offset + request.lengths(index)});
   }
   rpc::Response<pb::Read> response({}, {Buffer::copy_from(bytes)});
+  if (sends_invalid_blocks && request.accepts_blocks()) {
+    pb::PieceMap& pieces = *response.reply.mutable_pieces();
+    pieces.add_lengths(bytes.size());
+    pieces.add_block_numbers(1);
+    pieces.add_offsets(0);
+    pieces.add_stored_sizes(bytes.size());
+  }
   response.reply.set_version(file_.view.stripe_versions(static_cast<int>(request.stripe())));
   for (const uint32_t checksum : compute_chunk_checksums(response.payload)) {
     response.reply.add_chunk_checksums(checksum);

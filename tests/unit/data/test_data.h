@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <cstring>
 #include <random>
 
 #include "common/checksum.h"
@@ -15,6 +17,21 @@ inline std::string generate_bytes(size_t size, uint64_t seed) {
   std::mt19937_64 generator(seed);
   std::string bytes(size, 0);
   for (char& byte : bytes) byte = static_cast<char>(generator());
+  return bytes;
+}
+
+// Returns smooth floating-point values with 10 noisy bits, which compress to about half.
+template <typename Value = float>
+std::string generate_field(size_t size, uint64_t seed) {
+  std::mt19937_64 generator(seed);
+  std::string bytes(round_up(size, sizeof(Value)), 0);
+  for (size_t offset = 0; offset < size; offset += sizeof(Value)) {
+    const Value value =
+        static_cast<float>(280 + 20 * std::sin(static_cast<double>(seed + offset) * 1e-4) +
+                           static_cast<double>(generator() % 1024) * 0x1p-15);
+    std::memcpy(&bytes[offset], &value, sizeof(value));
+  }
+  bytes.resize(size);
   return bytes;
 }
 
