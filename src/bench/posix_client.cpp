@@ -44,7 +44,7 @@ class PosixHandle final : public FileHandle {
 
   Result<uint64_t> read(std::span<const client::ReadPiece> pieces) override {
     uint64_t total = 0;
-    for (auto [offset, destination, may_stop_at_lost_byte] : pieces) {
+    for (auto [offset, destination, may_stop_at_lost_byte, must_be_committed] : pieces) {
       while (!destination.empty()) {
         const ssize_t count = ::pread(descriptor_, destination.data(), destination.size(), offset);
         RETURN_IF_ERROR(check_system_call(count, "read", path_));

@@ -61,7 +61,7 @@ Status Verifier::verify_ranges(FileHandle& handle, const ExpectedFile& file,
                                       file.path, ranges.front().offset, read_length, total_length));
     return {};
   }
-  for (const auto& [offset, bytes, may_stop_at_lost_byte] : pieces_) {
+  for (const auto& [offset, bytes, may_stop_at_lost_byte, must_be_committed] : pieces_) {
     const Status status = compare_bytes(file, offset, {bytes.data(), bytes.size()});
     if (!status) rank_.record_mismatch(status.error().message);
   }

@@ -19,7 +19,7 @@ HandleList list_mappable_handles(const Request& request, FileId file_id) {
 Task<Result<uint64_t>> read_padded(Handle& handle, uint64_t offset, std::span<char> pages) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
-  const client::ReadPiece piece{offset, pages};
+  const client::ReadPiece piece{.offset = offset, .destination = pages, .must_be_committed = true};
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file->read({&piece, 1}));
   std::memset(pages.data() + byte_count, 0, pages.size() - byte_count);
   co_return byte_count;

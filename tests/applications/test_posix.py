@@ -4,12 +4,12 @@ import os
 
 import pytest
 
-from applications.scenarios import (data, directories, locks, mappings, namespace, permissions,
-                                    processes, sizes)
+from applications.scenarios import (caches, data, directories, locks, mappings, namespace,
+                                    permissions, processes, sizes)
 
 
 @pytest.mark.parametrize("module",
-                         [namespace, directories, data, sizes, mappings, locks, processes],
+                         [namespace, directories, data, caches, sizes, mappings, locks, processes],
                          ids=lambda module: module.__name__.split(".")[-1])
 def test_scenarios(machines, module):
     machines.run_scenarios(module)

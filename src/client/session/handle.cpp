@@ -9,14 +9,6 @@ namespace {
 constexpr uint64_t kMinReadBudget = 4 * kMiB;
 constexpr uint64_t kMaxReadBudget = 32 * kMiB;
 
-// False for a hole or the end of the file, where no fence would tell an only writer that it has
-// been evicted and that others may have written.
-bool is_read_from_data_server(const Layout& layout, uint64_t offset) {
-  const uint32_t stripe = layout.get_placement()->get_striping().get_stripe(offset);
-  const FileView& view = layout.get_view();
-  return offset < view.get_size() && view.get_min_version(stripe).value_or(0) > 0;
-}
-
 Task<Status> store_result(Task<Result<uint64_t>> read, std::optional<Result<uint64_t>>& result) {
   result = co_await read;
   co_return Status();
@@ -55,7 +47,8 @@ Task<> SharedFile::commit_writes(ByteRange range) const {
 MemoryBudgets::MemoryBudgets(Runtime& runtime, uint64_t write_buffer_bytes, SendWindow& send_window)
     : write_buffer(runtime, write_buffer_bytes, send_window),
       read_window(runtime, std::clamp(write_buffer_bytes / 2, kMinReadBudget, kMaxReadBudget)),
-      read_ahead(runtime, std::min(write_buffer_bytes / 2, kMaxReadBudget)) {}
+      read_ahead(runtime, std::min(write_buffer_bytes / 2, kMaxReadBudget)),
+      own_writes(std::min(write_buffer_bytes / 4, kMaxReadBudget)) {}
 
 Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
     : file_(std::move(parameters.file)),
@@ -66,6 +59,7 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
       layout_(parameters.runtime, parameters.pool, std::move(parameters.lease), file_->view,
               parameters.operation_timeout, file_id, layout_id),
       writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_settled(); }),
+      own_writes_(layout_, writer_, budgets_.own_writes),
       read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
   file_->handles.push_back(this);
   layout_.set_change_callback([this] { handle_layout_change(); });
@@ -92,37 +86,89 @@ void Handle::retire() {
 }
 
 Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange range) {
+  if (own_writes_.is_file_private() && !pieces.front().must_be_committed) {
+    CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(pieces));
+    if (byte_count) co_return *byte_count;
+  }
   // Writes beyond the range decide whether its tail is a hole or the end of the file.
   const ByteRange dependency{range.offset,
                              range.end > file_->view.get_size() ? kMaxFileSize : range.end};
   if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
-  if (is_writable_ &&
-      (!layout_.is_only_writer() || !layout_.permits(dependency, pb::IOMODE_WRITE) ||
-       !layout_.is_ticket_valid() || !is_read_from_data_server(layout_, range.offset))) {
-    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
-  }
-  const bool uses_read_ahead = !is_writable_ && pieces.size() == 1 &&
-                               pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
-  const auto read_once = [&] {
-    return uses_read_ahead ? read_ahead_.read(pieces.front())
-                           : read_pieces(layout_, budgets_.read_window, pieces);
-  };
-  if (!is_writable_ && !layout_.use_view_lease()) {
+  if (is_writable_) {
+    if (!own_writes_.is_file_private() || !layout_.use_view_lease()) {
+      CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+    }
+  } else if (!layout_.use_view_lease()) {
     // The view is fetched beside the read, unless it is likely to have changed.
     const uint64_t change_count = file_->view.get_change_count();
     std::optional<Result<uint64_t>> result;
     std::vector<Task<Status>> tasks;
     tasks.push_back(layout_.refresh());
-    if (!was_view_outdated_) {
-      tasks.push_back(store_result(read_atomically(layout_, pieces, read_once), result));
-    }
+    if (!was_view_outdated_) tasks.push_back(store_result(read_committed(pieces), result));
     CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
     was_view_outdated_ = file_->view.get_change_count() != change_count;
     if (result && !was_view_outdated_) co_return std::move(*result);
   }
-  co_return co_await read_atomically(layout_, pieces, read_once);
+  co_return co_await read_committed(pieces);
+}
+
+// Reads at the current view or a later one.
+Task<Result<uint64_t>> Handle::read_committed(std::span<const ReadPiece> pieces) {
+  const bool uses_read_ahead =
+      pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
+  co_return co_await read_atomically(layout_, pieces, [&] {
+    return uses_read_ahead ? read_ahead_.read(pieces.front())
+                           : read_pieces(layout_, budgets_.read_window, pieces);
+  });
+}
+
+// For the only writer. Returns nothing if the read needs a commit after all.
+Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
+    std::span<const ReadPiece> pieces) {
+  // The view lease rules out an eviction, after which others may have written.
+  if (!layout_.use_view_lease()) CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  const auto can_serve = [&] {
+    // A handle whose layout has ended may still wait for the outcome of a commit.
+    return std::ranges::none_of(file_->handles,
+                                [&](Handle* other) {
+                                  return other != this &&
+                                         !other->writer_.get_uncommitted_range().is_empty();
+                                }) &&
+           own_writes_.can_serve(pieces);
+  };
+  if (!layout_.use_view_lease() || !can_serve()) co_return std::nullopt;
+  if (!own_writes_.covers_committed_part(pieces)) {
+    const uint64_t generation = file_->view.get_generation();
+    CO_RETURN_IF_ERROR(co_await read_committed(pieces));
+    if (file_->view.get_generation() != generation || !can_serve()) co_return std::nullopt;
+  }
+  co_return own_writes_.complete_read(pieces);
+}
+
+Task<Status> Handle::write(std::span<const WritePiece> pieces, ByteRange range,
+                           LocalTime* return_time) {
+  const OwnWrites::Change change = own_writes_.begin_change();
+  const Status status = co_await writer_.write(pieces, range, return_time);
+  if (status) {
+    own_writes_.finish_write(change, pieces);
+  } else {
+    own_writes_.finish_unknown_change();
+  }
+  co_return status;
+}
+
+Task<Result<uint64_t>> Handle::append(std::string_view bytes, AppendOptions options) {
+  const OwnWrites::Change change = own_writes_.begin_change();
+  const std::optional<uint64_t> required_offset = options.required_offset;
+  const Result<uint64_t> offset = co_await writer_.append(bytes, std::move(options));
+  if (offset && *offset == required_offset.value_or(*offset)) {
+    own_writes_.finish_write(change, std::array{WritePiece{*offset, bytes}});
+  } else {
+    own_writes_.finish_unknown_change();
+  }
+  co_return offset;
 }
 
 Task<Status> Handle::sync() {
@@ -133,6 +179,14 @@ Task<Status> Handle::sync() {
 }
 
 Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
+  own_writes_.begin_change();
+  const Status status = co_await commit_and_truncate(std::move(request));
+  // After a timeout it may still take effect, without a recall of this layout.
+  if (!has_error(status, ErrorCode::kTimeout)) own_writes_.finish_unknown_change();
+  co_return status;
+}
+
+Task<Status> Handle::commit_and_truncate(pb::SetAttributes::Request request) {
   const Writer::Pause pause(writer_);
   CO_RETURN_IF_ERROR(co_await writer_.commit());
   // A truncate removes only committed bytes.

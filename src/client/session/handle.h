@@ -1,6 +1,7 @@
 // One layout together with its writer and reader.
 #pragma once
 
+#include "client/read/own_writes.h"
 #include "client/read/read_ahead.h"
 #include "client/write/writer.h"
 
@@ -30,6 +31,7 @@ struct MemoryBudgets {
   WriteBuffer write_buffer;
   Semaphore read_window;
   Semaphore read_ahead;
+  ExtentCache own_writes;
 };
 
 // Hold a reference during each call. A File replaces its Handle if the layout ends with no loss.
@@ -58,6 +60,9 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
   // `range` is the hull of `pieces`, and is not empty.
   Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces, ByteRange range);
+  // As the Writer's functions, and keeps copies for later reads.
+  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
+  Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
   Task<Status> sync();
   Task<Status> truncate(pb::SetAttributes::Request request);
   Task<Status> return_range(ByteRange range);
@@ -68,6 +73,9 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<> flush_range(ByteRange range);
 
  private:
+  Task<Result<uint64_t>> read_committed(std::span<const ReadPiece> pieces);
+  Task<Result<std::optional<uint64_t>>> read_without_commit(std::span<const ReadPiece> pieces);
+  Task<Status> commit_and_truncate(pb::SetAttributes::Request request);
   void handle_layout_change();
   void retire_if_settled();
   void retire();
@@ -82,6 +90,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   LocalTime open_time_;
   Layout layout_;
   Writer writer_;
+  OwnWrites own_writes_;
   ReadAhead read_ahead_;
   TaskScope recall_scope_;
 };

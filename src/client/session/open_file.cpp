@@ -75,15 +75,16 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     co_return co_await run_on_handle<Status>([&](Handle& handle) {
-      return range.is_empty() ? do_nothing()
-                              : handle.get_writer().write(pieces, range, return_time);
+      if (range.is_empty()) return do_nothing();
+      return reopen_request_.read() ? handle.write(pieces, range, return_time)
+                                    : handle.get_writer().write(pieces, range, return_time);
     });
   }
 
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     co_return co_await run_on_handle<Result<uint64_t>>(
-        [&](Handle& handle) { return handle.get_writer().append(bytes, options); });
+        [&](Handle& handle) { return handle.append(bytes, options); });
   }
 
   Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) override {

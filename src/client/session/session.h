@@ -24,6 +24,9 @@ struct ReadPiece {
   std::span<char> destination;
   // For a single piece whose caller does not take a short count for the end of the file.
   bool may_stop_at_lost_byte = false;
+  // For a single piece that others will see, as in the page cache. Without it, a file's only writer
+  // may read its own writes without committing them.
+  bool must_be_committed = false;
 };
 
 // For a record that is appended in several calls.

@@ -143,6 +143,10 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
     co_return co_await conflict_queue_.recalls_.get_view_leases().try_revoke(file.id);
   }
   if (!access.needs_fence) co_return true;
+  if (access.recalls_only_writer &&
+      !co_await conflict_queue_.recalls_.get_view_leases().try_revoke_evicted(file.id)) {
+    co_return false;
+  }
   if (conflict_queue_.get_unfenced_range(file, access.iomode).overlaps(access.range)) {
     conflict_queue_.fences_.fence_file(file.id);
   }

@@ -25,7 +25,9 @@ ViewLeases::ViewLeases(Term& term, Sessions& sessions)
     // tickets.
     if (!effects.has_new_fence) return;
     for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
-      if (removed.was_writer) add_holder(removed.file_id, removed.client_id, kDuration);
+      if (!removed.was_writer) continue;
+      holders_[removed.file_id].includes_evicted_writer = true;
+      add_holder(removed.file_id, removed.client_id, kDuration);
     }
   });
   scope_.spawn(remove_expired_leases());
@@ -61,6 +63,21 @@ Task<bool> ViewLeases::try_revoke(FileId file_id) {
   }
   co_await revoked_.wait(file_id);
   co_return false;
+}
+
+Task<bool> ViewLeases::try_revoke_evicted(FileId file_id) {
+  const Holders* holders = find_value(holders_, file_id);
+  const bool may_have_evicted_writer = (holders != nullptr && holders->includes_evicted_writer) ||
+                                       (has_inherited_eviction_ && term_.get_age() < kDuration);
+  if (!may_have_evicted_writer) co_return true;
+  co_return co_await try_revoke(file_id);
+}
+
+Task<> ViewLeases::revoke_only_writer(FileId file_id) {
+  const Layout* layout = term_.state.find_layout(term_.state.files.at(file_id).only_writer_id);
+  if (layout == nullptr) co_return;
+  add_holder(file_id, layout->client_id, kDuration);
+  co_await try_revoke(file_id);
 }
 
 bool ViewLeases::is_revoking(FileId file_id) const {

@@ -29,11 +29,16 @@ class ViewLeases {
   // Returns true, without suspending, if the file's size or bytes may change now. Otherwise revokes
   // its leases and returns false; the caller then validates its request again and repeats the call.
   Task<bool> try_revoke(FileId file_id);
+  // As try_revoke(), before a writable grant: an evicted only writer would miss the new writes.
+  Task<bool> try_revoke_evicted(FileId file_id);
+  // Call it after a change of the view for which the file's only writer was not recalled.
+  Task<> revoke_only_writer(FileId file_id);
 
  private:
   struct Holders {
     absl::btree_map<ClientId, LocalTime> expiries;
     bool is_revoking = false;
+    bool includes_evicted_writer = false;
   };
 
   [[nodiscard]] bool is_revoking(FileId file_id) const;

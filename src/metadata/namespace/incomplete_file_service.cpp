@@ -44,6 +44,7 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
   }
   *reply.mutable_view() = encode_view(*file);
   reply.set_epoch(file->placement.epoch);
+  co_await recalls_.get_view_leases().revoke_only_writer(file->id);
   co_return reply;
 }
 

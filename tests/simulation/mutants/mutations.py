@@ -101,6 +101,14 @@ MUTATIONS = {
     "view_lease_revocation": Mutation(
         [Edit("src/metadata/layout/view_leases.cpp", "position == holders_.end())", "true)")]
     ),
+    # An only writer keeps reading its copies after it has lost and regained that status.
+    "own_writes_version": Mutation(
+        [Edit("src/client/read/own_writes.cpp", "!= layout_.get_version())", "< LayoutVersion())")]
+    ),
+    # A writable grant does not wait for an evicted only writer that relies on its view.
+    "evicted_writer_revocation": Mutation(
+        [Edit("src/metadata/layout/view_leases.cpp", "(!may_have_evicted_writer)", "(true)")]
+    ),
     # A replica reports no hole in the lost ranges of an incomplete file.
     "lost_hole_report": Mutation(
         [Edit("src/data/service/lost_holes.cpp", "return range.is_empty() ?", "return true ?")]
