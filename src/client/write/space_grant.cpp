@@ -133,6 +133,7 @@ bool SpaceGrant::covers(const SpaceDemand& demand) const {
 }
 
 SpaceGrant::Charges SpaceGrant::charge_call(const SpaceDemand& demand, ByteRange range) {
+  history_.add_call(range);
   if (range.offset == sequential_range_.end) range.offset = sequential_range_.offset;
   sequential_range_ = range;
   Charges charges;
@@ -152,13 +153,23 @@ SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
   return charge;
 }
 
-// A sequential writer is expected to write as much again, and at least a batch.
+// A sequential writer is expected to write as much again, and at least a batch. Without the other
+// prediction, a strided one would ask for every record once the base grant is smaller than that.
 SpaceDemand SpaceGrant::predict_demand(ByteRange range) const {
-  if (range.offset != sequential_range_.end) return {};
-  const uint64_t length =
-      std::clamp<uint64_t>(range.end - sequential_range_.offset, kBatchSize, kMaxPredictedBytes);
+  const Striping striping = layout_.get_placement()->get_striping();
   SpaceDemand demand;
-  add_range(layout_.get_placement()->get_striping(), range.end, length, demand);
+  if (range.offset == sequential_range_.end) {
+    add_range(
+        striping, range.end,
+        std::clamp<uint64_t>(range.end - sequential_range_.offset, kBatchSize, kMaxPredictedBytes),
+        demand);
+  } else {
+    for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
+      add_range(striping, call.offset, call.end - call.offset, demand);
+    }
+    // Each call may find its stripe's batch sealed, and need another.
+    for (auto& [stripe, byte_count] : demand) byte_count += kBytesPerBatch;
+  }
   merge_stripes(demand);
   return demand;
 }

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "client/session/session.h"
+#include "client/write/write_history.h"
 #include "protocol/placement.h"
 
 namespace leasefs::client {
@@ -95,6 +96,7 @@ class SpaceGrant {
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
   uint64_t sequence_ = 0;
   ByteRange sequential_range_;  // Written by the latest consecutive calls.
+  WriteHistory history_;
   Semaphore request_mutex_;
   TaskScope scope_;
 };
