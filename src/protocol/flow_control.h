@@ -20,4 +20,7 @@ constexpr uint64_t get_write_cost(uint64_t payload_size) {
 inline constexpr Duration kUnreservedBytesLifetime = 1s;
 inline constexpr uint64_t kInitialUnreservedBytes = 32 * kKiB;
 
+// The reply to a larger READ waits for its turn, and is confirmed with FINISHREAD.
+inline constexpr uint64_t kMaxUnscheduledReplyBytes = 128 * kKiB;
+
 }  // namespace leasefs

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 namespace leasefs::client {
 namespace {
 
@@ -131,14 +133,26 @@ Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(pb::Read::Request& re
   co_return co_await promise.get_future();
 }
 
+// A new connection costs two more round trips, each through the queue of a busy link.
+rpc::ChannelPointer& DataServerLink::select_channel(const pb::Read::Request& request) {
+  const uint64_t byte_count =
+      std::accumulate(request.lengths().begin(), request.lengths().end(), uint64_t{0});
+  if (byte_count > kMaxUnscheduledReplyBytes || (read_channel_ && read_channel_->is_open()) ||
+      !write_channel_ || !write_channel_->is_open() || has_pending_writes()) {
+    return read_channel_;
+  }
+  busy_since_ = runtime_.get_time();
+  return write_channel_;
+}
+
 Task<> DataServerLink::run_read(const pb::Read::Request& request,
                                 Promise<Result<rpc::Response<pb::Read>>> promise) {
-  auto response = co_await call<pb::Read>(read_channel_, request, kCallTimeout);
+  auto response = co_await call<pb::Read>(select_channel(request), request, kCallTimeout);
   if (response && response->reply.transfer_id() != 0) {
     pb::FinishRead::Request receipt;
     receipt.set_transfer_id(response->reply.transfer_id());
     receipt.set_byte_count(get_total_size(response->payload));
-    read_channel_->send_notification<pb::FinishRead>(receipt);
+    if (read_channel_) read_channel_->send_notification<pb::FinishRead>(receipt);
   }
   promise.set_value(std::move(response));
 }

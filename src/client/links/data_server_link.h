@@ -18,7 +18,7 @@ struct WritePermit {
 };
 
 // Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
-// writes. Each is opened on first use.
+// writes. Each is opened on first use, and until then a small READ borrows an idle write channel.
 class DataServerLink {
  public:
   static constexpr Duration kPingTimeout = 1s;
@@ -78,6 +78,7 @@ class DataServerLink {
   void record_failure();
   void close_channels();
   Task<Status> send_reserve_request(pb::Reserve::Request request);
+  rpc::ChannelPointer& select_channel(const pb::Read::Request& request);
   // Outlives a cancelled read(), because the server waits for its FINISHREAD.
   Task<> run_read(const pb::Read::Request& request,
                   Promise<Result<rpc::Response<pb::Read>>> promise);

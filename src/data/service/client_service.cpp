@@ -5,6 +5,7 @@
 #include "data/index/index_limits.h"
 #include "data/replica/reclaimer.h"
 #include "data/service/lost_holes.h"
+#include "protocol/flow_control.h"
 #include "protocol/placement.h"
 
 namespace leasefs::data {
@@ -16,7 +17,6 @@ constexpr Duration kVersionTimeout = 200ms;
 constexpr Duration kConfirmTimeout = 2s;
 // A stamp far in the future would outrank the later writes of every other client.
 constexpr Duration kMaxStampAfterExpiry = 10s;
-constexpr uint64_t kMaxUnscheduledReplyBytes = 128 * kKiB;
 constexpr size_t kFileIdPageSize = 4096;
 
 // Checks byte ranges against the stripe and the segments of a ticket.

@@ -135,6 +135,22 @@ TEST_F(WriteTest, SlowServerGetsOnlyTheUnreservedBytesAndDelaysNoOther) {
   EXPECT_EQ(get_server(3).batches.size(), 2);
 }
 
+TEST_F(WriteTest, SmallReadAfterACommitOpensNoFurtherConnection) {
+  const Handle handle = open_file(connect_session(), true);
+  const auto connection_ids = std::make_shared<std::set<uint64_t>>();
+  network.add_send_observer([connection_ids](const simulation::FrameEvent& event) {
+    if (event.frame.method == pb::Write::ID || event.frame.method == pb::Read::ID) {
+      connection_ids->insert(event.connection_id);
+    }
+  });
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "data")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  const size_t write_connection_count = connection_ids->size();
+  EXPECT_EQ(run_task(read_bytes(handle, 0, 4)).value(), "data");
+  EXPECT_EQ(count_data_requests<pb::Read>(), 1);
+  EXPECT_EQ(connection_ids->size(), write_connection_count);
+}
+
 TEST_F(WriteTest, SmallCommitNeedsNoReservation) {
   store_bytes(0, generate_bytes(kInitialUnreservedBytes / 2));
   EXPECT_EQ(count_data_requests<pb::Reserve>(), 0);
