@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks layouts.pml exhaustively with Spin, and that each mutation violates an assertion."""
+"""Checks the models exhaustively with Spin, and that each mutation violates an assertion."""
 
 import argparse
 import concurrent.futures
@@ -11,18 +11,25 @@ import subprocess
 import sys
 import tempfile
 
-MODEL_PATH = pathlib.Path(__file__).resolve().with_name("layouts.pml")
+MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
+# The model, and the definitions of its macros.
 CONFIGURATIONS = {
-    "fencing": "WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=2",
-    "fencing_long_lease": "WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=1 LEASE=2",
-    "clients": "HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=1",
-    "combined": "WRITE_COUNT=1 GRANT_COUNT=1 FAILOVER_COUNT=1",
+    "fencing": "layouts.pml WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=2",
+    "fencing_long_lease": "layouts.pml WRITE_COUNT=0 GRANT_COUNT=2 FAILOVER_COUNT=1 LEASE=2",
+    "clients": "layouts.pml HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=1",
+    "combined": "layouts.pml WRITE_COUNT=1 GRANT_COUNT=1 FAILOVER_COUNT=1",
+    "stamps": "stamps.pml",
+    "stamps_failover": "stamps.pml FAILOVER_COUNT=1 END_TIME=4",
+    "stamps_old_client": "stamps.pml HAS_OLD_CLIENT=1",
+    "stamps_clock_stop": "stamps.pml HAS_CLOCK_STOP=1 END_TIME=5",
+    "stamps_truncate": "stamps.pml HAS_TRUNCATE=1 END_TIME=4",
 }
 LARGE_CONFIGURATIONS = {
-    "fencing_large": "WRITE_COUNT=0 GRANT_COUNT=3 FAILOVER_COUNT=2 LEASE=2",
-    "clients_large": "HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=2",
-    "combined_large": "WRITE_COUNT=1 GRANT_COUNT=2 FAILOVER_COUNT=0",
+    "fencing_large": "layouts.pml WRITE_COUNT=0 GRANT_COUNT=3 FAILOVER_COUNT=2 LEASE=2",
+    "clients_large": "layouts.pml HAS_FENCES=0 WRITE_COUNT=2 GRANT_COUNT=2 FAILOVER_COUNT=2",
+    "combined_large": "layouts.pml WRITE_COUNT=1 GRANT_COUNT=2 FAILOVER_COUNT=0",
+    "stamps_large": "stamps.pml FAILOVER_COUNT=1 HAS_OLD_CLIENT=1 WRITE_COUNT=3 END_TIME=6",
 }
 # The configuration in which each MUTATE_* macro must cause a violation.
 MUTATIONS = {
@@ -36,22 +43,38 @@ MUTATIONS = {
     "BARRIER": "clients",
     "COMMIT_LEASE_CHECK": "clients",
     "JOURNALED_OUTCOME": "clients",
+    "MARGIN_WAIT": "stamps",
+    "MARGIN_CALLBACK": "stamps",
+    "ACKNOWLEDGEMENT_WAIT": "stamps",
+    "EARLY_MARGIN_END": "stamps",
+    "LEASE_OVERLAP": "stamps",
+    "LEASE_START": "stamps",
+    "LEASE_EXPIRY": "stamps",
+    "RELEASE_WAIT": "stamps",
+    "GRANT_FLOOR": "stamps",
+    "LOSS_TIME": "stamps_truncate",
+    "LEASE_TERM": "stamps_failover",
+    "LEASE_GRACE": "stamps_failover",
+    "OLD_CLIENT_WAIT": "stamps_old_client",
+    "OLD_CLIENT_REFUSAL": "stamps_old_client",
+    "LEASE_CLOCK_CHECK": "stamps_clock_stop",
 }
 
 
 @dataclasses.dataclass
 class Check:
     name: str
-    definitions: str
+    configuration: str
     expects_violation: bool = False
 
 
 def run_verifier(check: Check) -> str:
     """Generates, compiles and runs the verifier. Returns its output."""
-    definitions = [f"-D{definition}" for definition in check.definitions.split()]
+    model_name, *macros = check.configuration.split()
+    definitions = [f"-D{macro}" for macro in macros]
     optimization = "-O0" if check.expects_violation else "-O1"
     commands = [
-        ["spin", *definitions, "-a", str(MODEL_PATH)],
+        ["spin", *definitions, "-a", str(MODEL_DIRECTORY / model_name)],
         ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
         ["./pan", "-n", "-w23"],
     ]

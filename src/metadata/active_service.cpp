@@ -142,6 +142,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);
   add_handler<pb::GetSpace>(kEssential, space_, &SpaceService::get_space);
+  add_handler<pb::LeaseStamps>(kDurableRead, stamp_leases_, &StampLeases::lease_stamps);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);

@@ -63,7 +63,8 @@ class ActiveService {
   Fences fences_{term_, servers_};
   Recalls recalls_{term_, sessions_, servers_};
   ConflictQueue conflict_queue_{term_, recalls_, fences_};
-  LayoutEncoder encoder_{term_, sessions_, recalls_, grace_};
+  StampLeases stamp_leases_{term_, sessions_, grace_};
+  LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
   ReplicaTracker tracker_{term_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};

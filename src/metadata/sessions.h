@@ -27,6 +27,7 @@ Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestCon
 struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
+  bool observes_stamp_margins = false;
   ClusterTime ticket_expiry = 0;
   // When the server ends the lease, or forgets the client if it has ended. No ticket outlives it.
   ClusterTime deadline = 0;

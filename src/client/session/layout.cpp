@@ -42,7 +42,25 @@ std::optional<Stamp> Layout::take_stamps(size_t count) {
   if (!may_stamp_) return std::nullopt;
   const auto first = lease_->get_clock().take_stamps(version_.term, ticket_expiry_, count);
   if (!first) return std::nullopt;
+  stamp_floor_ = *first + static_cast<ClusterTime>(count) - 1;
   return Stamp{version_.term, *first};
+}
+
+std::optional<Stamp> Layout::take_leased_stamps(size_t count, StampLeaseTerms terms) {
+  if (!may_stamp_ || terms.term != version_.term) return std::nullopt;
+  terms.start = std::max(terms.start, stamp_floor_);
+  terms.expiry = std::min(terms.expiry, ticket_expiry_);
+  const auto first = lease_->get_clock().take_leased_stamps(terms, count);
+  if (!first) return std::nullopt;
+  stamp_floor_ = *first + static_cast<ClusterTime>(count) - 1;
+  return Stamp{version_.term, *first};
+}
+
+void Layout::adopt_stamp_margin(const pb::StampMargin& margin) {
+  const LayoutVersion version{margin.term(), margin.version()};
+  if (version <= stamp_margin_version_) return;
+  stamp_margin_version_ = version;
+  stamp_margin_ = Duration(margin.margin_ns());
 }
 
 void Layout::end(Error cause) {
@@ -63,6 +81,9 @@ bool Layout::needs_view(const pb::Layout& state, const SegmentSet& segments) con
 void Layout::apply_state(pb::Layout& state) {
   if (state.has_view()) view_.merge_view(*state.mutable_view());
   lease_->get_clock().raise_stamp_floor(state.time());
+  stamp_floor_ = std::max(stamp_floor_, state.time());
+  state.mutable_stamp_margin()->set_term(state.term());  // An earlier version sends no margin.
+  adopt_stamp_margin(state.stamp_margin());
   if (!status_) return;
   const LayoutVersion version{state.term(), state.seqid()};
   if (version < barrier_) {

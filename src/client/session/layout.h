@@ -69,6 +69,12 @@ class Layout {
   [[nodiscard]] bool is_ticket_valid() const;
   // As StampClock::take_stamps(), and only if the metadata server allows it.
   std::optional<Stamp> take_stamps(size_t count);
+  // As StampClock::take_leased_stamps(). The stamps exceed the layout's earlier ones.
+  std::optional<Stamp> take_leased_stamps(size_t count, StampLeaseTerms terms);
+  // A call outside a stamp lease returns only once its last stamp lies this far in the past.
+  [[nodiscard]] Duration get_stamp_margin() const { return is_only_writer() ? 0s : stamp_margin_; }
+  // Ignores a `margin` that is older than the current one.
+  void adopt_stamp_margin(const pb::StampMargin& margin);
 
   // The cause once the layout has ended; success until then.
   [[nodiscard]] const Status& get_status() const { return status_; }
@@ -170,6 +176,9 @@ class Layout {
   SegmentSet segments_;
   bool is_only_writer_ = false;
   bool may_stamp_ = false;
+  ClusterTime stamp_floor_ = 0;  // The last stamp, or a later time from the metadata server.
+  Duration stamp_margin_{};
+  LayoutVersion stamp_margin_version_;
   std::string ticket_;
   ClusterTime ticket_expiry_ = 0;
   std::shared_ptr<const Placement> placement_;

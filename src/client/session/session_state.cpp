@@ -28,6 +28,8 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_view_revocation);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_space_recall);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_margin);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_trim);
   lease_ = create_lease();
 }
 
@@ -274,6 +276,26 @@ Task<Result<rpc::Response<pb::SpaceRecall>>> SessionState::serve_space_recall(
     rpc::Call<pb::SpaceRecall> call) {
   lease_->get_space_grants().handle_recall(call.request);
   co_return pb::SpaceRecall::Reply();
+}
+
+Task<Result<rpc::Response<pb::SetStampMargin>>> SessionState::serve_margin(
+    rpc::Call<pb::SetStampMargin> call) {
+  const LayoutId layout_id = call.request.layout_id();
+  if (const auto handle = co_await wait_for_handle(layout_id)) {
+    handle->get_layout().adopt_stamp_margin(call.request.margin());
+    co_await handle->get_writer().wait_for_last_stamp();
+  } else if (may_be_opening(layout_id)) {
+    co_return make_error(ErrorCode::kRetryLater, "layout {} may be opening", layout_id);
+  }
+  co_return pb::SetStampMargin::Reply();
+}
+
+Task<Result<rpc::Response<pb::TrimStampLease>>> SessionState::serve_trim(
+    rpc::Call<pb::TrimStampLease> call) {
+  if (const auto handle = find_handle(call.request.layout_id())) {
+    handle->get_writer().get_stamp_lease().trim_lease(call.request.offset());
+  }
+  co_return pb::TrimStampLease::Reply();
 }
 
 }  // namespace leasefs::client

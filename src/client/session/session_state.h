@@ -65,6 +65,8 @@ class SessionState {
   Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
   Task<Result<rpc::Response<pb::RevokeView>>> serve_view_revocation(rpc::Call<pb::RevokeView> call);
   Task<Result<rpc::Response<pb::SpaceRecall>>> serve_space_recall(rpc::Call<pb::SpaceRecall> call);
+  Task<Result<rpc::Response<pb::SetStampMargin>>> serve_margin(rpc::Call<pb::SetStampMargin> call);
+  Task<Result<rpc::Response<pb::TrimStampLease>>> serve_trim(rpc::Call<pb::TrimStampLease> call);
 
   Runtime& runtime_;
   rpc::Network& network_;

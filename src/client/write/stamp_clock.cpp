@@ -35,6 +35,24 @@ std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime ex
   return first;
 }
 
+std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseTerms& terms,
+                                                          size_t count) {
+  const ClusterTime latest = get_latest_time(terms.term).value_or(terms.expiry);
+  const ClusterTime first =
+      std::max({latest - terms.margin.count(), terms.start + 1, leased_stamp_floor_ + 1});
+  const ClusterTime last = first + static_cast<ClusterTime>(count) - 1;
+  if (latest >= terms.expiry || last >= terms.expiry) return std::nullopt;
+  last_stamp_ = std::max(last_stamp_, last);
+  return first;
+}
+
+Duration StampClock::select_margin(uint64_t term) {
+  link_.request_probe(kMaxProbeInterval);
+  const auto interval = link_.get_clock().get_interval(term, runtime_.get_time());
+  const Duration width(interval ? interval->latest - interval->earliest : 0);
+  return width + width / 8;
+}
+
 Duration StampClock::get_ordering_delay(Stamp stamp) {
   const LocalTime now = runtime_.get_time();
   // The stamp's own term decides: other clients may not have heard of a later one.

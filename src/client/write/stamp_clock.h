@@ -9,6 +9,20 @@ namespace leasefs::client {
 struct Stamp {
   uint64_t term = 0;
   ClusterTime time = 0;
+
+  [[nodiscard]] Stamp advance_by(uint64_t nanoseconds) const {
+    return {term, time + static_cast<ClusterTime>(nanoseconds)};
+  }
+  auto operator<=>(const Stamp&) const = default;
+};
+
+// Stamps under a stamp lease lie between `start` and `expiry`, and may precede `latest` by
+// `margin`.
+struct StampLeaseTerms {
+  uint64_t term = 0;
+  ClusterTime start = 0;
+  ClusterTime expiry = 0;
+  Duration margin{};
 };
 
 class StampClock {
@@ -20,11 +34,21 @@ class StampClock {
   // From now on, stamps exceed `time`, a reading of the metadata server. So an only writer outranks
   // all earlier writes even if its own clock has stopped.
   void raise_stamp_floor(ClusterTime time) { last_stamp_ = std::max(last_stamp_, time); }
+  // From now on, leased stamps exceed `time` too, which they otherwise need not.
+  void raise_leased_stamp_floor(ClusterTime time) {
+    leased_stamp_floor_ = std::max(leased_stamp_floor_, time);
+  }
   // True if `term` is the latest one heard of and its clock has certainly not reached `expiry`.
   [[nodiscard]] bool is_before(uint64_t term, ClusterTime expiry) const;
   // Reserves `count` consecutive stamps and returns the first, or nullopt if `term` is not the
   // latest or a stamp would reach `expiry`.
   std::optional<ClusterTime> take_stamps(uint64_t term, ClusterTime expiry, size_t count);
+  // The same under a stamp lease. These stamps may precede the client's earlier ones.
+  std::optional<ClusterTime> take_leased_stamps(const StampLeaseTerms& terms, size_t count);
+  // Returns the margin with which leased stamps of `term` would need no wait, and keeps the clock
+  // probed, which otherwise only waits do.
+  Duration select_margin(uint64_t term);
+  [[nodiscard]] uint32_t get_client_count() const { return link_.get_client_count(); }
 
   // Returns the time after which every node's next stamp is above `stamp`; zero if that is so now.
   Duration get_ordering_delay(Stamp stamp);
@@ -45,6 +69,7 @@ class StampClock {
   rpc::MetadataLink& link_;
   uint64_t term_ = 0;
   ClusterTime last_stamp_ = 0;
+  ClusterTime leased_stamp_floor_ = 0;
   LocalTime probe_request_time_ = runtime_.get_time();
   Duration avoidable_wait_{};  // The part of the waits since then that a probe might have saved.
   Duration probe_interval_ = 1ms;

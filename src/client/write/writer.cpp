@@ -24,6 +24,7 @@ struct Writer::WriteCall {
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
   AppendOptions append_options;
   std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
+  Stamp return_stamp;                  // Once it has passed, any later write outranks the call.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
   ClusterTime merge_floor = 0;
   SpaceDemand space_demand;
@@ -41,9 +42,6 @@ struct Writer::WriteCall {
     return {appended_piece->offset, appended_piece->offset + appended_piece->bytes.size()};
   }
   [[nodiscard]] bool is_complete() const { return piece_index == pieces.size(); }
-  [[nodiscard]] Stamp get_last_stamp() const {
-    return {first_stamp->term, first_stamp->time + static_cast<ClusterTime>(pieces.size()) - 1};
-  }
   void run_copies() const {
     for (const PayloadCopy& copy : copies) copy.copy_and_checksum();
   }
@@ -133,9 +131,9 @@ Task<Status> Writer::run_call(WriteCall& call) {
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
     if (call.return_time == nullptr) {
-      co_await clock.wait_until_passed(call.get_last_stamp());
+      co_await clock.wait_until_passed(call.return_stamp);
     } else {
-      const Duration delay = clock.get_ordering_delay(call.get_last_stamp());
+      const Duration delay = clock.get_ordering_delay(call.return_stamp);
       *call.return_time = layout_.get_runtime().get_time() + delay;
     }
   }
@@ -154,17 +152,33 @@ bool Writer::try_admit_call(WriteCall& call) {
     return false;
   }
   if (!call.first_stamp) {
-    if (!has_space(call)) return false;
-    call.first_stamp = layout_.take_stamps(call.pieces.size());
-    if (!call.first_stamp) return false;
+    if (!has_space(call) || !take_stamps(call)) return false;
     call.space_charges = space_grant_.charge_call(call.space_demand, call.get_written_range());
-    last_stamp_ = call.get_last_stamp();
     call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
     sole_version_.reset();
   }
   if (!layout_.is_only_writer()) open_->depend_on_clock(call.clock_violation_count);
+  return true;
+}
+
+bool Writer::take_stamps(WriteCall& call) {
+  const bool may_use_lease =
+      !options_.relaxed_ordering && !layout_.is_only_writer() && call.appended_piece == nullptr;
+  if (may_use_lease) call.first_stamp = stamp_lease_.take_stamps(call.pieces);
+  const bool is_leased = call.first_stamp.has_value();
+  if (!is_leased) call.first_stamp = layout_.take_stamps(call.pieces.size());
+  if (!call.first_stamp) return false;
+  const Stamp last_stamp = call.first_stamp->advance_by(call.pieces.size() - 1);
+  last_call_time_ = last_stamp.advance_by(layout_.get_stamp_margin().count());
+  call.return_stamp = is_leased ? last_stamp : last_call_time_;
+  last_stamp_ = std::max(last_stamp_, call.return_stamp);
+  // A relaxed call does not wait, and yet the client's other handles must outrank it.
+  if (options_.relaxed_ordering) {
+    layout_.get_lease()->get_clock().raise_leased_stamp_floor(last_stamp.time);
+  }
+  if (may_use_lease) stamp_lease_.record_call(call.pieces);
   return true;
 }
 

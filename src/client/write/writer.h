@@ -3,6 +3,7 @@
 
 #include "client/write/batch_sender.h"
 #include "client/write/commit_scheduler.h"
+#include "client/write/stamp_lease.h"
 
 namespace leasefs::client {
 
@@ -40,8 +41,11 @@ class Writer {
   Task<> wait_for_appended_record();
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
+  // Returns once any later write outranks the calls that have their stamps.
   Task<> wait_for_last_stamp();
-  [[nodiscard]] Stamp get_last_stamp() const { return last_stamp_; }
+  // Not before the time at which the last call took its stamps, although a leased stamp may be.
+  [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
+  StampLease& get_stamp_lease() { return stamp_lease_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
@@ -65,6 +69,7 @@ class Writer {
   bool try_admit_call(WriteCall& call);
   Task<Status> admit_call(WriteCall& call);
   bool has_space(WriteCall& call);
+  bool take_stamps(WriteCall& call);
   [[nodiscard]] ClusterTime get_merge_floor(const WriteCall& call);
   Task<> buffer_pieces(WriteCall& call);
   void reserve_fragments(WriteCall& call);
@@ -89,7 +94,9 @@ class Writer {
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;
-  Stamp last_stamp_;
+  StampLease stamp_lease_{layout_};
+  Stamp last_stamp_;  // The highest return_stamp of any call.
+  Stamp last_call_time_;
   // Since `sole_stamp_`, every write to the file was a call on this layout that overlapped no
   // other.
   std::optional<LayoutVersion> sole_version_;

@@ -4,11 +4,12 @@
 namespace leasefs::metadata {
 
 LayoutEncoder::LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls,
-                             const Grace& grace)
+                             const Grace& grace, StampLeases& stamp_leases)
     : term_(term),
       sessions_(sessions),
       recalls_(recalls),
       grace_(grace),
+      stamp_leases_(stamp_leases),
       view_leases_(recalls.get_view_leases()) {
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.new_epochs) shared_parts_.erase(change.file_id);
@@ -47,6 +48,7 @@ void LayoutEncoder::build_state(const Layout& layout) {
   state_.set_epoch(file.placement.epoch);
   state_.set_is_only_writer(file.only_writer_id == layout.id);
   state_.set_may_stamp(grace_.may_stamp(file.id));
+  stamp_leases_.encode_margin(layout, state_);
   state_.set_ticket(sign_ticket(ticket_, term_.options.ticket_key));
   state_.set_ticket_expiry(expiry);
 }

@@ -3,6 +3,7 @@
 
 #include "metadata/layout/grace.h"
 #include "metadata/layout/recalls.h"
+#include "metadata/layout/stamp_leases.h"
 #include "metadata/layout/view_leases.h"
 #include "protocol/layout.pb.h"
 
@@ -10,7 +11,8 @@ namespace leasefs::metadata {
 
 class LayoutEncoder {
  public:
-  LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls, const Grace& grace);
+  LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls, const Grace& grace,
+                StampLeases& stamp_leases);
 
   // Those that encode_layout() grants.
   ViewLeases& get_view_leases() { return view_leases_; }
@@ -48,6 +50,7 @@ class LayoutEncoder {
   const Sessions& sessions_;
   const Recalls& recalls_;
   const Grace& grace_;
+  StampLeases& stamp_leases_;
   ViewLeases& view_leases_;
   // Reused, so that RENEW does not allocate for each layout. Both messages hold `segments_`.
   pb::Ticket ticket_;

@@ -50,6 +50,7 @@ Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
     return make_error(ErrorCode::kNotPermitted, "wrong verifier for client {}", client_id);
   }
   RETURN_IF_ERROR(bind_channel(client_id, caller.channel, request.connection_number()));
+  sessions_.get_sessions().at(client_id).observes_stamp_margins = request.observes_stamp_margins();
   reply.set_is_expired(client->identity.is_expired());
   if (!reply.is_expired()) {
     grace_.release_client(*client);

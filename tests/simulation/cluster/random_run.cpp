@@ -16,6 +16,8 @@ struct RunKind {
   bool is_tolerable;
   // Few calls of megabytes, which reach the paths for credits, parallel copies and preallocation.
   bool has_large_files;
+  // Runs of equally spaced writes, which obtain stamp leases.
+  bool has_regular_writes;
 };
 
 ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
@@ -48,6 +50,10 @@ WorkloadOptions draw_workload_options(Random& random, RunKind kind) {
   for (FileOperation operation : {kSequentialReads, kFlush, kAppend, kTruncate, kAcquireLayout,
                                   kReturnLayout, kLock, kConcurrentCalls}) {
     if (random.draw_boolean()) options.operations.push_back(operation);
+  }
+  if (kind.has_regular_writes) {
+    options.operations.insert(options.operations.end(),
+                              {kRegularWrites, kOverwriteRegularWrites, kOverwriteRegularWrites});
   }
   options.path_count = random.draw_integer(1, 3);
   options.max_offset = kind.has_large_files ? 2 * kMiB : random.draw_value({200, 2000, 20'000});
@@ -88,7 +94,7 @@ class RandomRun {
   explicit RandomRun(uint64_t seed)
       : simulator_(seed),
         random_(simulator_.get_random()),
-        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03)},
+        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_)) {
@@ -96,6 +102,11 @@ class RandomRun {
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
     recorder_.marks_lost_writes = are_clients_mounts;
+    cluster_.get_monitor().observe_replies<pb::LeaseStamps>(
+        [this](auto&, const auto&, const pb::LeaseStamps::Reply& reply, auto&) {
+          if (!reply.ends().empty())
+            cluster_.get_report().increment_counter("stamp leases granted");
+        });
   }
 
   RunResult run_phases() {

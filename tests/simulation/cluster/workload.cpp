@@ -20,7 +20,9 @@ bool is_caused_by_faults(ErrorCode code) {
 
 bool needs_writable_handle(FileOperation operation) {
   return operation == FileOperation::kWrite || operation == FileOperation::kAppend ||
-         operation == FileOperation::kTruncate || operation == FileOperation::kAcquireLayout;
+         operation == FileOperation::kTruncate || operation == FileOperation::kAcquireLayout ||
+         operation == FileOperation::kRegularWrites ||
+         operation == FileOperation::kOverwriteRegularWrites;
 }
 
 // Turns a random part of `bytes` into values that differ only in their first byte.
@@ -196,6 +198,10 @@ Task<Status> Workload::run_operation(Node& node, RecordedFile& file, FileOperati
       const bool wait = random_.draw_boolean();
       return file.run_locked(layout_range, is_exclusive, wait, run_nested_operation(node, file));
     }
+    case FileOperation::kRegularWrites:
+      return regular_writes_.write_rows(node, file);
+    case FileOperation::kOverwriteRegularWrites:
+      return regular_writes_.overwrite_rows(node, file);
     case FileOperation::kConcurrentCalls:
       break;
   }

@@ -3,6 +3,7 @@
 
 #include "simulation/cluster/cluster.h"
 #include "simulation/cluster/recorded_file.h"
+#include "simulation/cluster/regular_writes.h"
 
 namespace leasefs::simulation {
 
@@ -18,6 +19,8 @@ enum class FileOperation {
   kReturnLayout,
   kLock,
   kConcurrentCalls,
+  kRegularWrites,
+  kOverwriteRegularWrites,
 };
 
 struct WorkloadOptions {
@@ -63,6 +66,7 @@ class Workload {
   Recorder& recorder_;
   Report& report_;
   WorkloadOptions options_;
+  RegularWrites regular_writes_{random_, options_.max_offset};
   bool is_stopping_ = false;
 };
 

@@ -1,0 +1,225 @@
+#include "metadata/layout/stamp_leases.h"
+
+#include <algorithm>
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCallbackRetryDelay = 50ms;
+constexpr Duration kRemovalInterval = 500ms;
+
+Duration get_requested_margin(const pb::LeaseStamps::Request& request) {
+  return std::clamp<Duration>(Duration(request.margin_ns()), 1us, StampLeases::kMaxMargin);
+}
+
+// A writer that has been removed needs no callback, unless a failover undoes the removal.
+Task<Status> wait_for_removals(Term& term) {
+  co_await term.wait_until_durable();
+  co_return Status();
+}
+
+}  // namespace
+
+StampLeases::StampLeases(Term& term, Sessions& sessions, const Grace& grace)
+    : term_(term), sessions_(sessions), grace_(grace), margin_raised_(term.runtime) {
+  term.add_observer([this](const Effects& effects) {
+    for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+      if (!files_.contains(removed.file_id)) continue;
+      // If a failover undid an eviction, the holder could still commit.
+      term_.run_when_durable(
+          [this, removed] { remove_holder(removed.file_id, removed.layout_id); });
+    }
+  });
+  scope_.spawn(remove_expired_leases());
+}
+
+Duration StampLeases::get_duration() const {
+  return std::min(kMaxDuration, term_.options.lease / 4);
+}
+
+bool StampLeases::ignores_margins(const Layout& layout) const {
+  return !sessions_.get_session(layout.client_id).observes_stamp_margins;
+}
+
+void StampLeases::fill_margin(Duration margin, pb::StampMargin& message) const {
+  message.set_term(term_.number);
+  message.set_version(margin_version_);
+  message.set_margin_ns(margin.count());
+}
+
+void StampLeases::refuse_leases(FileLeases& leases) const {
+  leases.confirmed_margin = 0s;
+  leases.refusal_end = term_.get_time() + get_duration().count();
+}
+
+void StampLeases::encode_margin(const Layout& layout, pb::Layout& state) {
+  FileLeases* leases = find_value(files_, layout.file_id);
+  fill_margin(leases != nullptr ? leases->announced_margin : 0s, *state.mutable_stamp_margin());
+  if (leases == nullptr || !ignores_margins(layout) || !layout.is_writer()) return;
+  refuse_leases(*leases);
+  if (leases->last_expiry > term_.get_time()) state.set_may_stamp(false);
+}
+
+Result<const Layout*> StampLeases::check_request(const Caller& caller,
+                                                 const pb::LeaseStamps::Request& request) const {
+  RETURN_IF_ERROR(sessions_.check_caller(caller));
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  if (!layout->may_write) {
+    return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
+  }
+  if (request.patterns().size() > static_cast<int>(kMaxPatternCount) ||
+      request.held_ends_size() != request.patterns_size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} patterns with {} held_ends; expected equal counts of at most {}",
+                      request.patterns_size(), request.held_ends_size(), kMaxPatternCount);
+  }
+  return layout;
+}
+
+Task<Result<pb::LeaseStamps::Reply>> StampLeases::lease_stamps(
+    const Caller& caller, const pb::LeaseStamps::Request& request) {
+  Result<const Layout*> layout = check_request(caller, request);
+  if (layout && !request.patterns().empty()) {
+    const FileId file_id = (*layout)->file_id;
+    adjust_margin(file_id, get_requested_margin(request));
+    if (const FileLeases& leases = files_.at(file_id);
+        leases.is_raising_margin && leases.confirmed_margin == 0s) {
+      co_await margin_raised_.wait(file_id, get_duration());
+    }
+  }
+  if (!term_.has_leader_lease()) co_await term_.wait_until_durable();
+  layout = check_request(caller, request);
+  if (layout) co_return grant_lease(**layout, request);
+  co_await term_.wait_until_durable();
+  co_return tl::unexpected(std::move(layout.error()));
+}
+
+// A raise costs a callback to each writer, so it leaves room for wider clock intervals.
+void StampLeases::adjust_margin(FileId file_id, Duration margin) {
+  FileLeases& leases = files_[file_id];
+  const ClusterTime now = term_.get_time();
+  if (leases.is_raising_margin || now < leases.refusal_end || !grace_.may_stamp(file_id)) return;
+  if (margin > leases.confirmed_margin) {
+    leases.is_raising_margin = true;
+    scope_.spawn(raise_margin(file_id, std::min(margin + margin / 2, kMaxMargin)));
+  } else if (now >= leases.margin_use_end && 4 * margin <= leases.announced_margin) {
+    leases.announced_margin /= 2;
+    leases.confirmed_margin = std::min(leases.confirmed_margin, leases.announced_margin);
+    leases.margin_use_end = leases.last_expiry;
+    ++margin_version_;
+  }
+}
+
+// A layout that becomes writable from now on gets the margin with its state.
+Task<> StampLeases::raise_margin(FileId file_id, Duration margin) {
+  FileLeases& leases = files_.at(file_id);  // Stays while is_raising_margin is set.
+  const ClusterTime previous_refusal_end = leases.refusal_end;
+  const auto& writer_ids = term_.state.files.at(file_id).writer_ids;
+  if (std::ranges::any_of(writer_ids, [this](LayoutId layout_id) {
+        return ignores_margins(term_.state.layouts.at(layout_id));
+      })) {
+    refuse_leases(leases);
+  } else {
+    leases.announced_margin = std::max(leases.announced_margin, margin);
+    ++margin_version_;
+    pb::SetStampMargin::Request request;
+    fill_margin(leases.announced_margin, *request.mutable_margin());
+    std::vector<Task<Status>> callbacks;
+    for (const LayoutId layout_id : writer_ids) {
+      request.set_layout_id(layout_id);
+      callbacks.push_back(announce_margin(request));
+    }
+    callbacks.push_back(wait_for_removals(term_));
+    std::ignore = co_await wait_for_all(term_.runtime, std::move(callbacks));
+  }
+  if (leases.refusal_end == previous_refusal_end) leases.confirmed_margin = leases.announced_margin;
+  leases.is_raising_margin = false;
+  margin_raised_.notify_key(file_id);
+}
+
+// Returns once the layout's client has replied, or the layout is gone.
+Task<Status> StampLeases::announce_margin(pb::SetStampMargin::Request request) {
+  while (const Layout* layout = term_.state.find_layout(request.layout_id())) {
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(layout->client_id)) {
+      if (co_await channel->call<pb::SetStampMargin>(request, get_duration())) co_return Status();
+    }
+    co_await sleep_for(term_.runtime, kCallbackRetryDelay);
+  }
+  co_return co_await wait_for_removals(term_);
+}
+
+Result<pb::LeaseStamps::Reply> StampLeases::grant_lease(const Layout& layout,
+                                                        const pb::LeaseStamps::Request& request) {
+  WritePatterns patterns;
+  for (const pb::WritePattern& message : request.patterns()) {
+    ASSIGN_OR_RETURN(const WritePattern pattern, decode_pattern(message));
+    patterns.push_back(pattern);
+  }
+  FileLeases& leases = files_[layout.file_id];
+  pb::LeaseStamps::Reply reply;
+  fill_margin(leases.announced_margin, *reply.mutable_file_margin());
+  if (leases.confirmed_margin == 0s) return reply;
+  Holder& holder = leases.holders[layout.id];
+  if (request.sequence() <= holder.sequence) return reply;
+
+  const ClusterTime now = term_.get_time();
+  for (int index = 0; index < request.patterns_size(); ++index) {
+    ByteRange& window = patterns[index].window;
+    const uint64_t held_end = std::min(request.held_ends(index), window.end);
+    if (const auto conflict = leases.index.find_conflict(patterns[index], layout.id, now)) {
+      // The client uses the held part until the reply arrives, even after an inconclusive search.
+      window.end = std::max(conflict->offset, held_end);
+      if (conflict->window_offset < window.offset) request_trim(*conflict);
+      reply.add_ends(conflict->offset);
+    } else {
+      reply.add_ends(window.end);
+    }
+  }
+  holder = {request.sequence(), now + get_duration().count()};
+  leases.index.set_patterns(layout.id, patterns, holder.expiry);
+  leases.last_expiry = holder.expiry;
+  const Duration margin = std::min(2 * get_requested_margin(request), leases.confirmed_margin);
+  if (2 * margin > leases.announced_margin) leases.margin_use_end = holder.expiry;
+  reply.set_start(now);
+  reply.set_expiry(holder.expiry);
+  reply.set_margin_ns(margin.count());
+  return reply;
+}
+
+void StampLeases::request_trim(const PatternIndex::Conflict& conflict) const {
+  const Layout* layout = term_.state.find_layout(conflict.layout_id);
+  if (layout == nullptr) return;
+  const rpc::ChannelPointer channel = sessions_.find_channel(layout->client_id);
+  if (!channel) return;
+  pb::TrimStampLease::Request request;
+  request.set_layout_id(layout->id);
+  request.set_offset(conflict.offset);
+  channel->send_notification<pb::TrimStampLease>(request);
+}
+
+void StampLeases::remove_holder(FileId file_id, LayoutId layout_id) {
+  FileLeases* leases = find_value(files_, file_id);
+  if (leases != nullptr && leases->holders.erase(layout_id) > 0) {
+    leases->index.remove_patterns(layout_id);
+  }
+}
+
+Task<> StampLeases::remove_expired_leases() {
+  while (true) {
+    co_await sleep_for(term_.runtime, kRemovalInterval);
+    const ClusterTime now = term_.get_time();
+    for (auto& [file_id, leases] : files_) {
+      PatternIndex& index = leases.index;
+      absl::erase_if(leases.holders, [&](const auto& entry) {
+        if (entry.second.expiry <= now) index.remove_patterns(entry.first);
+        return entry.second.expiry <= now;
+      });
+    }
+    margin_version_ += std::erase_if(files_, [&](const auto& entry) {
+      const FileLeases& leases = entry.second;
+      return leases.holders.empty() && !leases.is_raising_margin && leases.refusal_end <= now;
+    });
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,74 @@
+// LEASESTAMPS, and the stamp margin of each file. Neither is journaled. See
+// journal/stamp-leases.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "metadata/keyed_condition.h"
+#include "metadata/layout/grace.h"
+#include "metadata/layout/pattern_index.h"
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+class StampLeases {
+ public:
+  // At most a quarter of a client lease. A client without stamp margins waits this long to write.
+  static constexpr Duration kMaxDuration = 2s;
+  // The most that one client with an imprecise clock adds to the calls of the others.
+  static constexpr Duration kMaxMargin = 20ms;
+
+  StampLeases(Term& term, Sessions& sessions, const Grace& grace);
+
+  // Waits for the journal itself, and only where the reply depends on it.
+  Task<Result<pb::LeaseStamps::Reply>> lease_stamps(const Caller& caller,
+                                                    const pb::LeaseStamps::Request& request);
+  // Sets the margin in `state`. If the layout's client ignores margins, stops the file's grants and
+  // clears may_stamp until its leases have expired.
+  void encode_margin(const Layout& layout, pb::Layout& state);
+
+ private:
+  struct Holder {
+    uint64_t sequence = 0;
+    ClusterTime expiry = 0;
+  };
+  struct FileLeases {
+    PatternIndex index;
+    absl::btree_map<LayoutId, Holder> holders;
+    ClusterTime last_expiry = 0;
+    Duration announced_margin{};  // No unexpired lease has a larger one.
+    Duration confirmed_margin{};  // Every writer of the file waits at least this long.
+    // After this time, no lease has more than half of announced_margin.
+    ClusterTime margin_use_end = 0;
+    bool is_raising_margin = false;
+    // No margin is confirmed before this time, because a writer ignores it.
+    ClusterTime refusal_end = 0;
+  };
+
+  [[nodiscard]] Duration get_duration() const;
+  [[nodiscard]] bool ignores_margins(const Layout& layout) const;
+  void fill_margin(Duration margin, pb::StampMargin& message) const;
+  void refuse_leases(FileLeases& leases) const;
+  Result<const Layout*> check_request(const Caller& caller,
+                                      const pb::LeaseStamps::Request& request) const;
+  void adjust_margin(FileId file_id, Duration margin);
+  Task<> raise_margin(FileId file_id, Duration margin);
+  Task<Status> announce_margin(pb::SetStampMargin::Request request);
+  Result<pb::LeaseStamps::Reply> grant_lease(const Layout& layout,
+                                             const pb::LeaseStamps::Request& request);
+  void request_trim(const PatternIndex::Conflict& conflict) const;
+  void remove_holder(FileId file_id, LayoutId layout_id);
+  Task<> remove_expired_leases();
+
+  Term& term_;
+  Sessions& sessions_;
+  const Grace& grace_;
+  std::map<FileId, FileLeases> files_;
+  uint64_t margin_version_ = 0;   // Increases with each change of any file's announced_margin.
+  KeyedCondition margin_raised_;  // By file id.
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,230 @@
+// Stamp leases behind a round trip: which calls wait, and that later writes still win.
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr Duration kRoundTrip = 2ms;
+constexpr Duration kStampLeaseDuration = 2s;
+constexpr uint64_t kRowLength = 4;
+
+class StampLeaseScenario : public Scenario {
+ protected:
+  using RowFunction = std::function<ByteRange(uint64_t index)>;
+
+  void SetUp() override {
+    Scenario::SetUp();
+    cluster.get_network().set_options({.delay = {kRoundTrip / 2, kRoundTrip / 2 + 1us}});
+    holder_ = &add_client();
+    other_ = &add_client();
+  }
+
+  static ByteRange get_row(uint64_t index) {
+    return {index * kRowLength, (index + 1) * kRowLength};
+  }
+
+  // Fills `range` with a new letter. Returns true if the call has waited.
+  bool write_range(Client& client, ByteRange range) {
+    const std::string text(range.end - range.offset, static_cast<char>('a' + write_count_++ % 26));
+    const SimulatedTime start_time = simulator.get_time();
+    EXPECT_THAT(run_task(client.write_text(range.offset, text)), is_ok());
+    expected_content_.resize(std::max<size_t>(expected_content_.size(), range.end));
+    expected_content_.replace(range.offset, text.size(), text);
+    return simulator.get_time() - start_time > kRoundTrip / 10;
+  }
+
+  // The clients take turns. Returns the highest number of waits of any client.
+  int write_rows(const std::vector<std::pair<Client*, RowFunction>>& writers, uint64_t row_count) {
+    std::vector<int> wait_counts(writers.size());
+    for (uint64_t index = 0; index < row_count; ++index) {
+      for (size_t rank = 0; rank < writers.size(); ++rank) {
+        wait_counts[rank] += write_range(*writers[rank].first, writers[rank].second(index)) ? 1 : 0;
+      }
+      simulator.run_for(200us);
+    }
+    return std::ranges::max(wait_counts);
+  }
+
+  // Writes rows up to `end_index`, and ends with a lease on those that follow.
+  void obtain_lease(Client& client, uint64_t end_index = 20) {
+    for (uint64_t index = end_index - 20; index + 1 < end_index; ++index) {
+      write_range(client, get_row(index));
+      simulator.run_for(5ms);
+    }
+    ASSERT_FALSE(write_range(client, get_row(end_index - 1)));
+  }
+
+  void expect_content(std::vector<Client*> clients = {}) {
+    clients.insert(clients.end(), {holder_, other_});
+    for (Client* client : clients) ASSERT_THAT(run_task(client->file->sync_file()), is_ok());
+    EXPECT_EQ(read_file(), expected_content_);
+  }
+
+  Client* holder_ = nullptr;
+  Client* other_ = nullptr;
+  std::string expected_content_;
+  uint64_t write_count_ = 0;
+};
+
+TEST_F(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
+  const auto get_later_row = [](uint64_t index) { return get_row(300 + index); };
+  EXPECT_LE(write_rows({{holder_, get_row}, {other_, get_later_row}}, 300), 8);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, LateWriterGetsItsSegmentFromTheLeaseOfItsNeighbour) {
+  obtain_lease(*holder_);
+  EXPECT_LE(write_rows({{other_, [](uint64_t index) { return get_row(40 + index); }}}, 60), 8);
+  EXPECT_EQ(write_rows({{holder_, [](uint64_t index) { return get_row(20 + index); }}}, 20), 0);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, StridedWritersWithSeveralLengthsWaitOnlyAtFirst) {
+  const auto make_function = [](std::array<ByteRange, 3> records) -> RowFunction {
+    return [records](uint64_t index) {
+      const uint64_t base = index / records.size() * 21;
+      const ByteRange record = records[index % records.size()];
+      return ByteRange{base + record.offset, base + record.end};
+    };
+  };
+  EXPECT_LE(write_rows({{holder_, make_function({{{0, 1}, {3, 6}, {10, 15}}})},
+                        {other_, make_function({{{1, 3}, {6, 10}, {15, 21}}})}},
+                       300),
+            12);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, WritersOfUnevenTilesWaitOnlyInTheFirstPlanes) {
+  // A plane has 12 lines of 8 bytes.
+  const auto make_function = [](ByteRange columns, ByteRange lines) -> RowFunction {
+    return [=](uint64_t index) {
+      const uint64_t line_count = lines.end - lines.offset;
+      const uint64_t base = 8 * (index / line_count * 12 + lines.offset + index % line_count);
+      return ByteRange{base + columns.offset, base + columns.end};
+    };
+  };
+  Client& third = add_client();
+  Client& fourth = add_client();
+  EXPECT_LE(write_rows({{holder_, make_function({0, 3}, {0, 5})},
+                        {other_, make_function({3, 7}, {0, 5})},
+                        {&third, make_function({0, 3}, {5, 12})},
+                        {&fourth, make_function({3, 7}, {5, 12})}},
+                       200),
+            21);
+  expect_content({&third, &fourth});
+}
+
+TEST_F(StampLeaseScenario, LeasedAndOrdinaryWritesOutrankEachOther) {
+  obtain_lease(*holder_);
+  write_range(*other_, get_row(20));
+  EXPECT_FALSE(write_range(*holder_, get_row(20)));
+  EXPECT_FALSE(write_range(*holder_, get_row(21)));
+  write_range(*other_, get_row(21));
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, WriterThatOpensDuringALeaseObservesTheMargin) {
+  obtain_lease(*holder_);
+  Client& late = add_client();
+  write_range(late, get_row(20));
+  EXPECT_FALSE(write_range(*holder_, get_row(20)));
+  expect_content({&late});
+}
+
+TEST_F(StampLeaseScenario, NoLeaseIsGrantedUntilEveryWriterHasTheMargin) {
+  hold_frames<pb::SetStampMargin>(*other_, rpc::FrameKind::kRequest);
+  EXPECT_EQ(write_rows({{holder_, get_row}}, 20), 20);
+  write_range(*other_, get_row(20));
+  write_range(*holder_, get_row(20));
+  release_frames();
+  obtain_lease(*holder_, 41);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, WritersOfTheSameRowsKeepTheirOrder) {
+  write_rows({{holder_, get_row}, {other_, get_row}}, 60);
+  simulator.run_for(kStampLeaseDuration);
+  const auto get_later_row = [](uint64_t index) { return get_row(60 + index); };
+  write_rows({{other_, get_later_row}, {holder_, get_later_row}}, 60);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsed) {
+  obtain_lease(*holder_);
+  simulator.run_for(kStampLeaseDuration);
+  obtain_lease(*other_, 40);
+  EXPECT_FALSE(write_range(*other_, get_row(40)));
+  EXPECT_TRUE(write_range(*holder_, get_row(40)));
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, LeaseEndsWithItsTerm) {
+  obtain_lease(*holder_);
+  fail_over();
+  write_range(*holder_, get_row(0));
+  write_range(*other_, get_row(20));
+  EXPECT_TRUE(write_range(*holder_, get_row(20)));
+  obtain_lease(*holder_, 41);
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, LeasedWriteOutranksAnOnlyWriterBetweenARecallAndTheNextGrant) {
+  obtain_lease(*holder_);
+  ASSERT_THAT(run_task(recall_file()), is_ok());
+  write_range(*other_, get_row(0));
+  ASSERT_TRUE(other_->file->get_file().is_only_writer());
+  write_range(*other_, get_row(20));
+  write_range(*holder_, get_row(20));
+  EXPECT_FALSE(write_range(*holder_, get_row(21)));
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, TruncateRemovesLeasedWritesAndKeepsLaterOnes) {
+  obtain_lease(*holder_);
+  ASSERT_THAT(run_task(other_->file->truncate_file(10, false)), is_ok());
+  expected_content_.resize(10);
+  write_range(*holder_, get_row(20));
+  expect_content();
+}
+
+TEST_F(StampLeaseScenario, LeasedWriteOutranksARelaxedWriteOfItsClient) {
+  obtain_lease(*holder_);
+  Client relaxed{
+      holder_->machine,
+      run_task(RecordedFile::open_file({recorder, *holder_->machine.get_session()},
+                                       make_open_request(kPath, true), {.relaxed_ordering = true}))
+          .value()};
+  write_range(relaxed, get_row(20));
+  write_range(*holder_, get_row(20));
+  expect_content({&relaxed});
+}
+
+TEST_F(StampLeaseScenario, LeasedWriteFromALaggingClockFailsItsCommit) {
+  obtain_lease(*holder_);
+  expect_content();
+  holder_->machine.get_node().stop_clock(100ms);
+  simulator.run_for(100ms);
+  write_range(*other_, get_row(20));
+  const std::string content = expected_content_;
+  EXPECT_FALSE(write_range(*holder_, get_row(20)));
+  EXPECT_THAT(run_task(holder_->file->sync_file()), fails_with(ErrorCode::kIo));
+  ASSERT_THAT(run_task(other_->file->sync_file()), is_ok());
+  EXPECT_EQ(read_file(), content);
+}
+
+TEST_F(StampLeaseScenario, IrregularWritesWaitForTheMarginOnlyWhileLeasesExist) {
+  const auto measure_wait = [this] {
+    const SimulatedTime start_time = simulator.get_time();
+    write_range(*other_, {0, 1});
+    return simulator.get_time() - start_time;
+  };
+  EXPECT_LT(measure_wait(), 3 * kRoundTrip / 2);
+  obtain_lease(*holder_);
+  EXPECT_GT(measure_wait(), 2 * kRoundTrip);
+  simulator.run_for(kStampLeaseDuration + kLease / 2);
+  EXPECT_LT(measure_wait(), 3 * kRoundTrip / 2);
+  expect_content();
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
