@@ -114,7 +114,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   }
   if (!layout_.get_status()) co_return;
 
-  compressor.record_delivery(batch->builder.get_size(),
+  compressor.record_delivery(batch->builder.get_size(), get_total_size(replication.payload),
                              layout_.get_runtime().get_time() - start_time);
   StripeWrites& writes = transaction->stripes.at(stripe);
   for (const Delivery& delivery : replication.deliveries) {

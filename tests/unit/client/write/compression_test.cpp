@@ -1,4 +1,5 @@
 // When a client compresses, and how it handles refused batches and invalid blocks.
+#include "client/write/batch_compressor.h"
 #include "unit/client/client_fixture.h"
 #include "unit/data/test_data.h"
 
@@ -41,6 +42,30 @@ TEST_F(ClientCompressionTest, CompressionFollowsTheLatencyOfTheServers) {
   EXPECT_EQ(write_field(handle, 1ms), 0);
   EXPECT_GT(write_field(handle, 200ms), 0.8);
   EXPECT_TRUE(load_contents() == content_);
+}
+
+TEST_F(ClientCompressionTest, CompressionPausesWhileItsJobsAreSlowerThanTheDeliveries) {
+  simulation::Node& node = simulator.add_node("starved");
+  BatchCompressor compressor(node);
+  data::TestBatch batch({1, 1, 0}, 0, content_, 1);
+  BufferList payload{batch.payload};
+  TaskScope job;
+  job.spawn(compressor.compress_batch(batch.message, payload, kMiB, pb::COMPRESSION_AUTO));
+  node.set_paused(true);
+  simulator.run_for(100ms);  // So a job takes 10 MiB/s.
+  node.set_paused(false);
+  ASSERT_TRUE(simulator.run_until([&] { return batch.message.has_blocks(); }, 1s));
+  const auto should_compress_at = [&](Duration time_per_mib, Duration duration) {
+    for (Duration time{}; time < duration; time += time_per_mib) {
+      compressor.record_delivery(kMiB, kMiB, 1s);
+      simulator.run_for(time_per_mib);
+    }
+    return compressor.should_compress({batch.payload}, pb::COMPRESSION_AUTO);
+  };
+  EXPECT_FALSE(should_compress_at(10ms, 500ms));
+  EXPECT_TRUE(should_compress_at(200ms, 600ms));
+  EXPECT_FALSE(should_compress_at(10ms, 500ms));
+  EXPECT_TRUE(should_compress_at(10ms, 500ms));  // The next job measures their speed again.
 }
 
 TEST_F(ClientCompressionTest, SettingOfTheFileOverridesTheLatency) {
