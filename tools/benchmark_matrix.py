@@ -20,7 +20,14 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from support.delay import delay_traffic  # noqa: E402
+from support.network import enter_private_network  # noqa: E402
+
 REPOSITORY = Path(__file__).resolve().parents[1]
+# The clients behind each round trip run under their own group id, from this one on.
+FIRST_GROUP_ID = 61000
 MIRROR_COUNT = 2
 DISK_LIMIT = "disk limit"
 KEPT_DIRECTORY = "/matrix-kept"
@@ -51,6 +58,7 @@ class Interface:
     name: str
     arguments: list[str]
     removal_command: list[object]  # Removes KEPT_DIRECTORY.
+    group_id: int | None = None  # Selects the round trip of the benchmark's own connections.
 
 
 def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
@@ -59,6 +67,7 @@ def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
     strided = f"{checkpoint} --pattern strided --read-pattern strided"
     return {
         "segmented": Workload(checkpoint, rates),
+        "segmented-8k": Workload(f"{checkpoint} --record-size 8K", rates),
         "strided": Workload(strided, rates),
         "strided-warm": Workload(strided, ("read_mib_s",), is_reread=True),
         "grid": Workload(f"{checkpoint} --pattern grid", rates),
@@ -75,11 +84,12 @@ def define_workloads(size_mib: int, client_count: int) -> dict[str, Workload]:
     }
 
 
-def run_command(command: Sequence[object], environment: dict[str, str] | None = None) -> str:
+def run_command(command: Sequence[object], environment: dict[str, str] | None = None,
+                group_id: int | None = None) -> str:
     """Returns the standard output of `command`, which runs with `environment` added."""
     arguments = [str(argument) for argument in command]
     process = subprocess.run(arguments, env={**os.environ, **(environment or {})}, text=True,
-                             capture_output=True, check=False)
+                             capture_output=True, check=False, group=group_id)
     if process.returncode != 0:
         raise CommandError(f"{' '.join(arguments)} exited with {process.returncode}:\n"
                            f"{process.stderr[-2000:]}{process.stdout[-2000:]}")
@@ -111,25 +121,44 @@ def make_mount_interface(name: str, directories: str) -> Interface:
 
 
 @contextlib.contextmanager
+def start_clients(options: argparse.Namespace, directory: Path,
+                  round_trip_us: int) -> Iterator[list[Interface]]:
+    """Yields the interfaces that are `round_trip_us` away from the cluster in `directory`."""
+    config = ["--config", str(directory / "cluster/client.toml")]
+    suffix, group_id = "", None
+    with contextlib.ExitStack() as cleanups:
+        if round_trip_us > 0:
+            suffix = f" {round_trip_us / 1000:g} ms"
+            group_id = FIRST_GROUP_ID + options.round_trips_us.index(round_trip_us)
+            cleanups.enter_context(delay_traffic(options.binary.with_name("leasefs_packet_delay"),
+                                                 group_id, round_trip_us // 2, round_trip_us // 2))
+        mount_count = options.mounts if "fuse" in options.interfaces else 0
+        mount_points = [directory / f"mount{round_trip_us}-{index}" for index in range(mount_count)]
+        for mount_point in mount_points:
+            mount_point.mkdir()
+            run_command([options.binary, "mount", *config, mount_point], group_id=group_id)
+            cleanups.callback(run_command, ["fusermount3", "-u", "-z", mount_point])
+        removal_command = [options.binary, "rm", *config, "-r", KEPT_DIRECTORY]
+        interfaces = {
+            "library": Interface(f"library{suffix}", config, removal_command, group_id),
+            "fuse": make_mount_interface(f"fuse{suffix}", ",".join(map(str, mount_points)))}
+        yield [interfaces[name] for name in options.interfaces]
+
+
+@contextlib.contextmanager
 def start_interfaces(options: argparse.Namespace, directory: Path) -> Iterator[list[Interface]]:
     """Starts a cluster and its mounts in `directory`, and stops them on exit."""
     cluster = directory / "cluster"
-    config = ["--config", str(cluster / "client.toml")]
     with contextlib.ExitStack() as cleanups:
+        if any(options.round_trips_us):
+            cleanups.enter_context(enter_private_network())
         run_command([options.binary, "cluster", "up", "--dir", cluster,
                      "--data-servers", options.data_servers])
         cleanups.callback(run_command, [options.binary, "cluster", "down", "--dir", cluster])
-        mount_count = 0 if options.interfaces == ["library"] else options.mounts
-        mount_points = [directory / f"mount{index}" for index in range(mount_count)]
-        for mount_point in mount_points:
-            mount_point.mkdir()
-            run_command([options.binary, "mount", *config, mount_point])
-            cleanups.callback(run_command, ["fusermount3", "-u", "-z", mount_point])
-        mounts = ",".join(map(str, mount_points))
-        interfaces = [
-            Interface("library", config, [options.binary, "rm", *config, "-r", KEPT_DIRECTORY]),
-            make_mount_interface("fuse", mounts)]
-        yield [interface for interface in interfaces if interface.name in options.interfaces] + [
+        interfaces = []
+        for round_trip_us in dict.fromkeys(options.round_trips_us):
+            interfaces += cleanups.enter_context(start_clients(options, directory, round_trip_us))
+        yield interfaces + [
             make_mount_interface(name, directories) for name, directories in options.peer]
 
 
@@ -138,10 +167,10 @@ def run_cell(options: argparse.Namespace, workload: Workload, interface: Interfa
     command = [options.binary, "bench", *workload.arguments.split(), "--json",
                "--clients", options.clients, *interface.arguments]
     if not workload.is_reread:
-        return json.loads(run_command(command))
+        return json.loads(run_command(command, group_id=interface.group_id))
     command += ["--directory", KEPT_DIRECTORY]
     seed = json.loads(run_command([*command, "--keep"]))["seed"]
-    output = run_command([*command, "--verify-only", "--seed", seed])
+    output = run_command([*command, "--verify-only", "--seed", seed], group_id=interface.group_id)
     run_command(interface.removal_command)
     return json.loads(output)
 
@@ -203,6 +232,10 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_round_trip(text: str) -> int:
+    return 0 if text == "0" else parse_count(text)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
@@ -218,6 +251,9 @@ def parse_arguments() -> argparse.Namespace:
     for flag, choices in [("--workloads", list(define_workloads(1, 1))),
                           ("--interfaces", ["library", "fuse"])]:
         parser.add_argument(flag, nargs="+", choices=choices, default=choices, help="cells to run")
+    parser.add_argument("--round-trips-us", nargs="+", type=parse_round_trip,
+                        default=[0, 100, 2000] if os.geteuid() == 0 else [0],
+                        help="added between clients and servers; any but 0 needs root")
     parser.add_argument("--peer", type=parse_peer, action="append", default=[],
                         metavar="NAME=DIR[,DIR...]", help="also measure this mounted file system")
     return parser.parse_args()
@@ -229,7 +265,7 @@ def main() -> None:
         directory = Path(tempfile.mkdtemp(prefix="matrix-", dir=options.directory)).resolve()
         print(f"working in {directory}, which is kept after an error", file=sys.stderr)
         result = run_matrix(options, directory)
-    except (CommandError, OSError) as error:
+    except (CommandError, OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"benchmark_matrix: {error}")
     shutil.rmtree(directory)
     print(format_table(result["figures"]))

@@ -69,6 +69,10 @@ def list_listening_ports(pid):
         int(re.search(r":(\d+)\s", line)[1]) for line in sockets if f"pid={pid}," in line)
 
 
+def apply_nftables_rules(script):
+    subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True)
+
+
 class Firewall:
     """Drops packets between named endpoints, silently and in one direction at a time."""
 
@@ -80,16 +84,17 @@ class Firewall:
         self._ports = {}
         self._chain_numbers = itertools.count()
         self._lock = threading.Lock()
-        self._apply_rules("add table inet partitions\n"
-                          "add chain inet partitions marks { type filter hook output priority 0; }")
+        apply_nftables_rules(
+            "add table inet partitions\n"
+            "add chain inet partitions marks { type filter hook output priority 0; }")
 
     def get_group_id(self, name):
         """Returns the group id under which the processes of endpoint `name` must run."""
         with self._lock:
             if name not in self._group_ids:
                 group_id = self._group_ids[name] = self.FIRST_GROUP_ID + len(self._group_ids)
-                self._apply_rules(f"add rule inet partitions marks ct direction original "
-                                  f"meta skgid {group_id} ct mark set {group_id}")
+                apply_nftables_rules(f"add rule inet partitions marks ct direction original "
+                                     f"meta skgid {group_id} ct mark set {group_id}")
             return self._group_ids[name]
 
     def list_other_endpoints(self, name):
@@ -104,12 +109,13 @@ class Firewall:
         matches = [match for sender in senders for receiver in receivers
                    for match in self._match_packets(sender, "dport", receiver)
                    + self._match_packets(receiver, "sport", sender)]
-        self._apply_rules("\n".join([f"add chain {chain} {{ type filter hook input priority 0; }}",
-                                     *(f"add rule {chain} {match} drop" for match in matches)]))
+        apply_nftables_rules("\n".join([
+            f"add chain {chain} {{ type filter hook input priority 0; }}",
+            *(f"add rule {chain} {match} drop" for match in matches)]))
         try:
             yield
         finally:
-            self._apply_rules(f"flush chain {chain}\ndelete chain {chain}")
+            apply_nftables_rules(f"flush chain {chain}\ndelete chain {chain}")
 
     @contextlib.contextmanager
     def partition(self, first_side, second_side):
@@ -120,7 +126,3 @@ class Firewall:
     def _match_packets(self, initiator, port_field, acceptor):
         return [f"ct mark {self.get_group_id(initiator)} tcp {port_field} {port}"
                 for port in self._ports.get(acceptor, [])]
-
-    @staticmethod
-    def _apply_rules(script):
-        subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True)
