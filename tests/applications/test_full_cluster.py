@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
-from support.loop_disk import LoopDisk, has_loop_devices
+from support.loop_disk import has_loop_devices, limit_disk_sizes
 from support.processes import wait_until
 
 pytestmark = pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
@@ -36,37 +36,10 @@ end program
 
 @pytest.fixture
 def start_small_cluster(start_cluster, request):
-    """Returns a function that starts 4 data servers with DISK_SIZE bytes each.
-
-    Its `file_system` is "tmpfs" or "ext4" for each server, or "shared" for one tmpfs under all.
-    """
-    def mount_path(path, *arguments):
-        subprocess.run(["mount", *arguments, path], check=True)
-        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", path], check=True))
-
-    def mount_tmpfs(path, size):
-        mount_path(path, "-t", "tmpfs", "-o", f"size={size},mode=700", "tmpfs")
-
+    """Returns a function that starts 4 data servers with DISK_SIZE bytes each."""
     def start(file_system="tmpfs"):
         cluster = start_cluster(metadata_servers=1)
-        servers = cluster.list_nodes("ds")
-        shared_path = cluster.directory / "shared"
-        if file_system == "shared":
-            shared_path.mkdir()
-            mount_tmpfs(shared_path, len(servers) * DISK_SIZE)
-        for node in servers:
-            cluster.wipe_disk(node)
-            path = cluster.get_disk_path(node)
-            if file_system == "ext4":
-                disk = LoopDisk(cluster.directory / f"{node}.image", path, DISK_SIZE)
-                request.addfinalizer(disk.remove)
-            elif file_system == "shared":
-                (shared_path / node).mkdir(mode=0o700)
-                mount_path(path, "--bind", shared_path / node)
-            else:
-                mount_tmpfs(path, DISK_SIZE)
-        cluster.start_nodes(servers)
-        cluster.wait_until_healthy()
+        limit_disk_sizes(cluster, DISK_SIZE, request.addfinalizer, file_system)
         return cluster
 
     return start

@@ -1,9 +1,9 @@
 """File content that identifies the write that produced it.
 
 A file consists of 8-byte cells. A write stores its id in each of its cells, masked with a random
-value that depends on the file and the cell. So the data is incompressible, and bytes from another
-file or offset decode to an id that no write has. Appended records are not masked, because their
-offset is not known in advance.
+value that depends on the file and the cell. So bytes from another file or offset decode to an id
+that no write has. Half of the files are incompressible, and the masks of the others spare three
+bytes. Appended records are not masked, because their offset is not known in advance.
 
 A file whose name contains "unaligned" has cells of 11 bytes, which repeat their first 3. Its calls
 start and end at every remainder of a word, a block and a stripe unit.
@@ -16,6 +16,7 @@ import numpy
 CELL_SIZE = 8
 UNALIGNED_CELL_SIZE = 11
 CELL_TYPE = numpy.dtype("<u8")
+COMPRESSIBLE_MASK_BITS = numpy.uint64(0x0000_FFFF_FFFF_00FF)
 MAX_FILE_SIZE = 1 << 20  # Except for checkpoints.
 MAX_CHECKPOINT_SIZE = 8 << 20
 HOLE = 0  # The id of cells that are all zeros.
@@ -29,8 +30,9 @@ def get_cell_size(path):
 
 def _apply_masks(path, offset, cells):
     cell_index = offset // get_cell_size(path)
-    generator = numpy.random.PCG64(zlib.crc32(path.encode())).advance(cell_index)
-    return cells ^ generator.random_raw(len(cells))
+    seed = zlib.crc32(path.encode())
+    masks = numpy.random.PCG64(seed).advance(cell_index).random_raw(len(cells))
+    return cells ^ (masks & COMPRESSIBLE_MASK_BITS if seed % 2 else masks)
 
 
 def encode_record(write_id, length):

@@ -35,9 +35,10 @@ class Deadline:
 def create_directory(client, directory, server_count):
     """A small stripe unit makes most writes span several servers. Checkpoints get the default."""
     client.make_directory(directory, stripe_unit=STRIPE_UNIT,
-                          stripe_count=min(server_count, MAX_STRIPE_COUNT))
+                          stripe_count=min(server_count, MAX_STRIPE_COUNT),
+                          compression="COMPRESSION_ALWAYS")
     client.make_directory(f"{directory}/{checkpoint_workload.SUBDIRECTORY}",
-                          stripe_unit=DEFAULT_STRIPE_UNIT)
+                          stripe_unit=DEFAULT_STRIPE_UNIT, compression="COMPRESSION_AUTO")
 
 
 def list_recorded_paths(client, directory):

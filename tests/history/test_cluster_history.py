@@ -9,7 +9,8 @@ from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_applica
                                repeat_in_background)
 from support.build import BINARY
 from support.loop_disk import limit_disk_sizes
-from support.processes import CORE_COUNT
+from support.metrics import fetch_metrics
+from support.processes import CORE_COUNT, wait_until
 
 SOAK_DURATION = 300
 SMALL_DISK_SIZE = 128 << 20
@@ -27,7 +28,14 @@ def start_recording(start_cluster, lease, may_evict):
     for interface in interfaces * RECORDERS_PER_INTERFACE:
         mount = recording.start_recorder(interface, workload="checkpoint", mount=mount) or mount
     start_descriptor_recorders(recording, interfaces)
+    wait_until(lambda: has_compressed_writes(cluster), "a data server stores compressed blocks")
     return recording
+
+
+def has_compressed_writes(cluster):
+    metrics = fetch_metrics(cluster, "ds0")
+    return (metrics["leasefs_data_original_written_bytes_total"]
+            > metrics["leasefs_data_written_bytes_total"])
 
 
 def start_descriptor_recorders(recording, interfaces):

@@ -93,6 +93,9 @@ class Workload:
             time.sleep(0.05)
             if error.errno == errno.EIO and file.access != "r":
                 self._continue_after_loss(file)
+            if is_locked and self._interface == "library":  # The test client's close keeps locks.
+                with contextlib.suppress(OSError):
+                    file.call("unlock", is_flock=path.endswith(".flocked"))
         for file in self._random.sample(files, len(files)):
             with contextlib.suppress(OSError):
                 self._finish_episode(file)

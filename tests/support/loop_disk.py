@@ -34,17 +34,32 @@ def cycle_power(cluster, disks, clients=()):
 
 
 def limit_disk_sizes(cluster, size, add_finalizer, file_system="tmpfs"):
-    """Restarts each data server on an empty "tmpfs" or "ext4" of `size` bytes."""
+    """Restarts each data server on an empty disk of `size` bytes.
+
+    `file_system` is "tmpfs" or "ext4" for each server, or "shared" for one tmpfs under all.
+    """
+    def mount_path(path, *arguments):
+        subprocess.run(["mount", *arguments, path], check=True)
+        add_finalizer(lambda: subprocess.run(["umount", "--lazy", path], check=True))
+
+    def mount_tmpfs(path, byte_count):
+        mount_path(path, "-t", "tmpfs", "-o", f"size={byte_count},mode=700", "tmpfs")
+
     servers = cluster.list_nodes("ds")
+    shared_path = cluster.directory / "shared"
+    if file_system == "shared":
+        shared_path.mkdir()
+        mount_tmpfs(shared_path, len(servers) * size)
     for node in servers:
         cluster.wipe_disk(node)
         path = cluster.get_disk_path(node)
         if file_system == "ext4":
             add_finalizer(LoopDisk(cluster.directory / f"{node}.image", path, size).remove)
+        elif file_system == "shared":
+            (shared_path / node).mkdir(mode=0o700)
+            mount_path(path, "--bind", shared_path / node)
         else:
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "tmpfs", path],
-                           check=True)
-            add_finalizer(lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
+            mount_tmpfs(path, size)
     cluster.start_nodes(servers)
     cluster.wait_until_healthy()
 

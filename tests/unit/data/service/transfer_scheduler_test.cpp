@@ -34,7 +34,7 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
   }
 
   // Sends one batch after another, each `client_delay` after its grant.
-  Task<> run_client(Duration client_delay) {
+  Task<> run_client(size_t index, Duration client_delay) {
     const Duration transmission_time = std::chrono::duration_cast<Duration>(
         std::chrono::duration<double>(path.batch_size / path.bytes_per_second));
     while (true) {
@@ -50,11 +50,15 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
       load.finish_write(path.batch_size, 0s);
       scheduler.record_completion();
       busy_time += transmission_time;
+      ++batch_counts[index];
     }
   }
 
   void start_clients(size_t count, Duration client_delay = 0s) {
-    for (size_t index = 0; index < count; ++index) scope.spawn(run_client(client_delay));
+    for (; count > 0; --count) {
+      batch_counts.push_back(0);
+      scope.spawn(run_client(batch_counts.size() - 1, client_delay));
+    }
   }
 
   // Returns the share of the link rate after the window has had time to settle.
@@ -74,6 +78,7 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
   Path path{100e6, 1ms, kMiB};
   uint64_t next_id = 1;
   LocalTime link_free_time;
+  std::vector<size_t> batch_counts;  // By client.
   Duration busy_time{};
   Duration max_queue_delay{};
   TaskScope scope;
@@ -99,6 +104,17 @@ TEST_F(TransferSchedulerTest, LateClientsDoNotLeaveTheLinkIdle) {
   start_clients(90);
   start_clients(10, 300ms);
   EXPECT_GT(measure_link_share(), 0.85);
+}
+
+TEST_F(TransferSchedulerTest, ClientsThatStartLaterGetEqualShares) {
+  start_clients(1);
+  simulator.run_for(1s);
+  start_clients(19);
+  simulator.run_for(5s);
+  std::ranges::fill(batch_counts, 0);
+  simulator.run_for(20s);
+  const auto [lowest_count, highest_count] = std::ranges::minmax(batch_counts);
+  EXPECT_GT(2 * lowest_count, highest_count);
 }
 
 TEST_F(TransferSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
