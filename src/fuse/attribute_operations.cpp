@@ -39,18 +39,33 @@ Result<pb::Attributes> fetch_durable_attributes(const Request& request, FileId f
   return std::move(*reply.mutable_attributes());
 }
 
+// The GETATTR of a directory may be the first step of a path.
+Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse_ino_t inode) {
+  FileSystem& file_system = request.get_file_system();
+  const std::optional<pb::Attributes> last_attributes =
+      file_system.nodes.get_last_attributes(inode);
+  if (inode == FUSE_ROOT_ID || (last_attributes && S_ISDIR(last_attributes->mode()))) {
+    auto attributes = file_system.path_prefetcher.get_directory(request, get_file_id(inode));
+    if (attributes) return std::move(*attributes);
+  }
+  return fetch_attributes(request, make_location(inode));
+}
+
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
                                             const Handle* seeking_handle = nullptr) {
   const auto open_inode = request.get_file_system().open_files.find_inode(inode);
   if (!open_inode || !open_inode->may_be_modified) {
     // The kernel takes this reply for newer than a write that has ended since the lookup.
     const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
-    if (cached && cached->file_id() == get_file_id(inode)) return *cached;
+    if (cached && cached->file_id() == get_file_id(inode)) {
+      request.get_file_system().path_prefetcher.keep_path(request);
+      return *cached;
+    }
   } else if (seeking_handle != nullptr || !is_opening(request)) {
     return mark_missing_as_stale(fetch_durable_attributes(request, inode, seeking_handle));
   }
   NodeTable& nodes = request.get_file_system().nodes;
-  Result<pb::Attributes> attributes = fetch_attributes(request, make_location(inode));
+  Result<pb::Attributes> attributes = prefetch_or_fetch_attributes(request, inode);
   if (attributes) nodes.update_attributes(inode, *attributes);
   attributes = mark_missing_as_stale(std::move(attributes));
   if (!has_error(attributes, ErrorCode::kStaleFile)) return attributes;

@@ -96,7 +96,8 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());
 
-  FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point)};
+  FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
+                         PathPrefetcher(resolved_options.mount_point)};
   const Status status = serve_kernel(file_system, resolved_options, on_mounted);
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);

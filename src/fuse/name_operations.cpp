@@ -21,6 +21,10 @@ Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
   return {};
 }
 
+void record_entry_change(const Request& request, fuse_ino_t parent, const char* name) {
+  request.get_file_system().path_prefetcher.record_change(get_file_id(parent), name);
+}
+
 void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
   FileSystem& file_system = *static_cast<FileSystem*>(fuse_req_userdata(raw));
   file_system.nodes.remove_references(inode, reference_count);
@@ -41,6 +45,16 @@ pb::Location hold_regular_file(const Request& request, const pb::Location& locat
   return make_location(file_id);
 }
 
+Result<pb::Attributes> resolve_name(const Request& request, fuse_ino_t parent, const char* name) {
+  FileSystem& file_system = request.get_file_system();
+  const pb::Location location = make_location(parent, name);
+  if (file_system.stale_retries.is_resolving(request.get_thread_id())) {
+    return fetch_attributes(request, hold_regular_file(request, location));
+  }
+  auto prefetched = file_system.path_prefetcher.look_up_name(request, get_file_id(parent), name);
+  return prefetched ? std::move(*prefetched) : fetch_attributes(request, location);
+}
+
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
   if (const auto file_id = request.get_file_system().inode_barrier.parse_private_name(name)) {
     const auto attributes = fetch_attributes(request, make_location(*file_id));
@@ -48,12 +62,8 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
     if (!attributes) return make_error(ErrorCode::kStaleFile, "{}", attributes.error().message);
     return reply_entry(request, parent, name, *attributes, kPrivateNameTimeoutSeconds);
   }
-  pb::Location location = make_location(parent, name);
-  if (request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
-    location = hold_regular_file(request, location);
-  }
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, location));
-  request.get_file_system().lookup_cache.store_attributes(request.get_thread_id(), attributes);
+  ASSIGN_OR_RETURN(const auto attributes, resolve_name(request, parent, name));
+  request.get_file_system().lookup_cache.store_value(request.get_thread_id(), attributes);
   return reply_entry(request, parent, name, attributes);
 }
 
@@ -62,6 +72,7 @@ Status create_inode(const Request& request, fuse_ino_t parent, const char* name,
   *message.mutable_location() = make_location(parent, name);
   message.set_mode(mode);
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
+  record_entry_change(request, parent, name);
   return reply_entry(request, parent, name, reply.attributes());
 }
 
@@ -88,6 +99,7 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   *message.mutable_source() = make_location(inode);
   *message.mutable_target() = make_location(parent, name);
   ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
+  record_entry_change(request, parent, name);
   return reply_entry(request, parent, name, reply.attributes());
 }
 
@@ -96,7 +108,9 @@ Status remove_name(const Request& request, fuse_ino_t parent, const char* name) 
   pb::Remove::Request message;
   *message.mutable_location() = make_location(parent, name);
   message.set_is_directory(is_directory);
-  return request.reply_status(request.call(std::move(message)));
+  RETURN_IF_ERROR(request.call(std::move(message)));
+  record_entry_change(request, parent, name);
+  return request.reply_status();
 }
 
 Status rename_entry(const Request& request, fuse_ino_t source_parent, const char* source_name,
@@ -109,6 +123,8 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   *message.mutable_target() = make_location(target_parent, target_name);
   message.set_no_replace(flags == RENAME_NOREPLACE);
   RETURN_IF_ERROR(request.call(std::move(message)));
+  record_entry_change(request, source_parent, source_name);
+  record_entry_change(request, target_parent, target_name);
   request.get_file_system().nodes.apply_rename({source_parent, source_name},
                                                {target_parent, target_name});
   return request.reply_status();

@@ -52,7 +52,8 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
     : raw_(raw),
       file_system_(*static_cast<FileSystem*>(fuse_req_userdata(raw))),
       caller_check_(caller_check),
-      preceding_lookup_(file_system_.lookup_cache.take_attributes(get_thread_id())) {
+      preceding_lookup_(file_system_.lookup_cache.take_value(get_thread_id())),
+      prefetched_path_(file_system_.path_prefetcher.take_path(get_thread_id())) {
   file_system_.nodes.observe_request(get_thread_id(), ActiveRequest::get_current().node_id);
 }
 

@@ -12,10 +12,11 @@
 #include "fuse/access_proofs.h"
 #include "fuse/active_request.h"
 #include "fuse/inode_barrier.h"
-#include "fuse/lookup_cache.h"
 #include "fuse/lost_locks.h"
+#include "fuse/next_request_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/open_files.h"
+#include "fuse/path_prefetcher.h"
 #include "fuse/request_loop.h"
 #include "fuse/resize_tracker.h"
 #include "fuse/stale_retries.h"
@@ -26,13 +27,17 @@ struct FileSystem {
   client::Context& context;
   client::Session& session;
   InodeBarrier inode_barrier;
+  PathPrefetcher path_prefetcher;
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
   AccessProofs access_proofs;
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;
-  LookupCache lookup_cache;
+  // The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
+  // GETATTR. The lifetime bounds the age after the rare call that ends with a lookup, such as
+  // open(O_PATH).
+  NextRequestCache<pb::Attributes> lookup_cache{2ms};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
 };
@@ -70,6 +75,10 @@ class Request {
   // The result of the lookup that directly preceded this request in the same thread, if any.
   [[nodiscard]] const std::optional<pb::Attributes>& get_preceding_lookup() const {
     return preceding_lookup_;
+  }
+  // Null unless the preceding request of the same thread has left one.
+  [[nodiscard]] const std::shared_ptr<PrefetchedPath>& get_prefetched_path() const {
+    return prefetched_path_;
   }
 
   template <typename T>
@@ -110,6 +119,7 @@ class Request {
   FileSystem& file_system_;
   CallerCheck& caller_check_;
   std::optional<pb::Attributes> preceding_lookup_;
+  std::shared_ptr<PrefetchedPath> prefetched_path_;
 };
 
 // The libfuse callback for `handler`.

@@ -90,6 +90,11 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   if constexpr (requires { reply->mutable_attributes(); }) {
     if (reply && is_confined) confinement_.add_access_proof(*caller, *reply->mutable_attributes());
   }
+  if constexpr (std::is_same_v<M, pb::StatPath>) {
+    if (reply && is_confined) {
+      for (auto& step : *reply->mutable_steps()) confinement_.add_access_proof(*caller, step);
+    }
+  }
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   co_return rpc::Response<M>(std::move(*reply));
 }
@@ -116,6 +121,7 @@ void ActiveService::add_handlers() {
   constexpr Policy kServer{.role = rpc::Role::kServer};
 
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
+  add_handler<pb::StatPath>(kDurableRead, attributes_, &AttributeService::stat_path);
   add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
   add_handler<pb::GetExtendedAttributes>(kNewWork, attributes_,
                                          &AttributeService::get_extended_attributes);

@@ -58,6 +58,18 @@ class ConnectedSession final : public Session {
   Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
     return state_.call<pb::Stat>(std::move(request));
   }
+  Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) override {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::StatPath>(std::move(request)));
+    if (reply.steps().empty()) co_return reply;
+    pb::Attributes& last_step = *reply.mutable_steps()->rbegin();
+    const auto file = state_.find_file(last_step.file_id());
+    if (file && file->get_uncommitted_end() > 0) {
+      reply.mutable_steps()->RemoveLast();
+    } else {
+      include_own_writes(last_step);
+    }
+    co_return reply;
+  }
   Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) override {
     return state_.call<pb::MakeNode>(std::move(request));
   }

@@ -149,6 +149,8 @@ class Session {
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
   // The size in this reply does not.
   virtual Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) = 0;
+  // Leaves out a last step to which this Session has uncommitted writes.
+  virtual Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) = 0;
   virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
   virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;
   virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;

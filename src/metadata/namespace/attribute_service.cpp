@@ -1,5 +1,7 @@
 #include "metadata/namespace/attribute_service.h"
 
+#include <algorithm>
+
 #include "metadata/layout/executable_guard.h"
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
@@ -87,6 +89,37 @@ Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
           });
   if (!is_durable) co_await term_.wait_until_durable();
   co_return result;
+}
+
+Task<Result<pb::StatPath::Reply>> AttributeService::stat_path(
+    const Caller& caller, const pb::StatPath::Request& request) {
+  std::vector<ResolvedPath> steps;
+  bool has_ended = false;
+  const auto add_step = [&](const ResolvedPath& step) {
+    has_ended = has_ended || step.name == "." || step.name == "..";
+    if (has_ended) return;
+    steps.push_back(step);
+    has_ended = step.inode == nullptr || step.inode->is_symlink();
+  };
+  const auto resolved =
+      resolve_path(term_.state, caller.credentials, request.location(), false, std::ref(add_step));
+  const PendingChanges* changes = term_.find_pending_changes();
+  const bool is_durable = changes != nullptr && !steps.empty() &&
+                          std::ranges::all_of(steps, [&](const ResolvedPath& step) {
+                            return changes->is_step_durable(step);
+                          });
+  Result<pb::StatPath::Reply> reply;
+  if (steps.empty()) reply = tl::unexpected(resolved.error());
+  for (const ResolvedPath& step : steps) {
+    if (step.inode == nullptr) {
+      reply->set_is_missing(true);
+    } else {
+      *reply->add_steps() = is_durable ? changes->encode_durable_attributes(*step.inode)
+                                       : encode_attributes(term_.state, *step.inode);
+    }
+  }
+  if (!is_durable) co_await term_.wait_until_durable();
+  co_return reply;
 }
 
 Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(

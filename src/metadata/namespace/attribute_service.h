@@ -14,8 +14,10 @@ class AttributeService {
   AttributeService(Term& term, Sessions& sessions, ConflictQueue& conflict_queue)
       : term_(term), sessions_(sessions), conflict_queue_(conflict_queue) {}
 
-  // Completes once the result may be revealed.
+  // These two complete once the result may be revealed.
   Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
+  Task<Result<pb::StatPath::Reply>> stat_path(const Caller& caller,
+                                              const pb::StatPath::Request& request);
   Task<Result<pb::SetAttributes::Reply>> set_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request);
   Result<pb::GetExtendedAttributes::Reply> get_extended_attributes(

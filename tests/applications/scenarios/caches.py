@@ -1,9 +1,11 @@
 """What a mount answers without a request must not hide a change by another machine."""
 
+import contextlib
+import errno
 import os
 import random
 
-from applications.system_calls import open_descriptor
+from applications.system_calls import expect_error, open_descriptor
 
 
 def check_only_writer_reads_back_its_writes(first, second):
@@ -39,3 +41,51 @@ def check_only_writer_sees_other_machines(first, second):
         with open_descriptor(second / "file") as other:
             os.pwrite(other, b"YYYYY", 0)
             assert os.pread(descriptor, 10, 0) == b"YYYYY"
+
+
+def check_repeated_reads_follow_each_commit(first, second):
+    path = first / "file"
+    path.write_bytes(b"0" * 5000)
+    with open_descriptor(second / "file", os.O_RDONLY) as reader:
+        for digit in b"123456789":
+            expected = bytes([digit]) * 5000
+            with open_descriptor(path) as writer:
+                os.write(writer, expected)
+            for _ in range(2):
+                assert os.pread(reader, 9000, 0) == expected
+                assert (second / "file").read_bytes() == expected
+        os.truncate(path, 10)
+        os.truncate(path, 5000)
+        assert os.pread(reader, 9000, 0) == b"9" * 10 + bytes(4990)
+
+
+def check_repeated_path_calls_follow_each_change(first, second):
+    """The same system call, directly after each change of one of its components."""
+    (first / "a/b").mkdir(parents=True)
+    with contextlib.chdir(second):
+        for path in ["a/b/file", str(second / "a/b/file"), "./a/../a//b/file"]:
+            for size in range(1, 10):
+                with expect_error(errno.ENOENT):
+                    os.stat(path)
+                (first / "a/b/file").write_bytes(bytes(size))
+                assert os.stat(path).st_size == size
+                (first / "a/b/file").chmod(0o600 + size)
+                assert os.stat(path).st_mode & 0o777 == 0o600 + size
+                (first / "a/b").rename(first / f"a/{size}")
+                with expect_error(errno.ENOENT):
+                    os.stat(path)
+                (first / "a/b").symlink_to(str(size))
+                assert os.stat(path).st_size == size
+                (first / "a/b/file").unlink()
+                (first / "a/b").unlink()
+                (first / f"a/{size}").rename(first / "a/b")
+
+
+def check_directory_attributes_after_a_failed_path_call(first, second):
+    (first / "a/b").mkdir(parents=True)
+    with open_descriptor(second / "a/b", os.O_RDONLY) as directory:
+        for index in range(20):
+            with expect_error(errno.ENOENT):
+                os.unlink(second / "a/b/missing")
+            (first / f"a/b/{index}").mkdir()
+            assert os.fstat(directory).st_nlink == index + 3

@@ -29,7 +29,11 @@ class PendingChangesTest : public ClusterFixture {
     pb::Stat::Request request;
     *request.mutable_location() = make_location(path);
     const Pending<pb::Stat> stat = reader_.start_call<pb::Stat>(request);
+    pb::StatPath::Request path_request;
+    *path_request.mutable_location() = request.location();
+    const Pending<pb::StatPath> path_stat = reader_.start_call<pb::StatPath>(path_request);
     simulator_.run_for(20ms);
+    EXPECT_EQ(path_stat.is_ready(), stat.is_ready()) << path;
     return stat.is_ready();
   }
 
@@ -54,6 +58,21 @@ TEST_F(PendingChangesTest, NewEntryStaysHiddenInTheAttributesOfItsDirectory) {
   store_.set_available(true);
   get_value(reader_.stat_path("/directory/second"));
   EXPECT_EQ(get_value(reader_.stat_path("/directory")).link_count(), previous.link_count() + 2);
+}
+
+TEST_F(PendingChangesTest, StatPathEndsWhereTheKernelMustTakeOver) {
+  get_value(writer_.make_node("/private", S_IFDIR | 0700));
+  const std::vector<std::tuple<std::string, int, bool>> cases = {
+      {"directory/file", 3, false},    {"directory/missing/file", 2, true},
+      {"directory/file/x", 3, false},  {"link/file", 2, false},
+      {"directory/../link", 2, false}, {"private/missing", 2, false}};
+  for (const auto& [path, step_count, is_missing] : cases) {
+    pb::StatPath::Request request;
+    *request.mutable_location() = make_location(path);
+    const pb::StatPath::Reply reply = get_value(reader_.call<pb::StatPath>(request));
+    EXPECT_EQ(reply.steps_size(), step_count) << path;
+    EXPECT_EQ(reply.is_missing(), is_missing) << path;
+  }
 }
 
 TEST_F(PendingChangesTest, RenameDelaysBothNamesAndThePathsThroughThem) {
