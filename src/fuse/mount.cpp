@@ -92,6 +92,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_mount_point(options));
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
+  config.session.data_cache_bytes = config.mount_cache_bytes;
   client::Context context(std::move(config));
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());

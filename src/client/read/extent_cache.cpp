@@ -68,12 +68,6 @@ void ExtentCache::erase_extents(Key key, ByteRange range) {
   while (is_overlapping(entry, key, range)) entry = erase_extent(entry);
 }
 
-void ExtentCache::clear() {
-  extents_.clear();
-  use_order_.clear();
-  used_bytes_ = 0;
-}
-
 void ExtentCache::mark_used(const Extent& extent) {
   use_order_.splice(use_order_.end(), use_order_, extent.use_position);
 }

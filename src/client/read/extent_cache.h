@@ -28,7 +28,6 @@ class ExtentCache {
   void store_bytes(Key key, WritePiece piece);
   // Removes each extent that overlaps `range`, as a whole.
   void erase_extents(Key key, ByteRange range);
-  void clear();
 
  private:
   using Position = std::pair<Key, uint64_t>;  // With the end offset of an extent.

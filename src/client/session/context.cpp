@@ -61,6 +61,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   file.read_value("metadata_servers", config.session.metadata_addresses);
   file.read_value("key_file", key_path);
   file.read_value("write_buffer", config.session.write_buffer_bytes);
+  file.read_value("mount_cache", config.mount_cache_bytes);
   file.read_value("operation_timeout", config.session.operation_timeout);
   file.read_value("io_threads", config.io_thread_count);
   RETURN_IF_ERROR(file.check_errors());

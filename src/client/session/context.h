@@ -15,10 +15,12 @@ namespace leasefs::client {
 //   write_buffer = "128MiB"      # Optional, as are the following.
 //   operation_timeout = "120s"
 //   io_threads = 2
+//   mount_cache = "256MiB"
 struct ClientConfig {
   SessionOptions session;  // With the process's credentials, and "host:pid" as the name.
   rpc::Key key;
   size_t io_thread_count = 2;
+  uint64_t mount_cache_bytes = 256 * kMiB;  // A mount's SessionOptions::data_cache_bytes.
 };
 
 // An empty `path` selects the file that LEASEFS_CONFIG names.

@@ -1,6 +1,7 @@
 #include "client/session/handle.h"
 
 #include "client/read/atomic_read.h"
+#include "client/read/cached_read.h"
 #include "client/read/reader.h"
 
 namespace leasefs::client {
@@ -118,10 +119,21 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
 Task<Result<uint64_t>> Handle::read_committed(std::span<const ReadPiece> pieces) {
   const bool uses_read_ahead =
       pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
-  co_return co_await read_atomically(layout_, pieces, [&] {
+  const auto read_once = [&] {
     return uses_read_ahead ? read_ahead_.read(pieces.front())
                            : read_pieces(layout_, budgets_.read_window, pieces);
-  });
+  };
+  // A writer's commits would soon outdate the cached bytes.
+  if (is_writable_ || pieces.size() > 1) {
+    co_return co_await read_atomically(layout_, pieces, read_once);
+  }
+  const ReadPiece& piece = pieces.front();
+  if (const auto byte_count = read_from_data_cache(layout_, piece)) co_return *byte_count;
+  const uint64_t generation = file_->view.get_generation();
+  CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
+                      co_await read_atomically(layout_, pieces, read_once));
+  if (file_->view.get_generation() == generation) store_in_data_cache(layout_, piece);
+  co_return byte_count;
 }
 
 // For the only writer. Returns nothing if the read needs a commit after all.

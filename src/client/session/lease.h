@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/links/data_server_pool.h"
+#include "client/read/extent_cache.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
 #include "client/write/stamp_clock.h"
@@ -34,6 +35,8 @@ class Lease {
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   StampClock& get_clock() { return clock_; }
   SpaceGrantTable& get_space_grants() { return space_grants_; }
+  // It ends with the lease, because a restore from a backup reuses file ids and change counts.
+  ExtentCache& get_data_cache() { return data_cache_; }
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }
 
@@ -110,6 +113,7 @@ class Lease {
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;
   SpaceGrantTable space_grants_;
+  ExtentCache data_cache_{options_.data_cache_bytes};
   rpc::MetadataLink link_;
   StampClock clock_;
   Semaphore refresh_permits_;

@@ -103,6 +103,8 @@ struct SessionOptions {
   std::string name;
   pb::Credentials credentials;  // For requests whose context has none.
   uint64_t write_buffer_bytes = 128 * kMiB;
+  // For repeated reads on read-only handles. Only mounts have it, where processes share it.
+  uint64_t data_cache_bytes = 0;
   // An operation that makes no progress for this long fails with an error that names the cause.
   Duration operation_timeout = 120s;
   // The following two are for programs that never sync or ignore the result of close. Mounts set

@@ -101,6 +101,7 @@ class RandomRun {
     const bool are_clients_mounts = seed % 3 == 0;
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
+    cluster_.get_session_options().data_cache_bytes = are_clients_mounts ? 32 * kKiB : 0;
     recorder_.marks_lost_writes = are_clients_mounts;
     cluster_.get_monitor().observe_replies<pb::LeaseStamps>(
         [this](auto&, const auto&, const pb::LeaseStamps::Reply& reply, auto&) {

@@ -109,6 +109,10 @@ MUTATIONS = {
     "evicted_writer_revocation": Mutation(
         [Edit("src/metadata/layout/view_leases.cpp", "(!may_have_evicted_writer)", "(true)")]
     ),
+    # The data cache answers with the bytes of an earlier view.
+    "data_cache_version": Mutation(
+        [Edit("src/client/read/cached_read.cpp", "layout.get_view().get_change_count()", "0")]
+    ),
     # A replica reports no hole in the lost ranges of an incomplete file.
     "lost_hole_report": Mutation(
         [Edit("src/data/service/lost_holes.cpp", "return range.is_empty() ?", "return true ?")]

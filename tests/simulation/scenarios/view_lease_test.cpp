@@ -20,6 +20,8 @@ Task<Status> overwrite_until_stopped(RecordedFile& file, const bool& is_stopped)
 
 class ViewLeaseScenario : public Scenario {
  protected:
+  ViewLeaseScenario() { cluster.get_session_options().data_cache_bytes = kMiB; }
+
   Client& add_reader() {
     Client& client = connect_client();
     client.file = run_task(RecordedFile::open_file({recorder, *client.machine.get_session()},
@@ -61,6 +63,26 @@ TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedNoMetadataServer) {
   set_blocked_from_metadata_servers(reader.machine, true);
   for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
   set_blocked_from_metadata_servers(reader.machine, false);
+}
+
+TEST_F(ViewLeaseScenario, CachedBytesOutliveTheirHandleButNoCommit) {
+  Client& writer = connect_client();
+  write_file(writer, "old");
+  Client& reader = add_reader();
+  const auto reopen_file = [&] {
+    ASSERT_THAT(run_task(reader.file->close_file()), is_ok());
+    reader.file = run_task(RecordedFile::open_file({recorder, *reader.machine.get_session()},
+                                                   make_open_request(kPath, false)))
+                      .value();
+  };
+  EXPECT_EQ(read_text(reader), "old");
+  reopen_file();
+  const SimulatedTime start_time = simulator.get_time();
+  EXPECT_EQ(read_text(reader), "old");
+  EXPECT_EQ(simulator.get_time(), start_time);
+  write_file(writer, "new");
+  reopen_file();
+  EXPECT_EQ(read_text(reader), "new");
 }
 
 TEST_F(ViewLeaseScenario, CommitWaitsForTheLeaseOfAnUnreachableReader) {

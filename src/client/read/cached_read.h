@@ -1,0 +1,14 @@
+// The data cache holds committed bytes under their file's change count. So it needs no
+// invalidation: it answers for the layout's view, as a data server does. See journal/data-cache.md.
+#pragma once
+
+#include "client/session/layout.h"
+
+namespace leasefs::client {
+
+// As File::read(). Returns nothing unless the cache has every byte below the file size.
+std::optional<uint64_t> read_from_data_cache(const Layout& layout, ReadPiece piece);
+// `piece` has been read without a change of the view's generation.
+void store_in_data_cache(const Layout& layout, ReadPiece piece);
+
+}  // namespace leasefs::client
