@@ -15,9 +15,13 @@ from history import checker, clock, recorder
 from history.checkpoint_workload import CheckpointWorkload
 from history.descriptor_workload import DescriptorWorkload
 from history.events import HistoryLog, load_operations
+from history.row_workload import RowWorkload
 from history.workload import LibraryWorkload, Workload
 from support.client import Client
 from support.protocol import Protocol
+
+WORKLOADS = {"mixed": Workload, "checkpoint": CheckpointWorkload, "descriptors": DescriptorWorkload,
+             "rows": RowWorkload}
 
 
 def parse_address(text):
@@ -37,12 +41,8 @@ def record_client(arguments):
     interface = "mount" if arguments.mount else "library"
 
     def create_workload(client):
-        if arguments.workload == "checkpoint":
-            return CheckpointWorkload(log, client, arguments.directory, interface)
-        if arguments.workload == "descriptors":
-            return DescriptorWorkload(log, client, arguments.directory, interface)
-        if arguments.mount:
-            return Workload(log, client, arguments.directory, interface)
+        if arguments.mount or arguments.workload != "mixed":
+            return WORKLOADS[arguments.workload](log, client, arguments.directory, interface)
         return LibraryWorkload(log, client, arguments.directory, int(arguments.lease * 1e9),
                                may_evict=not arguments.no_evictions)
 
@@ -117,8 +117,7 @@ def parse_arguments():
     command = add_command("record", record_clients, "run and log the workload", logging)
     command.add_argument("--duration", type=float, required=True, help="in seconds")
     command.add_argument("--clients", type=int, default=1, help="the number of processes")
-    command.add_argument("--workload", choices=["mixed", "checkpoint", "descriptors"],
-                         default="mixed")
+    command.add_argument("--workload", choices=WORKLOADS, default="mixed")
     command.add_argument("--lease", type=float, default=10, help="the cluster's, in seconds")
     command.add_argument("--no-evictions", action="store_true")
     command.add_argument("--mount", help="use this mount point, with one client per mount")

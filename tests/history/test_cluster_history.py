@@ -1,5 +1,6 @@
 """Records histories through the library and mounts under faults, and checks them."""
 
+import contextlib
 import os
 
 import pytest
@@ -8,12 +9,15 @@ from history import faults
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
+from support.delay import delay_traffic
 from support.loop_disk import limit_disk_sizes
 from support.metrics import fetch_metrics
 from support.processes import CORE_COUNT, wait_until
 
 SOAK_DURATION = 300
 SMALL_DISK_SIZE = 128 << 20
+# Outgoing and incoming, in microseconds. Asymmetry moves a client's stamps away from the true time.
+CLIENT_DELAYS = [(3000, 50), (50, 3000), (50, 50), (2000, 50), (50, 2000)]
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
@@ -72,6 +76,24 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluste
     report, checkpoint_failures = run_faults(recording, groups, SOAK_DURATION * is_soak or 60)
     assert report.coverage["evict"] > 0 and report.coverage["replay:after expiry"] > 0
     assert not [failure for failure in checkpoint_failures if '"verified":false' in failure]
+
+
+def test_regular_writes_keep_their_order_behind_asymmetric_delays(start_cluster, is_soak):
+    cluster = start_cluster(data_servers=SERVER_COUNT, is_partitionable=True)
+    recording = Recording(cluster, lease=10, may_evict=False)
+    with contextlib.ExitStack() as stack:
+        for index, delays in enumerate(CLIENT_DELAYS):
+            stack.enter_context(delay_traffic(BINARY.parent / "leasefs_packet_delay",
+                                              cluster.get_group_id(f"client{index}"), *delays))
+            recording.start_recorder("library" if index < 3 else "mount", workload="rows")
+        recording.wait_for_transfers()
+        group = faults.MetadataServerFaults(cluster, recording.log, max_duration=1)
+        for _ in range(20 if is_soak else 1):
+            recording.record_healthy_period()
+            group.inject_kill(group.choose_target())
+        recording.record_healthy_period()
+        report = recording.finish_history()
+    assert not list_application_errors(report), report.format_text()
 
 
 def test_full_disks_refuse_writes_and_lose_none(start_cluster, request, is_soak):
