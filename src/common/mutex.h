@@ -10,6 +10,7 @@ namespace leasefs {
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { mutex_.lock(); }
+  bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) { return mutex_.try_lock(); }
   void unlock() ABSL_UNLOCK_FUNCTION() { mutex_.unlock(); }
 
  private:
@@ -21,6 +22,9 @@ template <typename Lockable>
 class ABSL_SCOPED_LOCKABLE MutexLock {
  public:
   explicit MutexLock(Lockable& mutex) ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex) : lock_(mutex) {}
+  // Takes over a `mutex` that the calling thread holds.
+  MutexLock(Lockable& mutex, std::adopt_lock_t tag) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex)
+      : lock_(mutex, tag) {}
   ~MutexLock() ABSL_UNLOCK_FUNCTION() = default;
 
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { lock_.lock(); }

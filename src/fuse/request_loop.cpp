@@ -33,7 +33,7 @@ Status RequestLoop::run() {
   if (stop_event_.get_number() < 0 || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "prepare to poll /dev/fuse");
   }
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   add_reader();
   if (thread_count_ == 0) return make_system_error(EAGAIN, "start a thread");
   lock.unlock();
@@ -49,7 +49,7 @@ Status RequestLoop::run() {
   stop({});
 
   lock.lock();
-  thread_exited_.wait(lock, [this] { return thread_count_ == 0; });
+  while (thread_count_ > 0) thread_exited_.wait(lock);
   for (const auto& [time, reply] : deferred_replies_) {
     while (runtime_.get_time() < time) std::this_thread::sleep_for(time - runtime_.get_time());
     fuse_reply_write(reply.request, reply.byte_count);
@@ -63,7 +63,7 @@ void RequestLoop::reply_write_at(fuse_req_t request, size_t byte_count, LocalTim
     return;
   }
   // The caller becomes a reader when its handler returns, and then sees this entry.
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   deferred_replies_.emplace(time, WriteReply{request, byte_count});
 }
 
@@ -93,19 +93,19 @@ void RequestLoop::run_worker() {
       busy_since = now;
     } else if (now - *busy_since >= kBacklogDuration) {
       busy_since = now;
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       if (polling_count_ == 0) add_reader();
     }
     if (!serve_request(buffer, size)) {
       busy_poll_end = now + kBusyPollDuration;
     } else {
       busy_since.reset();
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       ++reader_count_;
     }
   }
   std::free(buffer.mem);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (--thread_count_ == 0) thread_exited_.notify_one();
 }
 
@@ -127,7 +127,7 @@ bool RequestLoop::serve_request(const fuse_buf& buffer, size_t size) {
 
 void RequestLoop::send_due_replies() {
   while (true) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (deferred_replies_.empty() || deferred_replies_.begin()->first > runtime_.get_time()) return;
     const WriteReply reply = deferred_replies_.extract(deferred_replies_.begin()).mapped();
     lock.unlock();
@@ -136,7 +136,7 @@ void RequestLoop::send_due_replies() {
 }
 
 bool RequestLoop::wait_for_work() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (result_) return false;
   // A reader that is already polling may not know of the earliest deferred reply.
   if (reader_count_ > 1 && (deferred_replies_.empty() || reader_count_ - polling_count_ > 1)) {
@@ -165,7 +165,7 @@ bool RequestLoop::wait_for_work() {
 }
 
 void RequestLoop::resign_reader() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   --reader_count_;
   if (reader_count_ == 0 || (!deferred_replies_.empty() && reader_count_ == polling_count_)) {
     add_reader();
@@ -192,7 +192,7 @@ void RequestLoop::add_reader() {
 }
 
 void RequestLoop::stop(Status status) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (result_) return;
   result_ = std::move(status);
   fuse_session_exit(session_);

@@ -5,8 +5,8 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "common/real_runtime.h"
 #include "fuse/interrupt_monitor.h"
 #include "system/files.h"
@@ -41,22 +41,22 @@ class RequestLoop {
   bool wait_for_work();
   void resign_reader();
   void stop(Status status);
-  // Call it with `mutex_` held.
-  void add_reader();
+  void add_reader() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   fuse_session* session_;
   const Runtime& runtime_;
   InterruptMonitor& interrupt_monitor_;
   system::FileDescriptor stop_event_;
 
-  std::mutex mutex_;  // Guards the following members.
-  std::multimap<LocalTime, WriteReply> deferred_replies_;
-  std::vector<ThreadSignal*> parked_threads_;
-  size_t thread_count_ = 0;
-  size_t reader_count_ = 0;
-  size_t polling_count_ = 0;  // The readers that sleep until a request or a reply is due.
-  std::optional<Status> result_;
-  std::condition_variable thread_exited_;
+  Mutex mutex_;
+  std::multimap<LocalTime, WriteReply> deferred_replies_ ABSL_GUARDED_BY(mutex_);
+  std::vector<ThreadSignal*> parked_threads_ ABSL_GUARDED_BY(mutex_);
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t reader_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The readers that sleep until a request or a reply is due.
+  size_t polling_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<Status> result_ ABSL_GUARDED_BY(mutex_);
+  std::condition_variable_any thread_exited_;
 };
 
 }  // namespace leasefs::fuse

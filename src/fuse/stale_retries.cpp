@@ -17,7 +17,7 @@ void StaleRetries::begin_retry(pid_t thread_id) {
 }
 
 bool StaleRetries::is_resolving(pid_t thread_id) {
-  const std::scoped_lock lock(resolving_mutex_);
+  const MutexLock lock(resolving_mutex_);
   return resolving_thread_ids_.contains(thread_id);
 }
 
@@ -27,13 +27,13 @@ void StaleRetries::hold_file(pid_t thread_id, std::shared_ptr<client::File> file
     retries_[thread_id] = {
         .file = std::move(file),
         .expiry = Timer(runtime_, kRetryTimeout, [this, thread_id] { remove_retry(thread_id); })};
-    const std::scoped_lock lock(resolving_mutex_);
+    const MutexLock lock(resolving_mutex_);
     resolving_thread_ids_.insert(thread_id);
   });
 }
 
 void StaleRetries::end_resolution(pid_t thread_id) {
-  const std::scoped_lock lock(resolving_mutex_);
+  const MutexLock lock(resolving_mutex_);
   resolving_thread_ids_.erase(thread_id);
 }
 

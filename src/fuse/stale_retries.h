@@ -4,10 +4,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <set>
 
 #include "client/session/context.h"
+#include "common/mutex.h"
 
 namespace leasefs::fuse {
 
@@ -37,8 +37,8 @@ class StaleRetries {
   std::map<pid_t, Retry> retries_;
   TaskScope closes_;
   // Every lookup reads the following set, so it is not guarded by the runtime's lock.
-  std::mutex resolving_mutex_;
-  std::set<pid_t> resolving_thread_ids_;
+  Mutex resolving_mutex_;
+  std::set<pid_t> resolving_thread_ids_ ABSL_GUARDED_BY(resolving_mutex_);
 };
 
 }  // namespace leasefs::fuse

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <mutex>
+#include "common/mutex.h"
 
 namespace leasefs::data {
 namespace {
@@ -28,15 +28,22 @@ struct ReadBudget::ReleaseTarget : std::enable_shared_from_this<ReleaseTarget> {
 
   // Thread-safe.
   void release_reply(uint64_t reply_id) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (budget == nullptr) return;
-    budget->runtime_.post_from_any_thread([self = shared_from_this(), reply_id] {
-      if (self->budget != nullptr) self->budget->unsent_replies_.erase(reply_id);
-    });
+    budget->runtime_.post_from_any_thread(
+        [self = shared_from_this(), reply_id] { self->erase_reply(reply_id); });
   }
 
-  std::mutex mutex;
-  ReadBudget* budget;  // Callbacks of the runtime may read it without `mutex`.
+  // Runs on the runtime, where the budget is also destroyed.
+  void erase_reply(uint64_t reply_id) {
+    MutexLock lock(mutex);
+    ReadBudget* const current_budget = budget;
+    lock.unlock();
+    if (current_budget != nullptr) current_budget->unsent_replies_.erase(reply_id);
+  }
+
+  Mutex mutex;
+  ReadBudget* budget ABSL_GUARDED_BY(mutex);
 };
 
 ReadBudget::ReadBudget(Runtime& runtime)
@@ -45,7 +52,7 @@ ReadBudget::ReadBudget(Runtime& runtime)
       release_target_(std::make_shared<ReleaseTarget>(*this)) {}
 
 ReadBudget::~ReadBudget() {
-  const std::lock_guard lock(release_target_->mutex);
+  const MutexLock lock(release_target_->mutex);
   release_target_->budget = nullptr;
 }
 
