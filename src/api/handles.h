@@ -9,7 +9,7 @@
 #include "client/session/context.h"
 #include "common/precondition.h"
 
-// It is the Precondition of its own calls that change files or names.
+// A client is also the Precondition of its calls that change files or names; see check_attempt().
 struct leasefs_client final : leasefs::Precondition {
   explicit leasefs_client(leasefs::client::ClientConfig config) : context(std::move(config)) {}
   leasefs_client(const leasefs_client&) = delete;

@@ -46,13 +46,13 @@ class CheckpointProgram {
     for (uint32_t generation = 1; generation <= options_.repeat_count; ++generation) {
       // Held here, so that the write and the verification generate it only once.
       const auto content =
-          rank.get_role() == Role::kWriter ? rank.get_content(generation) : nullptr;
+          rank.get_role() == RankRole::kWriter ? rank.get_content(generation) : nullptr;
       RETURN_IF_ERROR(run_timed_checkpoint(rank, generation));
       rank.wait_for_barriers();
-      if (rank.get_role() == Role::kWriter) RETURN_IF_ERROR(rank.connect_new_client());
+      if (rank.get_role() == RankRole::kWriter) RETURN_IF_ERROR(rank.connect_new_client());
       RETURN_IF_ERROR(verify_checkpoint(rank, generation));
     }
-    return rank.get_role() == Role::kController ? remove_files(rank.get_client()) : Status();
+    return rank.get_role() == RankRole::kController ? remove_files(rank.get_client()) : Status();
   }
 
  private:
@@ -82,7 +82,7 @@ class CheckpointProgram {
   }
 
   Status write_analysis_checkpoint(Rank& rank) const {
-    if (rank.get_role() == Role::kWriter) {
+    if (rank.get_role() == RankRole::kWriter) {
       return write_checkpoint(analysis_files_, {rank, kAnalysisGeneration}, kSetupPhases);
     }
     accompany_checkpoint(rank, kSetupPhases);
@@ -90,10 +90,10 @@ class CheckpointProgram {
   }
 
   Status run_timed_checkpoint(Rank& rank, uint32_t generation) const {
-    if (rank.get_role() == Role::kWriter) {
+    if (rank.get_role() == RankRole::kWriter) {
       return write_checkpoint(files_, {rank, generation}, kTimedPhases);
     }
-    if (rank.get_role() == Role::kReader) {
+    if (rank.get_role() == RankRole::kReader) {
       const View view{rank, kAnalysisGeneration};
       accompany_checkpoint(rank, kTimedPhases);
       return analysis_files_.run_analysis_reads(view);
@@ -108,7 +108,7 @@ class CheckpointProgram {
 
   Status verify_checkpoint(Rank& rank, uint32_t generation) const {
     std::optional<View> view;
-    if (rank.get_role() == Role::kWriter) view.emplace(View{rank, generation});
+    if (rank.get_role() == RankRole::kWriter) view.emplace(View{rank, generation});
     rank.begin_phase(kVerifyPhase);
     if (view) RETURN_IF_ERROR(files_.verify_files(*view));
     rank.begin_phase(kUntimedPhase);

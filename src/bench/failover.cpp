@@ -24,7 +24,7 @@ class FailoverProgram {
         client_count_(client_count) {}
 
   Status run_rank(Rank& rank) const {
-    return rank.get_role() == Role::kController ? run_controller(rank) : run_writer(rank);
+    return rank.get_role() == RankRole::kController ? run_controller(rank) : run_writer(rank);
   }
 
  private:

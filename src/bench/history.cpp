@@ -38,10 +38,10 @@ class HistoryProgram {
   Status run_rank(Rank& rank) const {
     const auto content = rank.get_content(0);
     const ExpectedFile file{path_, 0, content.get()};
-    const bool is_controller = rank.get_role() == Role::kController;
+    const bool is_controller = rank.get_role() == RankRole::kController;
     if (is_controller) RETURN_IF_ERROR(create_file(rank.get_client()));
     rank.begin_phase(kUntimedPhase);
-    if (rank.get_role() == Role::kWriter) {
+    if (rank.get_role() == RankRole::kWriter) {
       RETURN_IF_ERROR(append_records(rank, file));
     } else {
       for (uint32_t index = 0; index < options_.record_count; ++index) {
@@ -107,7 +107,7 @@ class HistoryProgram {
       if (count == seen_count) continue;
       RETURN_IF_ERROR(verifier.verify_closed_file(
           file, {get_record_offset(seen_count), get_record_offset(count)}, {}));
-      if (rank.get_role() == Role::kReader) {
+      if (rank.get_role() == RankRole::kReader) {
         rank.record_sample(kFollowSample, follow_time.get_seconds());
       }
       seen_count = count;

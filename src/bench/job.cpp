@@ -41,7 +41,7 @@ std::string describe_ranks(std::string_view holder, RankRange ranks) {
 Status run_in_directory(Rank& rank, const std::string& directory, const RankProgram& program) {
   rank.begin_phase(kUntimedPhase);
   bool owns_directory = false;
-  if (rank.get_role() == Role::kController) {
+  if (rank.get_role() == RankRole::kController) {
     const Status creation = rank.get_client().make_directory(directory);
     if (!has_error(creation, ErrorCode::kExists)) RETURN_IF_ERROR(creation);
     owns_directory = creation.has_value();
@@ -124,9 +124,9 @@ std::vector<WorkerOptions> Job::plan_workers() const {
   std::vector<WorkerOptions> workers;
   const auto [offset, count] = *options_.local_ranks;
   const uint32_t per_process = get_clients_per_process();
-  for (const auto& [role, total_count] :
-       {std::pair(Role::kWriter, options_.client_count),
-        std::pair(Role::kReader, options_.reader_count), std::pair(Role::kController, 1U)}) {
+  for (const auto& [role, total_count] : {std::pair(RankRole::kWriter, options_.client_count),
+                                          std::pair(RankRole::kReader, options_.reader_count),
+                                          std::pair(RankRole::kController, 1U)}) {
     const auto scale_rank = [this, total = total_count](uint64_t rank) {
       return divide_rounding_up(rank * total, options_.client_count);
     };

@@ -45,7 +45,7 @@ void Rank::record_mismatch(std::string description) {
 }
 
 void Rank::add_progress(uint64_t byte_count) const {
-  if (role_ == Role::kWriter) worker_.add_progress(byte_count);
+  if (role_ == RankRole::kWriter) worker_.add_progress(byte_count);
 }
 
 }  // namespace leasefs::bench

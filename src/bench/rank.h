@@ -14,7 +14,7 @@ namespace leasefs::bench {
 class Worker;
 
 // Roles never share a process. Each run has one controller, on the coordinator's machine.
-enum class Role { kWriter, kReader, kController };
+enum class RankRole { kWriter, kReader, kController };
 
 class Stopwatch {
  public:
@@ -35,9 +35,10 @@ class Rank {
  public:
   static constexpr int kMaxMismatchCount = 4;  // Further ones of a rank and phase are dropped.
 
-  Rank(Worker& worker, Role role, uint32_t index) : worker_(worker), role_(role), index_(index) {}
+  Rank(Worker& worker, RankRole role, uint32_t index)
+      : worker_(worker), role_(role), index_(index) {}
 
-  [[nodiscard]] Role get_role() const { return role_; }
+  [[nodiscard]] RankRole get_role() const { return role_; }
   // Among the ranks of this role, on all machines.
   [[nodiscard]] uint32_t get_index() const { return index_; }
   [[nodiscard]] Target& get_target() const;
@@ -68,7 +69,7 @@ class Rank {
 
  private:
   Worker& worker_;
-  Role role_;
+  RankRole role_;
   uint32_t index_;
   uint32_t connection_count_ = 0;
   uint64_t arrival_count_ = 0;

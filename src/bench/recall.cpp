@@ -24,7 +24,7 @@ class RecallProgram {
         region_size_(options.file_size / client_count) {}
 
   Status run_rank(Rank& rank) {
-    return rank.get_role() == Role::kController ? run_controller(rank) : run_writer(rank);
+    return rank.get_role() == RankRole::kController ? run_controller(rank) : run_writer(rank);
   }
 
  private:

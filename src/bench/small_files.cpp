@@ -50,7 +50,7 @@ std::array<Step, 4> get_steps() {
 
 Status run_rank(Rank& rank, const std::string& directory, const SmallFileOptions& options) {
   const auto content = rank.get_content(0);
-  const uint64_t file_count = rank.get_role() == Role::kWriter ? options.files_per_client : 0;
+  const uint64_t file_count = rank.get_role() == RankRole::kWriter ? options.files_per_client : 0;
   FileOperations operations(rank, options.file_size);
   for (const auto& [phase, operation] : get_steps()) {
     rank.begin_phase(phase);

@@ -11,9 +11,9 @@
 namespace leasefs::bench {
 namespace {
 
-std::string_view get_role_name(Role role) {
-  if (role == Role::kController) return "controller";
-  return role == Role::kWriter ? "client" : "reader";
+std::string_view get_role_name(RankRole role) {
+  if (role == RankRole::kController) return "controller";
+  return role == RankRole::kWriter ? "client" : "reader";
 }
 
 }  // namespace
@@ -68,7 +68,7 @@ void Worker::forward_barriers() {
     Barrier& barrier = barriers_[barrier_index];
     all_arrived_.wait(lock, [&] { return barrier.arrived_count == options_.ranks.count; });
     is_last = barrier.arrival.next_phase().empty();
-    if (options_.role == Role::kWriter) add_resource_usage(barrier.arrival);
+    if (options_.role == RankRole::kWriter) add_resource_usage(barrier.arrival);
     const Status sent = parent_.send(barrier.arrival);
     std::promise<void> promise = std::move(barrier.release);
     barriers_.erase(barrier_index);

@@ -16,7 +16,7 @@ struct alignas(64) ProgressCounter {
 };
 
 struct WorkerOptions {
-  Role role = Role::kWriter;
+  RankRole role = RankRole::kWriter;
   RankRange ranks;
   uint64_t seed = 0;
   TargetOptions target;

@@ -78,7 +78,7 @@ class BackupCommand {
   Result<uint64_t> connect_to_store() {
     RETURN_IF_ERROR(settings_.load_values());
     ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(metadata_.server.key_file));
-    ASSIGN_OR_RETURN(etcd::Credentials credentials, etcd::issue_credentials(key));
+    ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(key));
     store_.emplace(client_.emplace(runtime_.emplace(1), metadata_.etcd_endpoints, credentials));
     LocalTime deadline = runtime_->get_time() + kConnectTimeout;
     while (true) {
@@ -115,7 +115,7 @@ class BackupCommand {
   bool is_forced_ = false;
   bool is_json_ = false;
   std::optional<RealRuntime> runtime_;
-  std::optional<etcd::Client> client_;
+  std::optional<etcd::EtcdClient> client_;
   std::optional<etcd::Store> store_;
 };
 

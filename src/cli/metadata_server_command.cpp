@@ -17,8 +17,8 @@ class MetadataServerCommand {
     RETURN_IF_ERROR(settings_.load_values());
     ASSIGN_OR_RETURN(metadata::MetadataServerOptions options, metadata_.build_options());
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(metadata_.server));
-    ASSIGN_OR_RETURN(etcd::Credentials credentials, etcd::issue_credentials(process->get_key()));
-    etcd::Client client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
+    ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(process->get_key()));
+    etcd::EtcdClient client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
     store.start_quota_monitor();
     options.ticket_key = process->get_ticket_key();

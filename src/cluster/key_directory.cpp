@@ -47,7 +47,7 @@ Result<std::vector<fs::path>> create_missing_keys(const fs::path& directory,
     RETURN_IF_ERROR(rpc::save_key(key, created_paths.emplace_back(directory / name)));
   }
   if (!fs::exists(directory / "etcdctl")) {
-    ASSIGN_OR_RETURN(etcd::Credentials credentials, etcd::issue_credentials(server_key));
+    ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(server_key));
     RETURN_IF_ERROR(
         etcd::save_credentials(credentials, created_paths.emplace_back(directory / "etcdctl")));
   }

@@ -14,8 +14,9 @@
 
 namespace leasefs {
 
-// For an event loop that runs handlers on its own thread, and must hand over before one blocks. The
-// hook belongs to the calling thread. ThreadSignal::wait() announces itself.
+// Sets the calling thread's hook, which announce_blocking() invokes; null removes it. An event loop
+// that runs handlers inline uses the hook to start another thread before a handler blocks.
+// ThreadSignal::wait() calls announce_blocking() itself.
 void set_blocking_hook(Callback* hook);
 void announce_blocking();
 

@@ -1,4 +1,4 @@
-// A sum that forgets.
+// An exponentially weighted sum, for rate estimates.
 #pragma once
 
 #include <cmath>

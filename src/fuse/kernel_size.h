@@ -15,8 +15,8 @@
 
 namespace leasefs::fuse {
 
-// Beyond every valid write. The offset of its last byte is odd and so never starts a page, which
-// the kernel would take for valid content.
+// A size beyond every valid write. The offset of its last byte is odd, so that byte never starts a
+// page; the kernel would treat such a page as valid content.
 inline constexpr uint64_t kRaisedKernelSize = kMaxFileSize + kMaxFileSize / 3 / 2 * 2;
 static_assert((kRaisedKernelSize - 1) % 2 == 1);
 
@@ -49,9 +49,9 @@ class KernelSize {
   // writes would gain from running in parallel. The write returns after `reply_delay`.
   void begin_write(uint64_t caller);
   Action finish_write(uint64_t end, bool may_raise, Duration reply_delay);
-  // A thread can take the inode lock many times before a waiting one gets it. So, at intervals,
-  // this asks the caller to look for waiting threads, and to call record_contention() if it finds
-  // one.
+  // Returns true, at intervals, if the caller should look for threads that wait for the inode lock
+  // and call record_contention() if it finds one. The requests alone do not show contention,
+  // because one thread can take that lock many times before a waiting one gets it.
   bool must_probe_contention(uint64_t end);
   void record_contention();
   // For O_APPEND and the page cache. Ends wait_until_idle(), and prevents further raises.

@@ -19,8 +19,8 @@ size_t get_page_size();
 std::vector<client::WritePiece> find_differences(client::WritePiece pages,
                                                  std::span<const char> content);
 
-// Of the pages of one file. Each `offset` starts a page, and each `content` consists of whole pages
-// of the file, with zeros past its end. Thread-safe.
+// The digests of the cached pages of one file. Each `offset` starts a page, and each `content`
+// consists of whole pages of the file, with zeros past its end. Thread-safe.
 class PageDigests {
  public:
   // Call it before reading `range` for the page cache, and store_digests() afterwards.

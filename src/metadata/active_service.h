@@ -46,7 +46,8 @@ class ActiveService {
   template <typename M, typename Service, typename Function>
   Task<Result<rpc::Response<M>>> serve_call(rpc::Call<M> call, Policy policy, Service& service,
                                             Function function);
-  // Errors reveal state too, so every reply passes through here unless is_result_durable is set.
+  // Delays `reply` until the journal is durable. It is used for every reply unless
+  // is_result_durable is set, because an error may also depend on a record that is not durable yet.
   void send_when_durable(rpc::PendingReply reply, prometheus::Histogram& durations);
   void send_reply(rpc::PendingReply reply, prometheus::Histogram& durations) const;
   Status admit_request(Caller& caller, const pb::RequestContext& context, Policy policy);

@@ -89,7 +89,7 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
       return "the drain cannot proceed: " + space.error().message;
     }
   }
-  if (is_draining && repair_.is_stuck(server.id)) {
+  if (is_draining && repair_.is_move_blocked(server.id)) {
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
   }

@@ -11,9 +11,9 @@ namespace leasefs::rpc {
 class TcpStream;
 struct TcpEnvironment;
 
-// Frames that arrive while earlier ones wait for the mutex join their callback, in which the cache
-// misses of all overlap. Obtain the queue with asio::use_service(), and use it only on its I/O
-// thread. See journal/fixed-cost.md.
+// Frames that arrive while earlier ones wait for the mutex are delivered in the same callback,
+// which prefetches their receivers so that the cache misses overlap. Obtain the queue with
+// asio::use_service(), and use it only on its I/O thread. See journal/fixed-cost.md.
 class ReceiveQueue final : public asio::io_context::service {
  public:
   static inline asio::io_context::id id;

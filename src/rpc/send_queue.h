@@ -11,8 +11,8 @@ namespace leasefs::rpc {
 
 class TcpStream;
 
-// The holder of the mutex does not touch the stream, which is in another core's cache. Obtain the
-// queue with asio::use_service(). See journal/fixed-cost.md.
+// Only the I/O thread accesses a stream's send state, so the holder of the mutex has no cache miss
+// on it. Obtain the queue with asio::use_service(). See journal/fixed-cost.md.
 class SendQueue final : public asio::io_context::service {
  public:
   static inline asio::io_context::id id;

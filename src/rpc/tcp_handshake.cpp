@@ -30,7 +30,7 @@ auto TcpHandshake::continue_with(Next next) {
   return [self = shared_from_this(), next = std::move(next)](std::error_code error,
                                                              auto result) mutable {
     if (!self->on_end_) return;
-    if (error) return self->fail({ErrorCode::kDisconnected, error.message()});
+    if (error) return self->report_failure({ErrorCode::kDisconnected, error.message()});
     if constexpr (std::is_member_function_pointer_v<Next>) {
       std::invoke(next, *self);
     } else {
@@ -43,7 +43,7 @@ void TcpHandshake::start_as_client(const Key& key, const std::string& address) {
   key_ = &key;
   start_timer("connecting");
   const auto parts = split_address(address);
-  if (!parts) return fail({ErrorCode::kDisconnected, parts.error().message});
+  if (!parts) return report_failure({ErrorCode::kDisconnected, parts.error().message});
   auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
   resolver->async_resolve(
       parts->first, parts->second, tcp::resolver::numeric_service,
@@ -65,7 +65,7 @@ void TcpHandshake::connect_to_endpoint(const tcp::resolver::results_type::iterat
         if (!self->on_end_) return;
         if (!error) return self->send_hello();
         if (next != decltype(next)()) return self->connect_to_endpoint(next);
-        self->fail({ErrorCode::kDisconnected, error.message()});
+        self->report_failure({ErrorCode::kDisconnected, error.message()});
       });
 }
 
@@ -79,9 +79,10 @@ void TcpHandshake::send_hello() {
 
 void TcpHandshake::send_proof() {
   const Result<Proof> proof = answer_challenge(*key_, hello_, challenge_);
-  if (!proof) return fail(proof.error());
+  if (!proof) return report_failure(proof.error());
   proof_ = *proof;
-  asio::async_write(socket_, get_message_bytes(proof_), continue_with(&TcpHandshake::succeed));
+  asio::async_write(socket_, get_message_bytes(proof_),
+                    continue_with(&TcpHandshake::report_success));
 }
 
 void TcpHandshake::start_as_server(const Authenticator& authenticator) {
@@ -107,11 +108,11 @@ void TcpHandshake::accept_proof() {
   Result<Peer> peer = authenticator_->verify_proof(hello_, challenge_, proof_);
   if (!peer) {
     spdlog::warn("refused the connection from {}: {}", peer_.address, peer.error().message);
-    return fail(peer.error());
+    return report_failure(peer.error());
   }
   peer->address = peer_.address;
   peer_ = std::move(*peer);
-  succeed();
+  report_success();
 }
 
 void TcpHandshake::start_timer(const char* activity) {
@@ -119,16 +120,16 @@ void TcpHandshake::start_timer(const char* activity) {
   timer_.async_wait([self = shared_from_this(), activity](std::error_code /*error*/) {
     if (!self->on_end_) return;
     if (has_unread_bytes(self->socket_)) return self->start_timer(activity);
-    self->fail({ErrorCode::kDisconnected, fmt::format("timeout while {}", activity)});
+    self->report_failure({ErrorCode::kDisconnected, fmt::format("timeout while {}", activity)});
   });
 }
 
-void TcpHandshake::succeed() {
+void TcpHandshake::report_success() {
   timer_.cancel();
   std::exchange(on_end_, nullptr)(AuthenticatedSocket{std::move(socket_), std::move(peer_)});
 }
 
-void TcpHandshake::fail(Error error) {
+void TcpHandshake::report_failure(Error error) {
   const EndCallback on_end = std::move(on_end_);
   cancel();
   on_end(tl::unexpected(std::move(error)));

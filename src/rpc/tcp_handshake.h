@@ -37,8 +37,8 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   void send_challenge();
   void accept_proof();
   void start_timer(const char* activity);
-  void succeed();
-  void fail(Error error);
+  void report_success();
+  void report_failure(Error error);
 
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;

@@ -74,13 +74,13 @@ Duration DataServerPool::get_hedge_delay(uint64_t byte_count) const {
 }
 
 bool DataServerPool::claim_early_hedge() {
-  if (hedge_debt_ >= kMaxHedgeBurst * kReadsPerHedge) return false;
-  hedge_debt_ += kReadsPerHedge;
+  if (used_hedge_tokens_ >= kMaxHedgeBurst * kReadsPerHedge) return false;
+  used_hedge_tokens_ += kReadsPerHedge;
   return true;
 }
 
 void DataServerPool::record_read_latency(uint64_t byte_count, Duration latency) {
-  hedge_debt_ = std::max(0, hedge_debt_ - 1);
+  used_hedge_tokens_ = std::max(0, used_hedge_tokens_ - 1);
   Duration& mean = mean_read_latencies_[get_size_class(byte_count)];
   mean += (latency - mean) / 8;
 }

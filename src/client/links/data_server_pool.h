@@ -11,7 +11,8 @@ namespace leasefs::client {
 
 class DataServerPool {
  public:
-  // Of reads, and of batches. Each has tasks and timers, which outweigh the bytes of a tiny one.
+  // The limit for running reads, and separately for running batches. Limits in bytes do not
+  // suffice, because the tasks and timers of a small transfer need more memory than its payload.
   static constexpr uint64_t kMaxRunningTransferCount = 4096;
 
   DataServerPool(Runtime& runtime, rpc::Network& network)
@@ -43,8 +44,8 @@ class DataServerPool {
 
   // Returns how long to wait for a READ of `byte_count` bytes before asking another replica too.
   [[nodiscard]] Duration get_hedge_delay(uint64_t byte_count) const;
-  // Returns true if another replica may be asked that early. Successful reads earn the right, so
-  // that hedging cannot double the load on servers that are all slow.
+  // Returns true if a hedged READ may be sent after that delay. It takes tokens from a bucket that
+  // successful reads refill, so hedging cannot double the load when all servers are slow.
   bool claim_early_hedge();
   void record_read_latency(uint64_t byte_count, Duration latency);
 
@@ -62,7 +63,7 @@ class DataServerPool {
   std::map<FileId, std::weak_ptr<const Placement>> placements_;
   size_t prune_threshold_ = 64;
   std::array<Duration, 2> mean_read_latencies_ = {2ms, 50ms};  // Of small and of large reads.
-  int hedge_debt_ = 0;                                         // In successful reads.
+  int used_hedge_tokens_ = 0;                                  // Each successful read returns one.
 };
 
 }  // namespace leasefs::client

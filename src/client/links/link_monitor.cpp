@@ -47,22 +47,21 @@ Task<> LinkMonitor::monitor_links() {
       const std::optional<LocalTime> silence_start = link.get_silence_start();
       is_busy |= silence_start.has_value();
       if (silence_start && *silence_start <= earliest_start &&
-          !investigated_server_ids_.contains(server_id)) {
+          !probed_server_ids_.contains(server_id)) {
         earliest_start = *silence_start;
         silent_server_id = server_id;
       }
     }
     if (silent_server_id) {
-      investigation_scope_.spawn(
-          investigate_silence(*silent_server_id, links_.at(*silent_server_id)));
+      probe_scope_.spawn(probe_silent_link(*silent_server_id, links_.at(*silent_server_id)));
     }
   }
 }
 
-Task<> LinkMonitor::investigate_silence(ServerId server_id, DataServerLink& link) {
-  investigated_server_ids_.insert(server_id);
+Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) {
+  probed_server_ids_.insert(server_id);
   const absl::Cleanup on_exit = [&] {
-    investigated_server_ids_.erase(server_id);
+    probed_server_ids_.erase(server_id);
     suspected_server_ids_.erase(server_id);
   };
   const std::optional<LocalTime> silence_start = link.get_silence_start();

@@ -11,9 +11,9 @@ namespace leasefs::client {
 
 class DataServerLink;
 
-// The metadata server detects dead and hung servers itself, and sooner; this catches a server that
-// is cut off from the client. Waiting for a busy server is no evidence, and any frame on the write
-// channel makes its link responsive again.
+// The metadata server detects dead and hung servers itself, and sooner; this class detects a server
+// that only this client cannot reach. A long wait alone does not count as a failure, and any frame
+// on the write channel makes the link responsive again.
 //
 // | State      | Entered                                            | Action                    |
 // | responsive |                                                    |                           |
@@ -34,7 +34,8 @@ class LinkMonitor {
   // Call it before a call on a write channel.
   void start_monitoring();
 
-  // Returns when a server has missed a PING, unless so many have that the cause is at this end.
+  // Returns when a server has missed a PING, unless so many have that the client's own network is
+  // the likely cause.
   internal::WaitAwaiter wait_for_suspicion() { return suspicion_raised_.wait(); }
   // Returns the suspected servers; none if the file has reported them since the latest missed PING.
   std::set<ServerId> claim_suspicions(FileId file_id);
@@ -46,14 +47,14 @@ class LinkMonitor {
  private:
   Duration draw_check_interval();
   Task<> monitor_links();
-  Task<> investigate_silence(ServerId server_id, DataServerLink& link);
+  Task<> probe_silent_link(ServerId server_id, DataServerLink& link);
   void start_sample();
   Task<> sample_server(DataServerLink& link);
 
   Runtime& runtime_;
   std::map<ServerId, DataServerLink>& links_;
   uint32_t cluster_client_count_ = 0;
-  std::set<ServerId> investigated_server_ids_;
+  std::set<ServerId> probed_server_ids_;
   std::set<ServerId> suspected_server_ids_;
   std::set<FileId> reported_file_ids_;
   Condition suspicion_raised_;
@@ -62,7 +63,7 @@ class LinkMonitor {
   size_t sample_reply_count_ = 0;
   Condition sample_changed_;
   TaskScope sample_scope_;
-  TaskScope investigation_scope_;
+  TaskScope probe_scope_;
   TaskScope monitor_scope_;
 };
 

@@ -10,7 +10,7 @@
 
 namespace leasefs::client {
 
-// Small batches of any stripes and files share a RESERVE, and then leave together. As in Nagle's
+// Small batches of any stripes and files share a RESERVE, and are then sent together. As in Nagle's
 // algorithm, at most one small RESERVE is outstanding, and the next one grows meanwhile.
 class ReservationQueue {
  public:

@@ -7,9 +7,9 @@
 
 namespace leasefs::client {
 
-// The data servers decide when batches are sent. The window only keeps enough of them sealed that
-// every server has some to choose from: more would occupy memory, and delay a commit or a recall.
-// The Sessions of one DataServerPool share it. See journal/flow-control.md.
+// The data servers decide when batches are sent. The window keeps just enough batches sealed that
+// each server has some to grant; more would occupy memory, and delay a commit or a recall. The
+// Sessions of one DataServerPool share it. See journal/flow-control.md.
 class SendWindow {
  public:
   explicit SendWindow(Runtime& runtime);

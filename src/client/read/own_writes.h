@@ -7,8 +7,8 @@
 
 namespace leasefs::client {
 
-// A cached byte is the file's newest one for as long as the layout keeps its version, which every
-// grant, recall and new epoch changes.
+// The cache is valid only while the layout's version is unchanged. Every grant, recall and new
+// epoch changes the version, so no other handle can have overwritten a cached byte.
 class OwnWrites {
  public:
   // Identifies one write, append or truncate of the handle.

@@ -14,7 +14,7 @@ namespace leasefs::client {
 struct StripeRead {
   pb::Read::Request request;  // Without ticket and min_version.
   uint64_t byte_count = 0;
-  ByteRange range;  // The hull.
+  ByteRange range;  // The smallest range that contains all requested bytes.
   std::vector<std::span<char>> destinations;
   Buffer payload;  // Receives the verified bytes if there are no destinations.
   uint64_t first_lost_offset = kMaxFileSize;  // See lost_bytes.h.

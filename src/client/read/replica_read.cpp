@@ -18,16 +18,16 @@ constexpr size_t kLoadStep = 2;
 constexpr size_t kScatteredLoadStep = 32;
 
 // The best candidate compares lowest.
-struct Candidate {
+struct ReplicaCandidate {
   pb::ReplicaState state;
   bool is_suspect;
   size_t load;
   size_t preference;
   ServerId server_id;
 
-  auto operator<=>(const Candidate&) const = default;
+  auto operator<=>(const ReplicaCandidate&) const = default;
 };
-using Candidates = absl::InlinedVector<Candidate, 4>;
+using Candidates = absl::InlinedVector<ReplicaCandidate, 4>;
 
 // The concurrent attempts of one READ under one placement.
 struct HedgedRead {
@@ -119,7 +119,7 @@ Task<> run_attempt(HedgedRead& hedged_read, ServerId server_id) {
 }
 
 bool are_all_corrupt(const HedgedRead& hedged_read, const Candidates& candidates) {
-  return std::ranges::all_of(candidates, [&](const Candidate& candidate) {
+  return std::ranges::all_of(candidates, [&](const ReplicaCandidate& candidate) {
     return hedged_read.corrupt_servers.contains(candidate.server_id);
   });
 }
@@ -165,7 +165,7 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
       co_await sleep_for(layout.get_runtime(), kRepairDelay);
       continue;
     }
-    for (const Candidate& candidate : candidates) {
+    for (const ReplicaCandidate& candidate : candidates) {
       const size_t failure_count = hedged_read.failure_count;
       hedged_read.attempts.spawn(run_attempt(hedged_read, candidate.server_id));
       if (!hedged_read.outcome && hedged_read.failure_count == failure_count &&

@@ -37,18 +37,20 @@ class FileView {
     ++generation_;
   }
 
-  // The reply to a commit has no view if the layout is closed or gone, so this one stays outdated
-  // until a later request brings one: pass the close count from before that request to
-  // clear_unseen().
+  // Records a commit, of writes up to `end_offset`, whose reply had no view because the layout is
+  // closed or revoked. This view lacks that commit until a later request fetches a new one.
   void add_unseen_commit(uint64_t end_offset) {
     unseen_close_number_ = ++close_count_;
     unseen_end_ = std::max(unseen_end_, end_offset);
   }
+  // Counts the calls of add_unseen_commit() on all views of the Session. Read it before sending a
+  // request that returns a view, and pass the value to clear_unseen() after the reply.
   [[nodiscard]] uint64_t get_close_count() const { return close_count_; }
+  // Has no effect if a commit was recorded after the request was sent: the reply may lack it.
   void clear_unseen(uint64_t close_count) {
     if (close_count >= unseen_close_number_) unseen_end_ = 0;
   }
-  // The end of the writes of such commits; 0 if the view includes all of them.
+  // The highest end offset of the commits that this view lacks; 0 if there are none.
   [[nodiscard]] uint64_t get_unseen_end() const { return unseen_end_; }
 
   // Returns the lowest version of `stripe` that a read may accept.
@@ -82,7 +84,8 @@ class FileView {
   uint64_t& close_count_;
   pb::FileView view_;
   RangeSet lost_ranges_;
-  absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;  // Those ahead of view_.
+  // By stripe, the versions from READ replies that are above those in `view_`.
+  absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;
   uint64_t generation_ = 0;
   uint64_t unseen_close_number_ = 0;
   uint64_t unseen_end_ = 0;

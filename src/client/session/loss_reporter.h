@@ -23,8 +23,9 @@ class LossReporter {
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }
-  // For calls that fail anyway. The timeout counts from the last loss, so that a program's later
-  // calls fail at once while no metadata server answers.
+  // Like wait_until_reported(), for a call that is about to return an error. The timeout counts
+  // from the last loss, so that a program's later calls fail at once while no metadata server
+  // answers.
   Task<> delay_failure() { std::ignore = co_await wait_for_reports(last_loss_time_); }
 
  private:

@@ -31,7 +31,7 @@ class SessionState {
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request) {
     while (true) {
-      // A rename, for example, must not overtake the mark.
+      // A rename, for example, must not take effect before MARKINCOMPLETE.
       if (loss_reporter_.has_pending_reports()) {
         CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
       }
@@ -82,7 +82,8 @@ class SessionState {
   std::map<LayoutId, uint64_t> unknown_layouts_;
   uint64_t next_open_number_ = 0;
   std::set<uint64_t> outstanding_opens_;
-  // Views that may be newer than the reply to an OPEN below the given number.
+  // Keeps the views of closed files until the OPENs numbered below `first` have returned, because
+  // their replies may contain older views.
   std::deque<std::pair<uint64_t, std::shared_ptr<SharedFile>>> retained_files_;
   Condition open_finished_;
   bool is_disconnected_ = false;

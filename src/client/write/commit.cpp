@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kPlacementPollInterval = 50ms;
 
-struct ReplicaKey {
+struct StripeReplica {
   uint32_t stripe;
   ServerId server_id;
 };
@@ -20,7 +20,7 @@ void discard_acknowledgements(Transaction& transaction, ServerId server_id) {
 // The proof that a LAYOUTCOMMIT lists, and the replicas for which it is missing.
 struct DurabilityProof {
   absl::btree_map<ServerId, uint64_t> incarnations;
-  std::vector<ReplicaKey> unconfirmed;
+  std::vector<StripeReplica> unconfirmed;
 };
 
 DurabilityProof collect_proof(const Placement& placement, Transaction& transaction) {
@@ -45,7 +45,7 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
   return proof;
 }
 
-Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKey replica) {
+Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeReplica replica) {
   StripeWrites& writes = transaction.stripes.at(replica.stripe);
   pb::Confirm::Request request;
   request.set_stripe(replica.stripe);
@@ -69,10 +69,10 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, ReplicaKe
 
 // Returns early, and abandons its calls, if the placement changes.
 Task<Status> confirm_replicas(Layout& layout, Transaction& transaction,
-                              std::vector<ReplicaKey> replicas) {
+                              std::vector<StripeReplica> replicas) {
   const uint64_t epoch = layout.get_epoch();
   TaskGroup group(layout.get_runtime());
-  for (const ReplicaKey replica : replicas)
+  for (const StripeReplica replica : replicas)
     group.spawn_task(confirm_replica(layout, transaction, replica));
   while (layout.get_status() && layout.get_epoch() == epoch) {
     if (!group.is_running() || group.has_failed()) co_return group.get_status();

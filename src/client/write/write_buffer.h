@@ -45,14 +45,16 @@ class WriteBuffer {
   void seal_excess_batches();
   // Seals the partial batches of at least `min_age`, oldest first, up to half of the send window.
   void seal_older_batches(Duration min_age);
-  // Call it before each write. A program that turns to another file has usually finished this one,
-  // so `seal_batches` is then invoked. It is also cleared, because the program may alternate.
+  // Call it before each write, with a callback that seals the partial batches of `file_id`. A
+  // program that switches files has usually finished the previous one, so that file's callback is
+  // invoked. It is also cleared, so a program that alternates between files does not seal at every
+  // switch.
   void select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches);
 
  private:
   [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
-  // Such batches cost processor time and no transfer time, so sending them early gains nothing. At
-  // the commit they are larger, and leave in groups. See journal/small-batches.md.
+  // Tiny batches cost processor time and almost no transfer time, so they are not sealed by age. At
+  // the commit they are larger, and are sent in groups. See journal/small-batches.md.
   [[nodiscard]] bool has_many_tiny_batches() const;
   void seal_oldest_batch();
   void handle_age_timer();

@@ -157,7 +157,7 @@ bool Writer::try_admit_call(WriteCall& call) {
     call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
-    sole_version_.reset();
+    only_writer_version_.reset();
   }
   if (!layout_.is_only_writer()) open_->depend_on_clock(call.clock_violation_count);
   return true;
@@ -216,14 +216,14 @@ Task<Status> Writer::admit_call(WriteCall& call) {
 // Returns the lowest stamp that may be raised to one of `call` without changing which write wins.
 ClusterTime Writer::get_merge_floor(const WriteCall& call) {
   if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0) {
-    sole_version_.reset();
+    only_writer_version_.reset();
     return call.first_stamp->time;
   }
-  if (sole_version_ != layout_.get_version()) {
-    sole_version_ = layout_.get_version();
-    sole_stamp_ = call.first_stamp->time;
+  if (only_writer_version_ != layout_.get_version()) {
+    only_writer_version_ = layout_.get_version();
+    only_writer_stamp_ = call.first_stamp->time;
   }
-  return sole_stamp_;
+  return only_writer_stamp_;
 }
 
 // Returns when `call` is complete, the layout has ended, or an urgent commit splits the call.

@@ -14,7 +14,8 @@ class Writer {
     kNormal,  // Waits for the write calls in progress, so that each is in one transaction.
     kUrgent,  // For callbacks, which have a deadline: a long write call is split.
     kClose,
-    kBackground,  // As kNormal, but no timeout ends it until another commit has waited as long.
+    // As kNormal, but times out only once a foreground commit has waited for the operation timeout.
+    kBackground,
   };
 
   // Keeps new write calls waiting while it exists.
@@ -53,7 +54,8 @@ class Writer {
 
   // The hull of the writes that are not committed; those that are lost too.
   [[nodiscard]] ByteRange get_uncommitted_range() const;
-  // A closer superset of them. Empty without SessionOptions::marks_lost_writes.
+  // A superset of those writes that is tighter than their hull. Empty without
+  // SessionOptions::marks_lost_writes.
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
@@ -97,10 +99,10 @@ class Writer {
   StampLease stamp_lease_{layout_};
   Stamp last_stamp_;  // The highest return_stamp of any call.
   Stamp last_call_time_;
-  // Since `sole_stamp_`, every write to the file was a call on this layout that overlapped no
-  // other.
-  std::optional<LayoutVersion> sole_version_;
-  ClusterTime sole_stamp_ = 0;
+  // Since `only_writer_stamp_`, every write to the file was a call on this layout that overlapped
+  // no other.
+  std::optional<LayoutVersion> only_writer_version_;
+  ClusterTime only_writer_stamp_ = 0;
   size_t admitted_call_count_ = 0;
   size_t pause_count_ = 0;
   size_t urgent_commit_count_ = 0;

@@ -21,18 +21,18 @@ constexpr Duration kMaxRetryDelay = 2s;
 // Asks all peers at once and uses them in the order of their replies, so a hung one costs nothing.
 struct Copier::Round {
   ~Round() {
-    for (const Offer& offer : offers) {
-      if (offer.reply) CopySession::close_session(*offer.channel, offer.reply->session_id());
+    for (const Source& source : opened_sources) {
+      if (source.reply) CopySession::close_session(*source.channel, source.reply->session_id());
     }
   }
 
   CopySession::Target target;
   Job& job;
-  Condition offer_received;
+  Condition source_opened;
   Replica::CopyRound result;
   StoredExtents corrupt_extents;
   bool has_extents = false;  // The sessions include the visible extents.
-  std::deque<Offer> offers;
+  std::deque<Source> opened_sources;
   size_t uncopied_peer_count = 0;  // Peers whose batches were not copied,
   size_t uncopied_up_count = 0;    // and those of them that are up.
 
@@ -158,18 +158,18 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   request.set_needs_extents(round->has_extents);
   if (round->has_extents) request.set_desired_version(assignment.version);
   for (const ServerId peer_id : assignment.peer_ids) {
-    scope_.spawn(request_offer(peer_id, request, round));
+    scope_.spawn(open_source(peer_id, request, round));
   }
   round->update_result();
 
   Status status = make_error(ErrorCode::kNotReady, "no peer has the missing data");
   size_t exhausted_peer_count = 0;
   for (size_t i = 0; i < assignment.peer_ids.size() && !round->is_done(); ++i) {
-    while (round->offers.empty()) co_await round->offer_received.wait();
-    Offer offer = std::move(round->offers.front());
-    round->offers.pop_front();
-    const std::string name = offer.server_name;
-    if (const Status outcome = co_await copy_from_peer(*round, std::move(offer)); !outcome) {
+    while (round->opened_sources.empty()) co_await round->source_opened.wait();
+    Source source = std::move(round->opened_sources.front());
+    round->opened_sources.pop_front();
+    const std::string name = source.server_name;
+    if (const Status outcome = co_await copy_from_peer(*round, std::move(source)); !outcome) {
       status = make_error(outcome.error().code, "peer {}: {}", name, outcome.error().message);
     } else {
       ++exhausted_peer_count;
@@ -180,40 +180,40 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   co_return round->is_done() ? Status() : status;
 }
 
-Task<> Copier::request_offer(ServerId peer_id, pb::OpenCopy::Request request,
-                             std::weak_ptr<Round> round) {
+Task<> Copier::open_source(ServerId peer_id, pb::OpenCopy::Request request,
+                           std::weak_ptr<Round> round) {
   Peer& peer = peers_[peer_id];
   if (!peer.channel || !peer.channel->is_open()) {
     peer.channel = rpc::Channel::create(server_.runtime,
                                         server_.network.connect(peer.address.address()), nullptr);
   }
-  Offer offer{peer.address.name(), peer.address.is_up(), peer.channel};
+  Source source{peer.address.name(), peer.address.is_up(), peer.channel};
   ++round.lock()->uncopied_peer_count;
-  if (offer.is_up) ++round.lock()->uncopied_up_count;
-  request.set_server_name(offer.server_name);
-  auto response = co_await offer.channel->call<pb::OpenCopy>(
-      request, offer.is_up ? kOpenTimeout : kDownPeerOpenTimeout);
+  if (source.is_up) ++round.lock()->uncopied_up_count;
+  request.set_server_name(source.server_name);
+  auto response = co_await source.channel->call<pb::OpenCopy>(
+      request, source.is_up ? kOpenTimeout : kDownPeerOpenTimeout);
   // A connection to a machine that lost power never closes by itself.
   if (has_error(response, ErrorCode::kTimeout) &&
-      server_.runtime.get_time() - offer.channel->get_last_receive_time() >= kOpenTimeout) {
-    offer.channel->close();
+      server_.runtime.get_time() - source.channel->get_last_receive_time() >= kOpenTimeout) {
+    source.channel->close();
   }
-  offer.reply = response.map([](const auto& received) { return received.reply; });
+  source.reply = response.map([](const auto& received) { return received.reply; });
   if (const auto running_round = round.lock()) {
-    running_round->offers.push_back(std::move(offer));
-    running_round->offer_received.notify_all();
-  } else if (offer.reply) {
-    CopySession::close_session(*offer.channel, offer.reply->session_id());
+    running_round->opened_sources.push_back(std::move(source));
+    running_round->source_opened.notify_all();
+  } else if (source.reply) {
+    CopySession::close_session(*source.channel, source.reply->session_id());
   }
 }
 
-Task<Status> Copier::copy_from_peer(Round& round, Offer offer) {
-  CO_ASSIGN_OR_RETURN(const pb::OpenCopy::Reply reply, std::move(offer.reply));
+Task<Status> Copier::copy_from_peer(Round& round, Source source) {
+  CO_ASSIGN_OR_RETURN(const pb::OpenCopy::Reply reply, std::move(source.reply));
   const bool has_replica = reply.session_id() != 0;
-  CopySession session(round.target, offer.channel, reply.session_id());
+  CopySession session(round.target, source.channel, reply.session_id());
   if (has_replica) CO_RETURN_IF_ERROR(co_await session.copy_batches());
   --round.uncopied_peer_count;
-  if (offer.is_up) --round.uncopied_up_count;
+  if (source.is_up) --round.uncopied_up_count;
   round.result.has_enough_sources |= has_replica && !reply.is_incomplete();
   round.update_result();
   Replica& replica = round.target.replica;

@@ -33,7 +33,7 @@ class Copier {
     std::weak_ptr<ReplicaStore> staged_store;
   };
   // A peer's reply to OpenCopy.
-  struct Offer {
+  struct Source {
     std::string server_name;
     bool is_up = false;
     rpc::ChannelPointer channel;
@@ -48,8 +48,8 @@ class Copier {
   void start_jobs(std::deque<ReplicaKey>& queue, size_t& running_count, size_t max_count);
   Task<> run_job(ReplicaKey key, size_t& running_count);
   Task<Status> run_round(Replica& replica, Job& job);
-  Task<> request_offer(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
-  Task<Status> copy_from_peer(Round& round, Offer offer);
+  Task<> open_source(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
+  Task<Status> copy_from_peer(Round& round, Source source);
 
   ServerContext& server_;
   Semaphore transfer_budget_;

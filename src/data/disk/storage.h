@@ -53,7 +53,8 @@ class Storage {
   void record_disk_full();
   // For a copy: fails with kNoSpace unless `byte_count` bytes leave the granted space free.
   Status check_copy_space(uint64_t byte_count);
-  // For a WRITE. It may use half of the reserve, because its call has already returned.
+  // For a WRITE: fails with kNoSpace unless `byte_count` bytes fit. It may use half of the reserve,
+  // because the application's write call has already returned.
   Status check_space(uint64_t byte_count);
   // What the metadata server has granted to clients.
   void set_granted_bytes(uint64_t byte_count) { granted_bytes_ = byte_count; }
@@ -62,7 +63,7 @@ class Storage {
   // Returns true if check_copy_space() has failed since the last call, only because of grants.
   bool take_blocked_copy() { return std::exchange(is_copy_blocked_, false); }
 
-  // The space for records, on a disk of `capacity_bytes`.
+  // Returns the space that is reserved for stripe records on a disk of `capacity_bytes`.
   static uint64_t get_reserve_bytes(uint64_t capacity_bytes);
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }

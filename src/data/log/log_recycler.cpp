@@ -25,7 +25,7 @@ constexpr Duration kRetentionInterval = 5s;
 constexpr Duration kMinDeferredAge = 1min;
 constexpr Duration kMaxDeferral = 1min;
 // So that a small log does not cause a large release.
-constexpr int64_t kMaxDeficitBytes = kMinSpareBytes;
+constexpr int64_t kMaxNetAllocatedBytes = kMinSpareBytes;
 
 // A log takes a spare of at most this many times its LogSizeEstimate::min_size, because the unused
 // part must be freed later, possibly during a checkpoint that could have overwritten it.
@@ -35,11 +35,11 @@ constexpr uint64_t kAscendingGrowthFactor = 32;
 // as large as those that have taken spares, and need not move to one later.
 constexpr uint64_t kMinCheckpointLogSize = 512 * kKiB;
 
-uint64_t get_max_spare_size(LogSizeEstimate estimate, uint64_t max_claimant_size) {
+uint64_t get_max_spare_size(LogSizeEstimate estimate, uint64_t max_recycled_log_size) {
   const uint64_t size = std::min(estimate.min_size, kMaxSpareBytes) *
                         (estimate.is_ascending ? kAscendingGrowthFactor : kGrowthFactor);
   if (estimate.min_size < kMinCheckpointLogSize) return size;
-  return std::max(size, std::min(max_claimant_size, kMaxSpareBytes) * kGrowthFactor);
+  return std::max(size, std::min(max_recycled_log_size, kMaxSpareBytes) * kGrowthFactor);
 }
 
 std::string get_spare_name(uint64_t id) {
@@ -49,7 +49,7 @@ std::string get_spare_name(uint64_t id) {
 }  // namespace
 
 LogRecycler::LogRecycler(Storage& storage)
-    : storage_(storage), deficit_increased_(storage.get_runtime()) {}
+    : storage_(storage), release_requested_(storage.get_runtime()) {}
 
 Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration age) {
   if (size >= kMinSpareBytes && size <= kMaxSpareBytes && spares_.size() < kMaxSpareCount &&
@@ -57,8 +57,8 @@ Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration 
     const uint64_t id = next_id_++;
     const Promise<Status> erasure(storage_.get_runtime());
     spares_.emplace(id, Spare{size, erasure.get_future()});
-    deficit_bytes_ = 0;
-    max_claimant_size_ = 0;
+    net_allocated_bytes_ = 0;
+    max_recycled_log_size_ = 0;
     deferral_end_time_ =
         storage_.get_runtime().get_time() + (age >= kMinDeferredAge ? kMaxDeferral : 0s);
     const Status status = co_await storage_.get_disk().rename_file(name, get_spare_name(id));
@@ -73,7 +73,7 @@ Task<Status> LogRecycler::recycle_log(std::string name, uint64_t size, Duration 
 }
 
 LogRecycler::Spares::const_iterator LogRecycler::find_spare(LogSizeEstimate estimate) const {
-  const uint64_t max_size = get_max_spare_size(estimate, max_claimant_size_);
+  const uint64_t max_size = get_max_spare_size(estimate, max_recycled_log_size_);
   const auto largest = std::ranges::max_element(spares_, {}, [max_size](const auto& entry) {
     return entry.second.size <= max_size ? entry.second.size : 0;
   });
@@ -90,7 +90,7 @@ Task<bool> LogRecycler::claim_spare(LogSizeEstimate estimate,
   const auto found = find_spare(estimate);
   if (found == spares_.end()) co_return false;
   ++renewal_count_;
-  max_claimant_size_ = std::max(max_claimant_size_, estimate.min_size);
+  max_recycled_log_size_ = std::max(max_recycled_log_size_, estimate.min_size);
   const auto spare = spares_.extract(found);
   Status status = co_await spare.mapped().erasure;
   if (status) status = co_await rename_spare(get_spare_name(spare.key()));
@@ -105,17 +105,17 @@ void LogRecycler::record_allocation(uint64_t byte_count, LogSizeEstimate estimat
     return;
   }
   if (!spares_.empty() && find_spare_size(estimate) == 0) return;
-  deficit_bytes_ += static_cast<int64_t>(byte_count);
-  while (deficit_bytes_ > kMaxDeficitBytes && !spares_.empty()) {
+  net_allocated_bytes_ += static_cast<int64_t>(byte_count);
+  while (net_allocated_bytes_ > kMaxNetAllocatedBytes && !spares_.empty()) {
     const auto spare = spares_.extract(spares_.begin());
-    deficit_bytes_ -= static_cast<int64_t>(spare.mapped().size);
+    net_allocated_bytes_ -= static_cast<int64_t>(spare.mapped().size);
     scope_.spawn(evict_spare(spare.key(), std::move(spare.mapped().erasure)));
   }
-  if (deficit_bytes_ > kMaxDeficitBytes) deficit_increased_.notify_all();
+  if (net_allocated_bytes_ > kMaxNetAllocatedBytes) release_requested_.notify_all();
 }
 
-Task<> LogRecycler::wait_for_deficit() {
-  co_await deficit_increased_.wait();
+Task<> LogRecycler::wait_for_release_request() {
+  co_await release_requested_.wait();
 }
 
 Task<> LogRecycler::evict_spare(uint64_t id, Future<Status> erasure) {

@@ -12,9 +12,10 @@ namespace leasefs::data {
 
 class Storage;
 
-// A spare is a removed log under a temporary name. It gets a log's name only once the blocks from
-// which recovery takes a log's identity are durably erased. Its other groups remain until they are
-// overwritten; recovery ignores them because they have another identity.
+// A spare is a removed log under a temporary name. Recovery reads a log's identity from its first
+// two blocks, so those are durably erased before the spare gets the name of a new log. The old
+// groups remain until they are overwritten; recovery ignores them because they have another
+// identity.
 class LogRecycler {
  public:
   static constexpr std::string_view kSparePrefix = "spare-";
@@ -31,13 +32,15 @@ class LogRecycler {
   Task<bool> claim_spare(LogSizeEstimate estimate,
                          std::function<Task<Status>(std::string)> rename_spare);
 
-  // Records that a log without a spare has allocated `byte_count` bytes, and has unused
-  // bytes freed. Retaining blocks thus does not raise the amount that is allocated.
-  // After the removal of an old log it prolongs the retention instead, while space is plentiful.
-  // If the log would not have filled any of the spares, they remain for larger logs.
+  // Records that a log which is not in a spare has allocated `byte_count` bytes, and deletes spares
+  // of about that size, so that spares do not increase the peak disk usage. Once no spare is left,
+  // wakes the callers of wait_for_release_request(). It frees nothing in two cases:
+  // - The last recycled log was old, and the disk has ample free space. The spares are then
+  // retained for longer, because discarding their blocks would slow the running writes.
+  // - Every spare is too large for `estimate`. The spares then remain for larger logs.
   void record_allocation(uint64_t byte_count, LogSizeEstimate estimate);
-  // For a log in a larger spare: waits until unused bytes should be freed and no spare is left.
-  Task<> wait_for_deficit();
+  // Returns when logs that occupy a larger spare should truncate its unused part.
+  Task<> wait_for_release_request();
 
  private:
   struct Spare {
@@ -55,10 +58,10 @@ class LogRecycler {
   Storage& storage_;
   Spares spares_;  // The unclaimed ones.
   // The bytes allocated minus the bytes of evicted spares, since the last spare was made.
-  int64_t deficit_bytes_ = 0;
-  // The highest LogSizeEstimate::min_size of the claims since then.
-  uint64_t max_claimant_size_ = 0;
-  Condition deficit_increased_;
+  int64_t net_allocated_bytes_ = 0;
+  // The highest LogSizeEstimate::min_size of the logs that have claimed a spare in that period.
+  uint64_t max_recycled_log_size_ = 0;
+  Condition release_requested_;
   LocalTime deferral_end_time_;
   uint64_t next_id_ = 0;
   uint64_t renewal_count_ = 0;

@@ -11,8 +11,9 @@ struct LogSizeEstimate {
 
   // The size that the log will reach if the file has no holes below the batches so far.
   uint64_t min_size = 0;
-  // No batch has started far beyond the earlier ones, as with sequential, strided and grid writes.
-  // Otherwise ranks write all over the file, and `min_size` is soon near the final size.
+  // True while no batch has started far beyond the earlier ones, as with sequential, strided and
+  // grid writes. If it is false, ranks write at offsets throughout the file, and `min_size` is soon
+  // near the final size.
   bool is_ascending = true;
 };
 

@@ -123,7 +123,7 @@ Task<Status> LogWriter::open_file(Disk::OpenMode mode) {
   allocated_size_ = opened.size;
   needs_reopen_ = is_name_durable_ = false;
   directory_sync_.reset();
-  if (is_recycled_) scope_.spawn(release_excess_on_deficit());
+  if (is_recycled_) scope_.spawn(release_excess_on_request());
   co_return Status();
 }
 
@@ -211,9 +211,9 @@ Task<> LogWriter::release_excess() {
   }
 }
 
-Task<> LogWriter::release_excess_on_deficit() {
+Task<> LogWriter::release_excess_on_request() {
   do {
-    co_await storage_.get_recycler().wait_for_deficit();
+    co_await storage_.get_recycler().wait_for_release_request();
     if (allocated_size_ <= size_) co_return;
   } while (!is_idle() || storage_.get_runtime().get_time() - last_append_time_ < kMinIdleTime);
   const auto permit = co_await resize_mutex_.acquire();

@@ -86,7 +86,7 @@ class LogWriter {
   Task<> preallocate();
   // Needs resize_mutex_. Does nothing unless the log is idle.
   Task<> release_excess();
-  Task<> release_excess_on_deficit();
+  Task<> release_excess_on_request();
   Task<> write_group(GroupWrite write, Semaphore::Permit permit);
   Task<> sync_groups();
   void complete_groups(uint64_t durable_size);

@@ -40,11 +40,13 @@ class Prefetcher {
 
   Storage& storage_;
   const LogWriter& log_;
-  // By region. If the cache is too small, prefetching thus adds at most one read of the log.
+  // By region. No region is prefetched twice, so a page cache that is too small causes at most one
+  // additional read of the log.
   std::vector<bool> is_prefetched_;
   LocalTime last_use_time_;
   LocalTime round_start_time_;
-  // By the start time of their round, then by file offset.
+  // Requests that arrive close together form a round. The key is the round's start time and the
+  // file offset.
   std::multimap<std::pair<LocalTime, uint64_t>, Request> requests_;
   Semaphore running_regions_;
   TaskScope region_scope_;

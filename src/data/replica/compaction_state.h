@@ -12,10 +12,10 @@ namespace leasefs::data {
 
 struct CompactionState {
   // One search for garbage by the Reclaimer.
-  struct Examination {
+  struct GarbageScan {
     uint64_t version = 0;
-    bool was_short = false;
-    // Of the disk, before a compaction that may succeed if it is repeated.
+    bool was_short_of_space = false;
+    // The disk's free space before a compaction that failed and may succeed if it is repeated.
     std::optional<uint64_t> free_bytes_at_failure;
   };
 
@@ -27,7 +27,7 @@ struct CompactionState {
   // The replica that takes no writes, because its compaction copies the last changes.
   std::optional<ReplicaKey> paused_key;
   Condition writes_resumed;
-  absl::btree_map<ReplicaKey, Examination> examinations;  // The last of each loaded replica.
+  absl::btree_map<ReplicaKey, GarbageScan> garbage_scans;  // The last of each loaded replica.
 
   [[nodiscard]] bool is_running() const { return !mutex.can_acquire(1); }
   // A waiting write delays fences and holds a receive buffer, so it soon fails with kNotReady.

@@ -1,4 +1,4 @@
-// Background care of replicas: snapshots, sealing, compaction and unloading.
+// Background maintenance of replicas: snapshots, sealing, compaction and unloading.
 #pragma once
 
 #include "data/server_context.h"
@@ -25,7 +25,7 @@ class Maintenance {
 
   ServerContext& server_;
   ReplicaContext& context_;
-  // For replicas that await maintenance, when they were first seen to.
+  // The time since which each replica has needed maintenance.
   absl::btree_map<ReplicaKey, LocalTime> waiting_since_;
   absl::btree_set<ReplicaKey> running_;
   TaskScope scope_;

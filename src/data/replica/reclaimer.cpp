@@ -14,18 +14,18 @@ constexpr Duration kPollInterval = 100ms;
 constexpr uint64_t kMinFreeBytesPerLogByte = 4;
 constexpr size_t kMaxScheduledLogCount = 256;
 
-// Only a stripe record makes garbage, so a replica is examined once per version, and again in a
+// Only a stripe record makes garbage, so a replica is scanned once per version, and again in a
 // shortage, when less garbage is worth a compaction. A failed compaction is repeated once the free
 // space has changed.
-bool needs_examination(const ServerContext& server, const Replica& replica) {
-  const auto found = server.compaction.examinations.find(replica.get_key());
-  const auto last = found != server.compaction.examinations.end() ? found->second
-                                                                  : CompactionState::Examination();
+bool needs_garbage_scan(const ServerContext& server, const Replica& replica) {
+  const auto found = server.compaction.garbage_scans.find(replica.get_key());
+  const auto last = found != server.compaction.garbage_scans.end() ? found->second
+                                                                   : CompactionState::GarbageScan();
   const uint64_t free_bytes = server.storage.get_disk_free_bytes();
   const auto [low_bytes, high_bytes] =
       std::minmax({free_bytes, last.free_bytes_at_failure.value_or(free_bytes)});
   return replica.get_store()->get_version() != last.version ||
-         (server.compaction.is_short_of_space && !last.was_short) ||
+         (server.compaction.is_short_of_space && !last.was_short_of_space) ||
          high_bytes - low_bytes > server.options.compaction_min_garbage_bytes;
 }
 
@@ -38,7 +38,7 @@ std::vector<ReplicaPointer> find_candidates(ServerContext& server) {
   for (const ReplicaKey key : server.replicas.get_context().loaded) {
     ReplicaPointer replica = server.replicas.find_replica(key);
     if (!replica || replica->get_stored_bytes() <= min_bytes || replica->needs_copy()) continue;
-    if (needs_examination(server, *replica)) candidates.push_back(std::move(replica));
+    if (needs_garbage_scan(server, *replica)) candidates.push_back(std::move(replica));
   }
   return candidates;
 }
@@ -60,13 +60,13 @@ Reclaimer::Reclaimer(ServerContext& server) : server_(server) {
 }
 
 Task<> Reclaimer::run_reclaiming() {
-  auto& examinations = server_.compaction.examinations;
+  auto& garbage_scans = server_.compaction.garbage_scans;
   bool has_scheduled_logs = false;
   while (true) {
     co_await sleep_for(server_.runtime, kPollInterval);
     const bool is_short = server_.compaction.is_short_of_space;
     if (is_short && !std::exchange(has_scheduled_logs, true)) schedule_largest_logs();
-    absl::erase_if(examinations, [this](const auto& entry) {
+    absl::erase_if(garbage_scans, [this](const auto& entry) {
       return !server_.replicas.get_context().loaded.contains(entry.first);
     });
     // Small logs first: each may free the space that a larger one needs.
@@ -81,10 +81,10 @@ Task<> Reclaimer::run_reclaiming() {
       const Status status =
           co_await compact_replica(server_, *replica, std::move(store),
                                    is_short ? CompactionMode::kShortage : CompactionMode::kBusy);
-      auto& examination = examinations[replica->get_key()] = {version, is_short};
+      auto& scan = garbage_scans[replica->get_key()] = {version, is_short};
       if (status) continue;
       if (has_error(status, ErrorCode::kNoSpace) || has_error(status, ErrorCode::kRetryLater)) {
-        examination.free_bytes_at_failure = free_bytes;
+        scan.free_bytes_at_failure = free_bytes;
       }
       spdlog::debug("compaction of {} is postponed: {}", replica->get_key().get_log_name(),
                     status.error().message);

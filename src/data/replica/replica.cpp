@@ -154,13 +154,13 @@ void Replica::apply_update(Assignment assignment, uint64_t first_version,
     assignment_ = std::move(assignment);
   }
   assignment_.version = version;
-  is_settled_ = store_ != nullptr && !is_ahead();
-  if (!is_settled_) return;
+  is_reconciled_ = store_ != nullptr && !is_ahead();
+  if (!is_reconciled_) return;
   context_.unreported.insert(key_);
   refresh();
 }
 
-Task<> Replica::settle() {
+Task<> Replica::reconcile_assignment() {
   {
     const auto permit = co_await file_mutex_.acquire();
     if (!is_version_known_) {
@@ -177,7 +177,7 @@ Task<> Replica::settle() {
       end_offset_ = (co_await (*store)->get_view()).index->get_end_offset();
     }
   }
-  is_settled_ = true;
+  is_reconciled_ = true;
   context_.unreported.insert(key_);
   refresh();
 }
@@ -213,7 +213,7 @@ void Replica::apply_queued_records() {
 }
 
 void Replica::publish_state() {
-  if (!is_settled_) return;
+  if (!is_reconciled_) return;
   const ReportedState state{durable_version_, is_incomplete(), has_failed()};
   if (state != reported_state_) {
     context_.unreported.insert(key_);
@@ -239,7 +239,7 @@ bool Replica::has_failed() const {
 std::optional<pb::ReplicaReport> Replica::make_report() const {
   const bool is_expected =
       assignment_.version > 0 || assignment_.state == pb::REPLICA_SYNCING || is_ahead();
-  if (!is_settled_ || !(is_expected || has_failed())) return std::nullopt;
+  if (!is_reconciled_ || !(is_expected || has_failed())) return std::nullopt;
   pb::ReplicaReport report;
   report.set_file_id(key_.file_id);
   report.set_stripe(key_.stripe);
@@ -291,7 +291,7 @@ bool Replica::has_unconfirmed_batches() const {
 }
 
 bool Replica::needs_copy() const {
-  if (assignment_.epoch == 0 || !is_settled_ || assignment_.state == pb::REPLICA_RETIRED) {
+  if (assignment_.epoch == 0 || !is_reconciled_ || assignment_.state == pb::REPLICA_RETIRED) {
     return false;
   }
   return is_behind() || needs_copy_round_ || !confirm_requests_.empty() ||

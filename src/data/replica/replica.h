@@ -60,13 +60,13 @@ class Replica {
   // Deletes the log and forgets the assignment. The replica is then as if it were new.
   Task<> remove();
 
-  // Call settle() afterwards unless is_settled().
+  // Call reconcile_assignment() afterwards unless is_reconciled().
   void apply_update(Assignment assignment, uint64_t first_version,
                     const std::vector<StripeRecord>& records);
   // Learns the stored version, loading the store only if records or a copy need it.
-  Task<> settle();
+  Task<> reconcile_assignment();
   // True if the replica has been compared with its assignment.
-  [[nodiscard]] bool is_settled() const { return is_settled_; }
+  [[nodiscard]] bool is_reconciled() const { return is_reconciled_; }
   // Returns nullopt while there is nothing to report. Leaves report_number unset.
   [[nodiscard]] std::optional<pb::ReplicaReport> make_report() const;
 
@@ -87,8 +87,9 @@ class Replica {
     // The batches of a complete peer, or of every peer that the metadata server deems up, were
     // copied.
     bool has_enough_sources = false;
-    bool has_all_sources = false;      // The batches of every peer were copied.
-    bool has_exhausted_peers = false;  // So was every needed extent that any peer has intact.
+    bool has_all_sources = false;  // The batches of every peer were copied.
+    // Every needed extent that any peer has intact was copied too.
+    bool has_exhausted_peers = false;
   };
   [[nodiscard]] bool needs_copy() const;
   [[nodiscard]] bool is_copy_urgent() const;
@@ -97,7 +98,8 @@ class Replica {
   CopyRound start_copy_round() {
     return {++copy_round_count_, assignment_.epoch, assignment_.version};
   }
-  // Keeps the replica incomplete until a round has enough sources and settles the lost extents.
+  // Keeps the replica incomplete until a round has enough sources and repairs or confirms the lost
+  // extents.
   void require_copy_round() { needs_copy_round_ = true; }
   void notify_batches_copied();
   void finish_copy_round(const CopyRound& round);
@@ -151,10 +153,11 @@ class Replica {
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;
   uint64_t stored_bytes_ = 0;
-  uint64_t end_offset_ = 0;  // Of the visible bytes when settle() last found the replica ahead.
+  uint64_t end_offset_ =
+      0;  // Of the visible bytes when reconcile_assignment() last found the replica ahead.
   bool has_log_;
   bool is_version_known_;
-  bool is_settled_ = true;
+  bool is_reconciled_ = true;
   bool has_load_failed_ = false;
   // A syncing replica is complete after a copy round, and at this durable version.
   bool needs_copy_round_ = false;
@@ -162,7 +165,7 @@ class Replica {
   uint64_t copy_round_count_ = 0;
   CopyRound last_exhaustive_round_;
   CopyRound last_round_;
-  // Since then, every round has exhausted the peers and left lost extents.
+  // The start of the series of rounds that have had has_exhausted_peers and left lost extents.
   std::optional<LocalTime> unrepairable_since_;
   std::list<ConfirmRequest> confirm_requests_;
   ReportedState reported_state_;

@@ -3,7 +3,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr size_t kMaxSettlerCount = 64;
+constexpr size_t kMaxReconcilerCount = 64;
 
 Assignment decode_assignment(uint64_t epoch, const pb::ReplicaUpdate& update) {
   Assignment assignment{.epoch = epoch,
@@ -98,19 +98,20 @@ Status ReplicaTable::update_replica(const pb::FileUpdate& file, const pb::Replic
   ASSIGN_OR_RETURN(const auto records, decode_stripe_records(update.records()));
   replica->apply_update(decode_assignment(file.epoch(), update), update.records().first_version(),
                         records);
-  if (replica->is_settled()) return {};
-  unsettled_.insert(key);
-  if (settler_count_ < kMaxSettlerCount) scope_.spawn(settle_replicas());
+  if (replica->is_reconciled()) return {};
+  unreconciled_.insert(key);
+  if (reconciler_count_ < kMaxReconcilerCount) scope_.spawn(reconcile_replicas());
   return {};
 }
 
-Task<> ReplicaTable::settle_replicas() {
-  ++settler_count_;
-  while (!unsettled_.empty()) {
-    const ReplicaPointer replica = find_replica(unsettled_.extract(unsettled_.begin()).value());
-    if (replica) co_await replica->settle();
+Task<> ReplicaTable::reconcile_replicas() {
+  ++reconciler_count_;
+  while (!unreconciled_.empty()) {
+    const ReplicaPointer replica =
+        find_replica(unreconciled_.extract(unreconciled_.begin()).value());
+    if (replica) co_await replica->reconcile_assignment();
   }
-  --settler_count_;
+  --reconciler_count_;
 }
 
 Task<> ReplicaTable::remove_replica(ReplicaPointer replica) {

@@ -29,7 +29,9 @@ class ReplicaTable {
   // Removes the file's unlisted replicas only if `may_remove`. Fails on malformed records.
   Status apply_update(const pb::FileUpdate& update, bool may_remove);
   // True if every replica has been compared with its latest update.
-  [[nodiscard]] bool is_settled() const { return unsettled_.empty() && settler_count_ == 0; }
+  [[nodiscard]] bool is_reconciled() const {
+    return unreconciled_.empty() && reconciler_count_ == 0;
+  }
   // True while a removal is about to free space.
   [[nodiscard]] bool is_reclaiming() const { return removal_count_ > 0; }
   // Asks for a FileUpdate through the next heartbeat.
@@ -41,14 +43,14 @@ class ReplicaTable {
 
  private:
   Status update_replica(const pb::FileUpdate& file, const pb::ReplicaUpdate& update);
-  Task<> settle_replicas();
+  Task<> reconcile_replicas();
   Task<> remove_replica(ReplicaPointer replica);
 
   ReplicaContext context_;
   absl::btree_map<ReplicaKey, ReplicaPointer> replicas_;
-  absl::btree_set<ReplicaKey> unsettled_;
+  absl::btree_set<ReplicaKey> unreconciled_;
   absl::btree_set<FileId> update_requests_;
-  size_t settler_count_ = 0;
+  size_t reconciler_count_ = 0;
   size_t removal_count_ = 0;
   TaskScope scope_;
 };

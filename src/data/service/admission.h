@@ -27,7 +27,8 @@ class Admission {
   Admission(Runtime& runtime, const TicketKey& key)
       : runtime_(runtime), key_(key), write_finished_(runtime) {}
 
-  // Tells clients, for a moment, that the start which they wait for is advancing.
+  // For a short time afterwards, kNotReady errors have is_progressing set, so that clients restart
+  // their timeouts during a long startup.
   void record_startup_progress() { startup_progress_time_ = runtime_.get_time(); }
   // Starts to admit tickets, by the clock of `link`.
   void start_serving(const rpc::MetadataLink& link, uint64_t incarnation);

@@ -150,7 +150,7 @@ Task<> ControlLoop::run_heartbeats() {
     update_gauges();
     const LocalTime start_time = server_.runtime.get_time();
     const bool is_starting = !is_ready_ && link_->get_channel();
-    if (is_starting && !server_.replicas.is_settled() &&
+    if (is_starting && !server_.replicas.is_reconciled() &&
         server_.storage.get_stall_duration() < kHeartbeatInterval) {
       server_.admission.record_startup_progress();
     }
@@ -194,7 +194,7 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   pb::Heartbeat::Request request;
   add_reports(request);
   add_stored_files(request);
-  request.set_is_ready(is_ready_ || (has_listing_ && server_.replicas.is_settled() &&
+  request.set_is_ready(is_ready_ || (has_listing_ && server_.replicas.is_reconciled() &&
                                      server_.replicas.get_context().unreported.empty() &&
                                      unacknowledged_report_count_ == 0));
   const Storage& storage = server_.storage;

@@ -18,7 +18,7 @@ class SpaceMonitor {
 
   ServerContext& server_;
   ClusterTime reply_time_ = 0;
-  // Both are from before the free space was last read.
+  // The values of `reply_time_` and is_reclaiming_space() just before the free space was last read.
   ClusterTime sample_time_ = 0;
   bool is_reclaiming_ = false;
   Condition reply_received_;

@@ -24,7 +24,7 @@ class TransferWindow {
   void add_sample(const Sample& sample);
 
   [[nodiscard]] uint64_t get_size() const { return static_cast<uint64_t>(size_); }
-  // A grant that takes longer waits for its client, not for the link.
+  // After this time a grant stops counting against the window, because its client is delaying it.
   [[nodiscard]] Duration get_grant_timeout() const;
   // The recent mean of the first byte's delay, less the unloaded round trip.
   [[nodiscard]] Duration get_queue_delay() const { return mean_queue_delay_; }

@@ -40,7 +40,8 @@ class WriteLoad {
   Task<> pace_scrub(uint64_t byte_count);
   // Also applies the copy limit. Returns as soon as `is_urgent` does.
   Task<> pace_copy(uint64_t byte_count, std::function<bool()> is_urgent);
-  // The same share for the source of a copy. Returns false instead of waiting.
+  // Applies the share of pace_maintenance() to the source of a copy. Returns false instead of
+  // waiting.
   bool try_admit_copy_read(uint64_t byte_count);
 
  private:

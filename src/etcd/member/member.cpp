@@ -49,7 +49,7 @@ std::string format_position(const pb::LogPosition& position) {
 // Brings the directory to a state in which the member may vote.
 class MemberStarter {
  public:
-  MemberStarter(const MemberOptions& options, MemberAddress self, const Credentials& credentials)
+  MemberStarter(const MemberOptions& options, MemberAddress self, const TlsCredentials& credentials)
       : options_(options),
         self_(std::move(self)),
         own_client_(runtime_, {self_.get_client_address()}, credentials) {
@@ -150,8 +150,8 @@ class MemberStarter {
     const bool may_vote =
         failed_trial_count_ < kMaxFailedTrialCount && is_directory_current(options_.directory);
     StartOrder order(options_);
-    RETURN_IF_ERROR(order.offer_position(get_listen_address(self_.peer_port),
-                                         may_vote ? std::optional(position) : std::nullopt));
+    RETURN_IF_ERROR(order.publish_position(get_listen_address(self_.peer_port),
+                                           may_vote ? std::optional(position) : std::nullopt));
     const LocalTime start_time = runtime_.get_time();
     for (std::string reported_reason;;) {
       const Result<StartOrder::Step> step = order.find_next_step();
@@ -265,8 +265,8 @@ class MemberStarter {
   const MemberOptions& options_;
   MemberAddress self_;
   RealRuntime runtime_{1};
-  Client own_client_;
-  std::optional<Client> peers_;
+  EtcdClient own_client_;
+  std::optional<EtcdClient> peers_;
   // Not stored, because the cause may be transient, and two such members could never start.
   int failed_trial_count_ = 0;
 };
@@ -332,7 +332,7 @@ Status run_member(const MemberOptions& options) {
   RETURN_IF_ERROR(system::create_private_directory(options.directory));
   ASSIGN_OR_RETURN(system::FileLock lock,
                    system::FileLock::try_acquire(options.directory / "lock"));
-  ASSIGN_OR_RETURN(Credentials credentials, issue_credentials(options.server_key, {self->host}));
+  ASSIGN_OR_RETURN(TlsCredentials credentials, issue_credentials(options.server_key, {self->host}));
   RETURN_IF_ERROR(save_credentials(credentials, options.directory / "tls"));
   setenv("NO_PROXY", "*", 1);  // Raft traffic must not follow HTTPS_PROXY.
 

@@ -41,8 +41,8 @@ StartOrder::~StartOrder() {
   runtime_.stop();
 }
 
-Status StartOrder::offer_position(const std::string& listen_address,
-                                  std::optional<pb::LogPosition> position) {
+Status StartOrder::publish_position(const std::string& listen_address,
+                                    std::optional<pb::LogPosition> position) {
   if (position) *own_reply_.mutable_position() = *position;
   Result<std::string> address;
   runtime_.run_locked(

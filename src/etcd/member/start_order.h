@@ -8,7 +8,7 @@
 
 namespace leasefs::etcd {
 
-// Any one member may have forgotten entries, so the first quorum must consist of the longest logs.
+// Any one member may have lost entries, so the first quorum must consist of the longest logs.
 class StartOrder {
  public:
   enum class Step { kStart, kUseQuorum };
@@ -18,9 +18,10 @@ class StartOrder {
 
   // Answers the other members on `listen_address` until this object is destroyed. `position` is
   // nullopt if the member may not vote with its directory.
-  Status offer_position(const std::string& listen_address, std::optional<pb::LogPosition> position);
+  Status publish_position(const std::string& listen_address,
+                          std::optional<pb::LogPosition> position);
   // Returns kUseQuorum if a majority runs without this member, and otherwise kStart if every other
-  // one runs or offers an earlier position. Fails with kNotReady and the reason in other cases.
+  // one runs or publishes an earlier position. Fails with kNotReady and the reason in other cases.
   Result<Step> find_next_step();
 
  private:

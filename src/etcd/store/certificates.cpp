@@ -74,8 +74,8 @@ Result<std::string> sign_certificate(const char* subject, EVP_PKEY* subject_key,
 
 }  // namespace
 
-Result<Credentials> issue_credentials(const rpc::Key& server_key,
-                                      const std::vector<std::string>& hosts) {
+Result<TlsCredentials> issue_credentials(const rpc::Key& server_key,
+                                         const std::vector<std::string>& hosts) {
   if (server_key.role != rpc::Role::kServer) {
     return make_error(ErrorCode::kAccessDenied, "access to etcd requires the server key");
   }
@@ -85,7 +85,7 @@ Result<Credentials> issue_credentials(const rpc::Key& server_key,
   std::string names = fmt::format("DNS:{}", kCertificateName);
   for (const std::string& host : hosts) names += (is_ip_address(host) ? ",IP:" : ",DNS:") + host;
 
-  Credentials credentials;
+  TlsCredentials credentials;
   ASSIGN_OR_RETURN(credentials.authority_certificate,
                    sign_certificate(kAuthorityName, authority_key.get(), authority_key.get(),
                                     {{NID_basic_constraints, "critical,CA:TRUE"},
@@ -102,7 +102,7 @@ Result<Credentials> issue_credentials(const rpc::Key& server_key,
   return credentials;
 }
 
-Status save_credentials(const Credentials& credentials, const std::filesystem::path& directory) {
+Status save_credentials(const TlsCredentials& credentials, const std::filesystem::path& directory) {
   RETURN_IF_ERROR(system::create_private_directory(directory));
   RETURN_IF_ERROR(system::replace_file(directory / "ca.crt", credentials.authority_certificate));
   RETURN_IF_ERROR(system::replace_file(directory / "etcd.crt", credentials.certificate));

@@ -14,7 +14,7 @@ namespace leasefs::etcd {
 inline constexpr const char* kCertificateName = "leasefs-etcd";
 
 // In PEM format.
-struct Credentials {
+struct TlsCredentials {
   std::string authority_certificate;
   std::string certificate;
   std::string private_key;
@@ -22,11 +22,11 @@ struct Credentials {
 
 // The certificate serves both ends of a connection, never expires, and is also valid for `hosts`
 // (names or IP addresses).
-Result<Credentials> issue_credentials(const rpc::Key& server_key,
-                                      const std::vector<std::string>& hosts = {});
+Result<TlsCredentials> issue_credentials(const rpc::Key& server_key,
+                                         const std::vector<std::string>& hosts = {});
 
 // Writes ca.crt, etcd.crt and etcd.key with mode 0600, creating `directory` if it is missing.
-Status save_credentials(const Credentials& credentials, const std::filesystem::path& directory);
+Status save_credentials(const TlsCredentials& credentials, const std::filesystem::path& directory);
 
 bool is_ip_address(const std::string& host);
 

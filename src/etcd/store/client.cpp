@@ -22,8 +22,8 @@ struct Attempts {
 
 }  // namespace
 
-Client::Client(RealRuntime& runtime, std::vector<std::string> addresses,
-               const Credentials& credentials)
+EtcdClient::EtcdClient(RealRuntime& runtime, std::vector<std::string> addresses,
+                       const TlsCredentials& credentials)
     : runtime_(runtime),
       addresses_(std::move(addresses)),
       credentials_(credentials),
@@ -32,12 +32,12 @@ Client::Client(RealRuntime& runtime, std::vector<std::string> addresses,
   runtime_.run_locked([this] { scope_.spawn(track_leader()); });
 }
 
-Client::~Client() {
+EtcdClient::~EtcdClient() {
   runtime_.run_locked([this] { scope_.cancel_all(); });
 }
 
 // A slow member is asked again in its turn, because Raft drops proposals when its leader changes.
-Task<Result<std::string>> Client::call_any_member(const char* method, std::string request) {
+Task<Result<std::string>> EtcdClient::call_any_member(const char* method, std::string request) {
   auto attempts = std::make_shared<Attempts>(Attempts{Condition(runtime_)});
   LocalTime deadline = runtime_.get_time() + kCallTimeout;
   auto has_failed_everywhere = [&] { return attempts->errors.size() == addresses_.size(); };
@@ -69,7 +69,7 @@ Task<Result<std::string>> Client::call_any_member(const char* method, std::strin
 }
 
 // A request to the leader saves one network round trip. The probes also keep every connection open.
-Task<> Client::track_leader() {
+Task<> EtcdClient::track_leader() {
   while (true) {
     for (size_t index = 0; index < addresses_.size(); ++index) {
       transport_.start_call(index, kMethodPath<api::GetStatus>, "", kLeaderProbeInterval,

@@ -1,4 +1,4 @@
-// Calls to an etcd cluster that ride through dead, paused and partitioned members.
+// Calls to an etcd cluster that tolerate dead, paused and partitioned members.
 #pragma once
 
 #include "etcd/store/api.pb.h"
@@ -34,11 +34,12 @@ inline constexpr const char* kMethodPath<api::PromoteMember> =
 
 // Construct and destroy it outside the runtime's callbacks, and destroy it after its callers'
 // tasks.
-class Client {
+class EtcdClient {
  public:
   // `addresses` are the members' client addresses; it must not be empty.
-  Client(RealRuntime& runtime, std::vector<std::string> addresses, const Credentials& credentials);
-  ~Client();
+  EtcdClient(RealRuntime& runtime, std::vector<std::string> addresses,
+             const TlsCredentials& credentials);
+  ~EtcdClient();
 
   // Sends `request` to the preferred member, and to the next one whenever an attempt fails or is
   // slow; the first reply wins. So the request may execute several times, also after the call has
@@ -63,7 +64,7 @@ class Client {
 
   [[nodiscard]] RealRuntime& get_runtime() const { return runtime_; }
   [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
-  [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
+  [[nodiscard]] const TlsCredentials& get_credentials() const { return credentials_; }
 
  private:
   template <typename M>
@@ -79,7 +80,7 @@ class Client {
 
   RealRuntime& runtime_;
   std::vector<std::string> addresses_;
-  Credentials credentials_;
+  TlsCredentials credentials_;
   size_t preferred_index_ = 0;
   Transport transport_;
   TaskScope scope_;

@@ -23,7 +23,7 @@ constexpr uint64_t kMinFreeDivisor = 16;
 
 }  // namespace
 
-QuotaMonitor::QuotaMonitor(Client& client)
+QuotaMonitor::QuotaMonitor(EtcdClient& client)
     : client_(client), members_(client.get_addresses().size()) {}
 
 Task<> QuotaMonitor::run() {
@@ -117,7 +117,7 @@ Task<Status> QuotaMonitor::erase_unneeded_keys() {
   Status status = co_await trim_entries(client_, manifest.index());
   if (status) status = co_await erase_chunks(client_, 0, manifest.index(), is_current);
   if (status && has_space_alarm()) {
-    Transaction erase{
+    TransactionRequest erase{
         .conditions = {is_current},
         .on_success = {make_erase(kUploadKey), make_erase(get_chunk_key(manifest.index() + 1, 0),
                                                           get_chunk_key(UINT64_MAX, 0))}};

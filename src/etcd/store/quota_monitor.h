@@ -10,7 +10,7 @@ namespace leasefs::etcd {
 
 class QuotaMonitor {
  public:
-  explicit QuotaMonitor(Client& client);
+  explicit QuotaMonitor(EtcdClient& client);
 
   // Never completes.
   Task<> run();
@@ -32,8 +32,8 @@ class QuotaMonitor {
   Task<Status> defragment_members();
   Task<Status> clear_space_alarms();
 
-  Client& client_;
-  std::vector<Member> members_;  // As Client::get_addresses().
+  EtcdClient& client_;
+  std::vector<Member> members_;  // As EtcdClient::get_addresses().
   journal::StoreUsage usage_;
 };
 

@@ -22,7 +22,7 @@ BIO* add_tls_layer(BIO* socket, void* context, int is_connecting, int /*detail*/
 }
 
 // Only holders of the server key have a certificate, so the peer's name needs no check.
-Result<std::string> fetch_metrics(const std::string& address, const Credentials& credentials) {
+Result<std::string> fetch_metrics(const std::string& address, const TlsCredentials& credentials) {
   asio::ssl::context tls(asio::ssl::context::tls_client);
   tls.set_verify_mode(asio::ssl::verify_peer);
   std::error_code error;
@@ -58,7 +58,7 @@ Result<std::string> fetch_metrics(const std::string& address, const Credentials&
 
 }  // namespace
 
-Result<uint64_t> query_quota(const std::string& address, const Credentials& credentials) {
+Result<uint64_t> query_quota(const std::string& address, const TlsCredentials& credentials) {
   ASSIGN_OR_RETURN(const std::string text, fetch_metrics(address, credentials));
   for (absl::string_view line : absl::StrSplit(text, '\n')) {
     double quota = 0;

@@ -6,6 +6,6 @@
 namespace leasefs::etcd {
 
 // `address` is the member's client address. Blocks for up to a few seconds.
-Result<uint64_t> query_quota(const std::string& address, const Credentials& credentials);
+Result<uint64_t> query_quota(const std::string& address, const TlsCredentials& credentials);
 
 }  // namespace leasefs::etcd

@@ -28,7 +28,7 @@ struct UploadState {
 
 // Each chunk rewrites the upload key, so the key's revision shows the progress of an upload.
 // Fails with kRetryLater if another upload stores a snapshot before `index` meanwhile.
-Task<Result<UploadState>> wait_for_other_upload(Client& client, uint64_t index) {
+Task<Result<UploadState>> wait_for_other_upload(EtcdClient& client, uint64_t index) {
   Runtime& runtime = client.get_runtime();
   std::optional<UploadState> last;
   LocalTime deadline;
@@ -54,16 +54,17 @@ Task<Result<UploadState>> wait_for_other_upload(Client& client, uint64_t index) 
 
 // Takes the upload key and deletes the chunks of abandoned saves. Returns the manifest that the
 // upload will replace.
-Task<Result<Manifest>> start_upload(Client& client, uint64_t index, std::string upload_id) {
+Task<Result<Manifest>> start_upload(EtcdClient& client, uint64_t index, std::string upload_id) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const UploadState state, co_await wait_for_other_upload(client, index));
     CO_ASSIGN_OR_RETURN(Manifest previous, parse_manifest(state.manifest));
     if (previous.index() >= index) co_return previous;
     // The conditions make it take effect at most once.
-    Transaction claim{.conditions = {has_revision(kUploadKey, state.upload.mod_revision()),
-                                     has_revision(kManifestKey, state.manifest.mod_revision())},
-                      .on_success = {make_put(kUploadKey, upload_id)},
-                      .on_failure = {make_get(kUploadKey)}};
+    TransactionRequest claim{
+        .conditions = {has_revision(kUploadKey, state.upload.mod_revision()),
+                       has_revision(kManifestKey, state.manifest.mod_revision())},
+        .on_success = {make_put(kUploadKey, upload_id)},
+        .on_failure = {make_get(kUploadKey)}};
     CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome, co_await run_transaction(client, claim));
     if (!outcome.has_succeeded && outcome.get_first_pair(0).value() != upload_id) continue;
     CO_RETURN_IF_ERROR(co_await erase_chunks(client, previous.index() + 1, UINT64_MAX,
@@ -72,7 +73,7 @@ Task<Result<Manifest>> start_upload(Client& client, uint64_t index, std::string 
   }
 }
 
-Task<Result<Manifest>> upload_chunks(Client& client, const Snapshot& snapshot,
+Task<Result<Manifest>> upload_chunks(EtcdClient& client, const Snapshot& snapshot,
                                      std::string upload_id) {
   Manifest manifest;
   manifest.set_index(snapshot.index);
@@ -80,7 +81,7 @@ Task<Result<Manifest>> upload_chunks(Client& client, const Snapshot& snapshot,
   for (size_t offset = 0; offset < snapshot.bytes.size(); offset += kChunkSize) {
     std::string chunk = snapshot.bytes.substr(offset, kChunkSize);
     manifest.set_checksum(compute_crc32c(chunk, manifest.checksum()));
-    Transaction write{
+    TransactionRequest write{
         .conditions = {has_value(kUploadKey, upload_id)},
         .on_success = {make_put(get_chunk_key(snapshot.index, manifest.chunk_count()), chunk),
                        make_put(kUploadKey, upload_id)}};
@@ -93,7 +94,7 @@ Task<Result<Manifest>> upload_chunks(Client& client, const Snapshot& snapshot,
   co_return manifest;
 }
 
-Task<Status> erase_replaced_keys(Client& client, const Manifest& previous,
+Task<Status> erase_replaced_keys(EtcdClient& client, const Manifest& previous,
                                  const Manifest& manifest) {
   CO_RETURN_IF_ERROR(co_await erase_chunks(client, 0, manifest.index(),
                                            has_value(kManifestKey, manifest.SerializeAsString())));
@@ -102,13 +103,14 @@ Task<Status> erase_replaced_keys(Client& client, const Manifest& previous,
 }
 
 // Returns nullopt if a later snapshot replaces the one that `manifest_pair` describes.
-Task<Result<std::optional<Snapshot>>> download_chunks(Client& client, api::KeyValue manifest_pair) {
+Task<Result<std::optional<Snapshot>>> download_chunks(EtcdClient& client,
+                                                      api::KeyValue manifest_pair) {
   CO_ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(manifest_pair));
   Snapshot snapshot{.index = manifest.index()};
   snapshot.bytes.reserve(std::min(manifest.size(), kMaxReservedSize));
   uint32_t checksum = 0;
   for (uint64_t number = 0; number < manifest.chunk_count(); number += kPageChunkCount) {
-    Transaction read{
+    TransactionRequest read{
         .conditions = {has_revision(kManifestKey, manifest_pair.mod_revision())},
         .on_success = {make_get(get_chunk_key(snapshot.index, number),
                                 get_chunk_key(snapshot.index, number + kPageChunkCount))}};
@@ -129,16 +131,16 @@ Task<Result<std::optional<Snapshot>>> download_chunks(Client& client, api::KeyVa
 
 }  // namespace
 
-Task<Status> upload_snapshot(Client& client, Snapshot snapshot) {
+Task<Status> upload_snapshot(EtcdClient& client, Snapshot snapshot) {
   const std::string upload_id = format_number(client.get_runtime().generate_random());
   CO_ASSIGN_OR_RETURN(Manifest previous, co_await start_upload(client, snapshot.index, upload_id));
   if (previous.index() >= snapshot.index) co_return {};
   CO_ASSIGN_OR_RETURN(Manifest manifest, co_await upload_chunks(client, snapshot, upload_id));
 
-  Transaction commit{.conditions = {has_value(kUploadKey, upload_id)},
-                     .on_success = {make_put(kManifestKey, manifest.SerializeAsString()),
-                                    make_put(kUploadKey, "")},
-                     .on_failure = {make_get(kManifestKey)}};
+  TransactionRequest commit{.conditions = {has_value(kUploadKey, upload_id)},
+                            .on_success = {make_put(kManifestKey, manifest.SerializeAsString()),
+                                           make_put(kUploadKey, "")},
+                            .on_failure = {make_get(kManifestKey)}};
   CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, commit));
   if (!outcome.has_succeeded) {
     CO_ASSIGN_OR_RETURN(Manifest stored, parse_manifest(outcome.get_first_pair(0)));
@@ -153,7 +155,7 @@ Task<Status> upload_snapshot(Client& client, Snapshot snapshot) {
   co_return {};
 }
 
-Task<Result<Snapshot>> download_snapshot(Client& client) {
+Task<Result<Snapshot>> download_snapshot(EtcdClient& client) {
   while (true) {
     CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
                         co_await run_transaction(client, {.on_success = {make_get(kManifestKey)}}));

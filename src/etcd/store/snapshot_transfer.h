@@ -7,7 +7,7 @@
 namespace leasefs::etcd {
 
 // See Store::save_snapshot().
-Task<Status> upload_snapshot(Client& client, journal::Snapshot snapshot);
-Task<Result<journal::Snapshot>> download_snapshot(Client& client);
+Task<Status> upload_snapshot(EtcdClient& client, journal::Snapshot snapshot);
+Task<Result<journal::Snapshot>> download_snapshot(EtcdClient& client);
 
 }  // namespace leasefs::etcd

@@ -23,7 +23,7 @@ Task<> fulfil_promise(Task<T> task, Promise<T> promise) {
   promise.set_value(co_await task);
 }
 
-Task<Result<bool>> append_at_head(Client& client, uint64_t index, std::string entry) {
+Task<Result<bool>> append_at_head(EtcdClient& client, uint64_t index, std::string entry) {
   CO_ASSIGN_OR_RETURN(
       TransactionOutcome outcome,
       co_await run_transaction(
@@ -36,9 +36,9 @@ Task<Result<bool>> append_at_head(Client& client, uint64_t index, std::string en
       (!outcome.pairs[0].empty() && outcome.get_first_pair(0).value() == entry);
 }
 
-Task<Result<std::vector<std::string>>> read_page(Client& client, uint64_t first_index,
+Task<Result<std::vector<std::string>>> read_page(EtcdClient& client, uint64_t first_index,
                                                  uint64_t entry_count) {
-  Transaction read{
+  TransactionRequest read{
       .on_success = {make_get(kHeadKey), make_get(get_entry_key(first_index),
                                                   get_entry_key(first_index + entry_count))}};
   CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, read));
@@ -102,7 +102,7 @@ Task<Result<uint64_t>> Store::read_last_index() {
 Task<Status> Store::erase_all() {
   CO_ASSIGN_OR_RETURN(TransactionOutcome current,
                       co_await run_transaction(client_, {.on_success = {make_get(kUploadKey)}}));
-  Transaction erase{
+  TransactionRequest erase{
       .conditions = {has_revision(kUploadKey, current.get_first_pair(0).mod_revision())},
       .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, "")},
       .on_failure = {make_get(kHeadKey), make_get(kManifestKey)}};

@@ -10,7 +10,7 @@ namespace leasefs::etcd {
 // Destroy it before `client`, outside the runtime's callbacks.
 class Store final : public journal::Store {
  public:
-  explicit Store(Client& client) : client_(client), runtime_(client.get_runtime()) {}
+  explicit Store(EtcdClient& client) : client_(client), runtime_(client.get_runtime()) {}
   ~Store() override;
 
   Future<Result<bool>> append_entry(uint64_t index, std::string entry) override;
@@ -38,7 +38,7 @@ class Store final : public journal::Store {
   Future<T> start_task(Task<T> task);
   Task<Result<std::vector<std::string>>> poll_entries(uint64_t first_index, Duration wait);
 
-  Client& client_;
+  EtcdClient& client_;
   RealRuntime& runtime_;
   uint64_t page_entry_count_ = 1;
   LocalTime next_poll_time_;

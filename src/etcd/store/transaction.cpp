@@ -55,7 +55,8 @@ const api::KeyValue& TransactionOutcome::get_first_pair(size_t operation_index) 
                                         : pairs[operation_index].front();
 }
 
-Task<Result<TransactionOutcome>> run_transaction(Client& client, Transaction transaction) {
+Task<Result<TransactionOutcome>> run_transaction(EtcdClient& client,
+                                                 TransactionRequest transaction) {
   api::Transaction::Request request;
   move_elements(transaction.conditions, request.mutable_conditions());
   move_elements(transaction.on_success, request.mutable_on_success());

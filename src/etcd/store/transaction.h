@@ -14,7 +14,7 @@ api::Operation make_get(std::string key, std::string end = {});
 api::Operation make_erase(std::string key, std::string end = {});
 api::Operation make_put(std::string key, std::string value);
 
-struct Transaction {
+struct TransactionRequest {
   std::vector<api::Comparison> conditions;
   std::vector<api::Operation> on_success;
   std::vector<api::Operation> on_failure;
@@ -30,7 +30,8 @@ struct TransactionOutcome {
   [[nodiscard]] const api::KeyValue& get_first_pair(size_t operation_index) const;
 };
 
-// May execute `transaction` several times; see Client::call().
-Task<Result<TransactionOutcome>> run_transaction(Client& client, Transaction transaction);
+// May execute `transaction` several times; see EtcdClient::call().
+Task<Result<TransactionOutcome>> run_transaction(EtcdClient& client,
+                                                 TransactionRequest transaction);
 
 }  // namespace leasefs::etcd

@@ -13,7 +13,7 @@ namespace leasefs::etcd {
 namespace {
 
 std::shared_ptr<grpc::Channel> create_channel(const std::string& address,
-                                              const Credentials& credentials) {
+                                              const TlsCredentials& credentials) {
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(kCertificateName);
   arguments.SetMaxReceiveMessageSize(-1);
@@ -34,17 +34,17 @@ std::shared_ptr<grpc::Channel> create_channel(const std::string& address,
   return grpc::CreateCustomChannel("dns:///" + address, grpc::SslCredentials(tls), arguments);
 }
 
-struct Call {
+struct UnaryCall {
   grpc::ClientContext context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<grpc::ByteBuffer>> reader;
   grpc::ByteBuffer reply;
   grpc::Status status;
   Transport::ReplyCallback on_reply;
   ThreadSignal started;  // The reply may arrive while the sending thread still uses the call.
-  std::list<Call>::iterator position;
+  std::list<UnaryCall>::iterator position;
 };
 
-Result<std::string> extract_reply(const Call& call) {
+Result<std::string> extract_reply(const UnaryCall& call) {
   std::vector<grpc::Slice> slices;
   grpc::Status status = call.status.ok() ? call.reply.Dump(&slices) : call.status;
   if (!status.ok()) {
@@ -65,7 +65,7 @@ Result<std::string> extract_reply(const Call& call) {
 class Transport::Implementation {
  public:
   Implementation(RealRuntime& runtime, const std::vector<std::string>& addresses,
-                 const Credentials& credentials)
+                 const TlsCredentials& credentials)
       : runtime_(runtime) {
     // Debian builds Abseil with lock-order checks, which take a global lock for each mutex of gRPC.
     absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -77,7 +77,7 @@ class Transport::Implementation {
 
   ~Implementation() {
     runtime_.run_locked([this] {
-      for (Call& call : calls_) call.context.TryCancel();
+      for (UnaryCall& call : calls_) call.context.TryCancel();
     });
     sender_.join();
     queue_.Shutdown();
@@ -86,7 +86,7 @@ class Transport::Implementation {
 
   void start_call(size_t member_index, const char* method, const std::string& request,
                   Duration timeout, ReplyCallback on_reply) {
-    Call& call = calls_.emplace_front();
+    UnaryCall& call = calls_.emplace_front();
     call.position = calls_.begin();
     call.on_reply = std::move(on_reply);
     call.context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
@@ -105,7 +105,7 @@ class Transport::Implementation {
     void* tag = nullptr;
     bool is_ok = false;
     while (queue_.Next(&tag, &is_ok)) {
-      Call& call = *static_cast<Call*>(tag);
+      UnaryCall& call = *static_cast<UnaryCall*>(tag);
       call.started.wait();
       Result<std::string> reply = extract_reply(call);
       runtime_.run_locked([&] {
@@ -118,14 +118,14 @@ class Transport::Implementation {
   RealRuntime& runtime_;
   grpc::CompletionQueue queue_;
   std::vector<grpc::GenericStub> stubs_;
-  std::list<Call> calls_;
+  std::list<UnaryCall> calls_;
   // Starting a call encrypts and sends its request, which would hold up the runtime's mutex.
   asio::thread_pool sender_{1};
   std::thread thread_;
 };
 
 Transport::Transport(RealRuntime& runtime, const std::vector<std::string>& addresses,
-                     const Credentials& credentials) {
+                     const TlsCredentials& credentials) {
   // With its default resolver, gRPC 1.51 calls shutdown() on a DNS socket that c-ares has closed,
   // and so on whichever socket has reused the descriptor. See journal/grpc-resolver.md.
   setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)

@@ -12,7 +12,7 @@ class Transport {
 
   // Each address is "host:port".
   Transport(RealRuntime& runtime, const std::vector<std::string>& addresses,
-            const Credentials& credentials);
+            const TlsCredentials& credentials);
   // Waits for its thread, so it must not run in a callback of the runtime.
   ~Transport();
 

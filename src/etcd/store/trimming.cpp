@@ -14,7 +14,7 @@ constexpr Duration kTargetStepDuration = 25ms;
 constexpr int64_t kStepChunkCount = 16;
 
 // A range request with a limit would still visit every key, to count them.
-Task<Result<uint64_t>> find_first_entry(Client& client, uint64_t last_index) {
+Task<Result<uint64_t>> find_first_entry(EtcdClient& client, uint64_t last_index) {
   uint64_t low = 1;
   for (uint64_t high = last_index + 1; low < high;) {
     const uint64_t middle = low + (high - low) / 2;
@@ -33,7 +33,7 @@ Task<Result<uint64_t>> find_first_entry(Client& client, uint64_t last_index) {
 
 }  // namespace
 
-Task<Status> trim_entries(Client& client, uint64_t last_index) {
+Task<Status> trim_entries(EtcdClient& client, uint64_t last_index) {
   Runtime& runtime = client.get_runtime();
   CO_ASSIGN_OR_RETURN(uint64_t end_index, co_await find_first_entry(client, last_index));
   for (uint64_t entry_count = kMinStepEntryCount; end_index <= last_index;) {
@@ -51,7 +51,7 @@ Task<Status> trim_entries(Client& client, uint64_t last_index) {
   co_return {};
 }
 
-Task<Status> erase_chunks(Client& client, uint64_t first_index, uint64_t end_index,
+Task<Status> erase_chunks(EtcdClient& client, uint64_t first_index, uint64_t end_index,
                           api::Comparison condition) {
   api::GetRange::Request listing;
   listing.set_key(get_chunk_key(first_index, 0));
@@ -62,7 +62,7 @@ Task<Status> erase_chunks(Client& client, uint64_t first_index, uint64_t end_ind
     const LocalTime start_time = client.get_runtime().get_time();
     CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call<api::GetRange>(listing));
     if (reply.pairs().empty()) co_return {};
-    Transaction erase{
+    TransactionRequest erase{
         .conditions = {condition},
         .on_success = {make_erase(listing.key(), reply.pairs().rbegin()->key() + '\0')}};
     CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome, co_await run_transaction(client, erase));
@@ -71,7 +71,7 @@ Task<Status> erase_chunks(Client& client, uint64_t first_index, uint64_t end_ind
   }
 }
 
-Task<Status> compact_revisions(Client& client) {
+Task<Status> compact_revisions(EtcdClient& client) {
   api::GetRange::Request read;
   read.set_key(kHeadKey);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call<api::GetRange>(read));

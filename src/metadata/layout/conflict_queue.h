@@ -14,8 +14,9 @@ struct AccessRequest {
   // The highest iomode that other layouts may hold in `range`.
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
   bool recalls_only_writer = false;
-  bool changes_size = false;      // Revokes the view leases.
-  bool needs_fence = false;       // Against the tickets of released ranges that conflict.
+  bool changes_size = false;  // Revokes the view leases.
+  // Waits until the old tickets for conflicting released ranges are fenced.
+  bool needs_fence = false;
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
 
@@ -28,7 +29,8 @@ struct AccessRequest {
   static AccessRequest for_truncate(const File& file, uint64_t size, LayoutId layout_id);
   static AccessRequest for_recall(FileId file_id, ByteRange range, ClientId client_id);
 
-  // Two access requests conflict only if one of them is restrictive.
+  // True if other layouts must not write to `range`. Two requests conflict only if this holds for
+  // one of them.
   [[nodiscard]] bool is_restrictive() const { return tolerated_iomode < pb::IOMODE_WRITE; }
   [[nodiscard]] bool is_exclusive_grant() const {
     return iomode == pb::IOMODE_EXCLUSIVE && needs_fence;

@@ -14,7 +14,7 @@ class LayoutEncoder {
   LayoutEncoder(Term& term, const Sessions& sessions, Recalls& recalls, const Grace& grace,
                 StampLeases& stamp_leases);
 
-  // Those that encode_layout() grants.
+  // The view leases that encode_layout() grants.
   ViewLeases& get_view_leases() { return view_leases_; }
 
   // Sets everything but the placement and the view.

@@ -15,19 +15,19 @@ constexpr Duration kMaxRetryDelay = 500ms;
 constexpr int kRedundancyChecksPerLease = 4;
 
 Task<bool> send_callback(const Recall& recall, uint64_t term, rpc::Channel& channel) {
-  if (recall.terms.is_flush) {
+  if (recall.scope.is_flush) {
     pb::LayoutFlush::Request request;
     request.set_layout_id(recall.layout_id);
-    *request.mutable_range() = encode_range(recall.terms.range);
+    *request.mutable_range() = encode_range(recall.scope.range);
     co_return (co_await channel.call<pb::LayoutFlush>(request, kCallbackTimeout)).has_value();
   }
   pb::LayoutRecall::Request request;
   request.set_layout_id(recall.layout_id);
   request.set_term(term);
   request.set_seqid(recall.seqid);
-  *request.mutable_range() = encode_range(recall.terms.range);
-  request.set_retained_iomode(recall.terms.retained_iomode);
-  request.set_recall_only_writer(recall.terms.includes_only_writer);
+  *request.mutable_range() = encode_range(recall.scope.range);
+  request.set_retained_iomode(recall.scope.retained_iomode);
+  request.set_recall_only_writer(recall.scope.includes_only_writer);
   co_return (co_await channel.call<pb::LayoutRecall>(request, kCallbackTimeout)).has_value();
 }
 
@@ -38,18 +38,18 @@ Recalls::Recalls(Term& term, Sessions& sessions, const DataServers& servers)
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
 }
 
-Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallTerms& terms) {
+Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallScope& scope) {
   auto& running = running_recalls_[layout.id];
-  if (!terms.is_flush) {
+  if (!scope.is_flush) {
     for (const auto& recall : running) {
-      if (recall->terms == terms) return recall;
+      if (recall->scope == scope) return recall;
     }
     ++change_counts_[layout.id];
     term_.metrics.recalls.Increment();
   }
   auto recall = std::make_shared<Recall>(
       Recall{.layout_id = layout.id,
-             .terms = terms,
+             .scope = scope,
              .seqid = get_seqid(layout, term_.state.files.at(layout.file_id)),
              .deadline = term_.get_ticket_horizon()});
   running.push_back(recall);
@@ -102,14 +102,14 @@ void Recalls::handle_effects(const Effects& effects) {
 bool Recalls::has_complied(const Recall& recall) const {
   const Layout* layout = term_.state.find_layout(recall.layout_id);
   if (layout == nullptr) return true;
-  const RecallTerms& terms = recall.terms;
-  if (terms.is_flush) return false;
-  if (terms.includes_only_writer &&
+  const RecallScope& scope = recall.scope;
+  if (scope.is_flush) return false;
+  if (scope.includes_only_writer &&
       term_.state.files.at(layout->file_id).only_writer_id == layout->id) {
     return false;
   }
-  return !layout->segments.overlaps(terms.range,
-                                    static_cast<pb::Iomode>(terms.retained_iomode + 1));
+  return !layout->segments.overlaps(scope.range,
+                                    static_cast<pb::Iomode>(scope.retained_iomode + 1));
 }
 
 void Recalls::finish_recall(Recall& recall) {
@@ -155,7 +155,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   const ClientId client_id = layout.client_id;
   const uint64_t epoch = term_.state.files.at(layout.file_id).placement.epoch;
   report_lost_transactions(term_, {layout.id},
-                           recall->terms.is_flush ? "revoked: no answer to a flush within one lease"
+                           recall->scope.is_flush ? "revoked: no answer to a flush within one lease"
                                                   : "revoked: not returned within one lease");
   term_.metrics.revocations.Increment();
   recall->has_revoked = true;
@@ -173,13 +173,13 @@ Task<> Recalls::deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPoi
   // Replies wait for the journal, and a holder discards a grant that its recall has overtaken. It
   // can write without the only-writer status, so that recall, which delays every new writer, is
   // sent at once. See journal/fixed-cost.md.
-  const bool may_overtake_replies = recall->terms.includes_only_writer &&
-                                    recall->terms.range.is_empty() && term_.has_leader_lease();
+  const bool may_overtake_replies = recall->scope.includes_only_writer &&
+                                    recall->scope.range.is_empty() && term_.has_leader_lease();
   if (!may_overtake_replies) co_await term_.wait_until_durable();
   Backoff backoff(term_.runtime, kFirstRetryDelay, kMaxRetryDelay);
   while (!recall->is_finished && channel->is_open()) {
     if (co_await send_callback(*recall, term_.number, *channel)) {
-      if (recall->terms.is_flush) finish_recall(*recall);
+      if (recall->scope.is_flush) finish_recall(*recall);
       co_return;
     }
     co_await sleep_for(term_.runtime, backoff.get_next_delay());

@@ -10,18 +10,18 @@
 namespace leasefs::metadata {
 
 // What a layout must give up or, for a flush, commit.
-struct RecallTerms {
+struct RecallScope {
   ByteRange range;
   pb::Iomode retained_iomode = pb::IOMODE_NONE;
   bool includes_only_writer = false;
   bool is_flush = false;
 
-  bool operator==(const RecallTerms&) const = default;
+  bool operator==(const RecallScope&) const = default;
 };
 
 struct Recall {
   LayoutId layout_id = 0;
-  RecallTerms terms;
+  RecallScope scope;
   uint64_t seqid = 0;
   ClusterTime deadline = 0;
   bool is_finished = false;
@@ -35,9 +35,9 @@ class Recalls {
 
   Recalls(Term& term, Sessions& sessions, const DataServers& servers);
 
-  // Starts a recall, or joins a running one with the same terms. The layout is revoked if it has
+  // Starts a recall, or joins a running one with the same scope. The layout is revoked if it has
   // not complied after one lease in which its file had the replicas for a commit.
-  RecallPointer start_recall(const Layout& layout, const RecallTerms& terms);
+  RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
   // Repeats the callbacks of a client that has a new channel.
   void resend_callbacks(const Client& client);

@@ -15,9 +15,9 @@ Task<Result<pb::SyncRead::Reply>> SyncReadService::synchronize_read(
     std::unique_ptr<Round>& round = position->second;
     if (!round) {
       round = std::make_unique<Round>(term_.runtime);
-      round->sole_reader_id = layout->id;
+      round->only_reader_id = layout->id;
     }
-    if (round->sole_reader_id != layout->id) round->sole_reader_id = 0;
+    if (round->only_reader_id != layout->id) round->only_reader_id = 0;
     round->range = round->range.get_hull(range);
     auto finished = round->finished.wait();
     if (is_idle) scope_.spawn(run_rounds(file.id));
@@ -33,7 +33,7 @@ Task<> SyncReadService::run_rounds(FileId file_id) {
     if (const File* file = term_.state.find_file(file_id)) {
       for (LayoutId layout_id : file->writer_ids) {
         const Layout& layout = term_.state.layouts.at(layout_id);
-        if (layout_id != round->sole_reader_id &&
+        if (layout_id != round->only_reader_id &&
             layout.segments.overlaps(round->range, pb::IOMODE_WRITE)) {
           flushes.push_back(
               recalls_.start_recall(layout, {.range = round->range, .is_flush = true}));

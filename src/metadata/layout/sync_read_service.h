@@ -20,7 +20,7 @@ class SyncReadService {
     explicit Round(Runtime& runtime) : finished(runtime) {}
 
     ByteRange range;
-    LayoutId sole_reader_id = 0;  // Needs no flush; 0 if the round has several layouts.
+    LayoutId only_reader_id = 0;  // Needs no flush; 0 if the round has several layouts.
     Condition finished;
   };
 

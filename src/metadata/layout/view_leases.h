@@ -12,8 +12,8 @@
 namespace leasefs::metadata {
 
 // A read-only layout gets a lease only while no handle is open for writing, so readers do not delay
-// a checkpoint's commits. The lease of a writable layout says only that its rights are intact; it
-// is recorded if an eviction removes them.
+// a checkpoint's commits. The lease of a writable layout promises only that its segments have not
+// been revoked, so its holder is tracked only after an eviction.
 class ViewLeases {
  public:
   // The longest time for which an unreachable holder delays a change.

@@ -1,4 +1,5 @@
-// The groups of the users who have per-user keys. A client's own claim proves nothing.
+// Caches the groups of the users who have per-user keys. The groups in their requests are not
+// trusted.
 #pragma once
 
 #include <map>

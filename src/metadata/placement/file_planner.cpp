@@ -135,7 +135,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   for (const ReplicaPlacement& replica : placement.replicas) {
     if (replica.is_writable() &&
         get_availability(stripe, replica.server_id) != ServerAvailability::kHealthy) {
-      plan.stuck_server_ids.insert(replica.server_id);
+      plan.blocked_server_ids.insert(replica.server_id);
     }
   }
 }

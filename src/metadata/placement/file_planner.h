@@ -21,7 +21,7 @@ struct PlacementHints {
 struct FilePlan {
   Placement placement;  // With the next epoch if the writable replicas change.
   // Servers with a replica that should move but has no target.
-  absl::btree_set<ServerId> stuck_server_ids;
+  absl::btree_set<ServerId> blocked_server_ids;
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -51,9 +51,9 @@ class FilePlanner {
         options_(options),
         now_(term.runtime.get_time()) {}
 
-  // Returns nullopt if every replica is in sync and fit to stay.
+  // Returns nullopt if every replica is in sync and none has to move.
   std::optional<FilePlan> plan_file();
-  // If the file has writers, adds the servers of its irregular stripes to `counts`.
+  // If the file has writers, adds to `counts` the servers of each stripe that fails is_regular().
   void count_copies(CopyCounts& counts) const;
 
  private:

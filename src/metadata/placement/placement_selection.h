@@ -23,7 +23,7 @@ struct Candidate {
   uint32_t domain_index = 0;
   uint64_t free_bytes = 0;
   bool is_suspected = false;   // Used only if no other server will do.
-  uint32_t replica_count = 0;  // Of the file in question.
+  uint32_t replica_count = 0;  // Of the file that is being placed.
   // The copies that writers wait for, with this server as source or target.
   uint32_t copy_count = 0;        // Of that file.
   uint32_t total_copy_count = 0;  // Of all files.

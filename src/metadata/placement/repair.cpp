@@ -76,7 +76,7 @@ void Repair::forget_rejections(ServerId server_id) {
 }
 
 void Repair::handle_drain_change() {
-  stuck_passes_.clear();
+  blocked_passes_.clear();
   drain_pass_ = {};
   request_planning();
 }
@@ -96,8 +96,8 @@ bool Repair::can_start_copy() const {
   return copy_count_ < kMaxCopiesPerServer * servers_.get_servers().size();
 }
 
-bool Repair::is_stuck(ServerId server_id) const {
-  const uint64_t* pass_number = find_value(stuck_passes_, server_id);
+bool Repair::is_move_blocked(ServerId server_id) const {
+  const uint64_t* pass_number = find_value(blocked_passes_, server_id);
   return pass_number != nullptr && *pass_number + 1 >= drain_pass_.number;
 }
 
@@ -122,8 +122,9 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
   }
   remove_finished_moves(file);
   if (!plan) return {};
-  for (ServerId server_id : plan->stuck_server_ids) stuck_passes_[server_id] = drain_pass_.number;
-  return std::move(plan->stuck_server_ids);
+  for (ServerId server_id : plan->blocked_server_ids)
+    blocked_passes_[server_id] = drain_pass_.number;
+  return std::move(plan->blocked_server_ids);
 }
 
 void Repair::plan_background_file(const File& file) {

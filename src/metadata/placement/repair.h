@@ -1,6 +1,6 @@
-// Decides when the placement of each file is planned again, and journals the result. Written files
-// come at once; all others come from the replica index, with a bounded number of concurrent
-// copies.
+// Decides when the placement of each file is planned again, and journals the result. Files with
+// writers are planned at once. The others, the *backlog*, are taken from the replica index, with a
+// bounded number of concurrent copies.
 #pragma once
 
 #include "metadata/placement/file_planner.h"
@@ -30,7 +30,7 @@ class Repair {
   void start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves);
   [[nodiscard]] bool can_start_copy() const;
   // True if a replica on the server has recently found no target.
-  [[nodiscard]] bool is_stuck(ServerId server_id) const;
+  [[nodiscard]] bool is_move_blocked(ServerId server_id) const;
 
  private:
   struct CopyingFile {
@@ -69,7 +69,8 @@ class Repair {
   BacklogPass repair_pass_;
   BacklogPass drain_pass_;
   bool has_drain_space_ = false;
-  std::map<ServerId, uint64_t> stuck_passes_;    // The last drain pass in which a server was stuck.
+  std::map<ServerId, uint64_t>
+      blocked_passes_;  // The last drain pass in which a server was blocked.
   std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
   size_t copy_count_ = 0;
   std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.

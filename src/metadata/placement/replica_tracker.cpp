@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kTrimInterval = 250ms;
 
-bool is_settled(const File& file) {
+bool is_fully_replicated(const File& file) {
   return count_syncing_replicas(file) == 0 &&
          std::ranges::all_of(file.stripes,
                              [](const Stripe& stripe) { return stripe.records.empty(); });
@@ -38,7 +38,7 @@ ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
   const State& state = term.state;
   state.file_ids_with_records.visit_ids([&](FileId file_id) { files_.try_emplace(file_id); });
   state.replicas.get_irregular_file_ids().visit_ids([&](FileId file_id) {
-    if (!is_settled(state.files.at(file_id))) files_.try_emplace(file_id);
+    if (!is_fully_replicated(state.files.at(file_id))) files_.try_emplace(file_id);
   });
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(trim_records());
@@ -175,7 +175,7 @@ Task<> ReplicaTracker::trim_records() {
       if (!files_.contains(file_id)) continue;
       const File& file = term_.state.files.at(file_id);
       trim_file(file);
-      if (is_settled(file)) files_.erase(file_id);
+      if (is_fully_replicated(file)) files_.erase(file_id);
     }
   }
 }

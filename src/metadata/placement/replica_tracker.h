@@ -1,5 +1,5 @@
-// Follows the progress of the replicas of unsettled files: marks replicas as syncing or in sync,
-// and trims stripe records. A file is unsettled while it has records or syncing replicas.
+// Tracks the replicas of the files that have untrimmed stripe records or syncing replicas: marks
+// those replicas as syncing or in sync, and trims the records.
 #pragma once
 
 #include "metadata/term.h"
@@ -33,7 +33,9 @@ class ReplicaTracker {
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
   [[nodiscard]] bool has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const;
-  [[nodiscard]] const std::map<FileId, FileProgress>& get_unsettled_files() const { return files_; }
+  [[nodiscard]] const std::map<FileId, FileProgress>& get_replicating_files() const {
+    return files_;
+  }
 
  private:
   void handle_effects(const Effects& effects);

@@ -1,14 +1,17 @@
-// Places files that span the cluster, so that every server has the same load and consecutive files
-// give it different peers. The replicas of a failed server are then copied from different sources.
+// Places the stripes of files that use nearly all servers. Each server gets the same number of
+// replicas, and its mirror peers differ from file to file, so the replicas of a failed server are
+// copied from many sources.
 #pragma once
 
 #include "metadata/placement/placement_selection.h"
 
 namespace leasefs::metadata {
 
-// The servers in a random order in which each failure domain is contiguous. Each round of stripes,
-// one per server, has its mirrors at one distance on the ring, which no domain spans. The order
-// changes with the candidates, and when the distances are used up.
+// The servers form a ring in random order, with those of each failure domain adjacent. The replicas
+// of a stripe are at the ring positions p, p + d, p + 2d and so on. The distance d is at least the
+// size of the largest domain, so they are in different domains. A *round* of stripes uses each p
+// once, with one d, and the next round or file uses the next d. A new order is drawn when the
+// candidates change or every valid d has been used.
 class ServerRing {
  public:
   // Adds `mirror_count` replicas to each stripe of `placement`, and leaves `idle_count` servers

@@ -92,7 +92,7 @@ void FailureDetector::set_health(RegisteredServer& server, Health health, std::s
   on_change_();
 }
 
-bool FailureDetector::is_widespread(size_t count) const {
+bool FailureDetector::indicates_congestion(size_t count) const {
   return count > std::max<size_t>(1, std::ranges::count_if(servers_, &RegisteredServer::is_up) / 4);
 }
 
@@ -136,7 +136,7 @@ void FailureDetector::detect_failures() {
     const size_t late_count = std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
       return server.is_up() && now - server.*last_time > timeout / 2;
     });
-    return is_widespread(late_count) ? timeout * kCongestionTimeoutFactor : timeout;
+    return indicates_congestion(late_count) ? timeout * kCongestionTimeoutFactor : timeout;
   };
   const Duration heartbeat_timeout = get_timeout(&RegisteredServer::last_heartbeat_time);
   const Duration progress_timeout = get_timeout(&RegisteredServer::last_progress_time);
@@ -188,7 +188,7 @@ bool FailureDetector::record_report(const Layout& layout, const pb::LayoutError:
   const bool is_idle = server.activity.get_idle_duration() >= kMinIdleDuration;
   const bool is_cut_off = is_idle && report_times_.size() <= kMaxUnreachableCount;
   const bool has_failed = !request.is_suspicion() && confirm_failure(server, layout, is_idle);
-  return (is_cut_off || has_failed) && server.is_up() && charge_client(layout.client_id, server);
+  return (is_cut_off || has_failed) && server.is_up() && accept_report(layout.client_id, server);
 }
 
 bool FailureDetector::confirm_failure(const RegisteredServer& server, const Layout& layout,
@@ -199,7 +199,7 @@ bool FailureDetector::confirm_failure(const RegisteredServer& server, const Layo
       failures.try_emplace(layout.id, ReportSeries{.first_time = now}).first->second;
   series.last_time = now;
   const bool is_congested =
-      report_times_.size() > kMaxUnreachableCount && is_widespread(report_times_.size());
+      report_times_.size() > kMaxUnreachableCount && indicates_congestion(report_times_.size());
   if (is_congested && !is_idle) return false;
   if (2 * failures.size() >= term_.state.files.at(layout.file_id).writer_ids.size()) return true;
   if (now - series.first_time < kMinorityFailureDuration) return false;
@@ -211,18 +211,18 @@ bool FailureDetector::confirm_failure(const RegisteredServer& server, const Layo
   return true;
 }
 
-bool FailureDetector::charge_client(ClientId client_id, RegisteredServer& server) {
-  auto& charges = charges_[client_id];
-  if (charges.contains(server.id)) return true;
-  if (charges.size() >= kMaxUnreachableCount) return false;
+bool FailureDetector::accept_report(ClientId client_id, RegisteredServer& server) {
+  auto& accepted_times = accepted_reports_[client_id];
+  if (accepted_times.contains(server.id)) return true;
+  if (accepted_times.size() >= kMaxUnreachableCount) return false;
   const LocalTime now = term_.runtime.get_time();
-  charges[server.id] = now;
+  accepted_times[server.id] = now;
   if (now < server.suspected_until) return true;
   spdlog::warn("client {} cannot reach data server {}", client_id,
                term_.state.get_server(server.id).name());
   const size_t suspected_count = std::ranges::count_if(
       servers_, [&](const RegisteredServer& other) { return now < other.suspected_until; });
-  if (!is_widespread(suspected_count + 1)) server.suspected_until = now + kAvoidanceDuration;
+  if (!indicates_congestion(suspected_count + 1)) server.suspected_until = now + kAvoidanceDuration;
   return true;
 }
 
@@ -237,11 +237,11 @@ void FailureDetector::remove_expired_reports() {
                   [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
   }
   std::erase_if(failures_, is_empty);
-  for (auto& [client_id, charges] : charges_) {
-    std::erase_if(charges,
+  for (auto& [client_id, accepted_times] : accepted_reports_) {
+    std::erase_if(accepted_times,
                   [&](const auto& entry) { return now - entry.second >= kAvoidanceDuration; });
   }
-  std::erase_if(charges_, is_empty);
+  std::erase_if(accepted_reports_, is_empty);
 }
 
 }  // namespace leasefs::metadata

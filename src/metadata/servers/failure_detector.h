@@ -11,8 +11,8 @@
 
 namespace leasefs::metadata {
 
-// Every verdict starts copies, which add to the load. So a symptom that many servers show together
-// counts as congestion, and needs stronger evidence.
+// Marking a server as failed starts replica copies, which add to the load. So a timeout or report
+// that affects many servers at once is treated as congestion, and stricter thresholds apply.
 class FailureDetector {
  public:
   // A slow or unreachable server is tried again after this time.
@@ -44,15 +44,16 @@ class FailureDetector {
   };
 
   void set_health(RegisteredServer& server, Health health, std::string reason = {});
-  // True if `count` servers with one symptom show congestion.
-  [[nodiscard]] bool is_widespread(size_t count) const;
+  // True if `count` servers that fail in the same way are too many for independent failures.
+  [[nodiscard]] bool indicates_congestion(size_t count) const;
   Task<> check_periodically();
   void shorten_registration_deadlines();
   void detect_failures();
   void detect_slow_disk(RegisteredServer& server);
   bool confirm_failure(const RegisteredServer& server, const Layout& layout, bool is_idle);
-  // Returns false if the client has already made its files leave too many other servers.
-  bool charge_client(ClientId client_id, RegisteredServer& server);
+  // Counts a report by `client_id` that `server` is unreachable, and marks the server as suspected.
+  // Returns false if the client has reached its limit of recently reported servers.
+  bool accept_report(ClientId client_id, RegisteredServer& server);
   void remove_expired_reports();
 
   Term& term_;
@@ -61,8 +62,9 @@ class FailureDetector {
   std::map<ServerId, LocalTime> report_times_;     // The latest about each server.
   std::map<ClientId, LocalTime> isolation_times_;  // The latest of each client.
   std::map<std::pair<FileId, ServerId>, std::map<LayoutId, ReportSeries>> failures_;
-  std::map<ClientId, std::map<ServerId, LocalTime>> charges_;
-  ServerId minority_server_id_ = 0;  // The last one that was left for a minority of its writers.
+  std::map<ClientId, std::map<ServerId, LocalTime>> accepted_reports_;
+  // The last server that a file left although only a minority of its writers had reported it.
+  ServerId minority_server_id_ = 0;
   LocalTime minority_time_;
   TaskScope scope_;
 };

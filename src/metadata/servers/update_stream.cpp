@@ -137,7 +137,7 @@ Task<> UpdateStream::distribute_changes() {
   while (true) {
     while (!std::exchange(needs_distribution_, false)) co_await distribution_requested_.wait();
     if (std::exchange(has_new_stream_, false)) {
-      for (const auto& entry : tracker_.get_unsettled_files()) {
+      for (const auto& entry : tracker_.get_replicating_files()) {
         changed_file_ids_.insert(entry.first);
       }
     }
@@ -171,7 +171,7 @@ Task<> UpdateStream::poll_replicas() {
   FileId next_file_id = 0;
   while (true) {
     co_await sleep_for(term_.runtime, kPollInterval);
-    const auto& files = tracker_.get_unsettled_files();
+    const auto& files = tracker_.get_replicating_files();
     auto position = files.lower_bound(next_file_id);
     for (size_t count = 0; position != files.end() && count < max_file_count; ++count) {
       queue_lagging_replicas(term_.state.files.at(position++->first), true);

@@ -17,8 +17,9 @@ class WriteActivity {
   [[nodiscard]] Duration get_idle_duration() const { return update_time_ - last_active_time_; }
   // True if writes have been queueing for more than a second.
   [[nodiscard]] bool is_saturated() const;
-  // True if most of those `others` that wrote a comparable amount needed a fraction of the time.
-  // Latency alone proves nothing: the slowest server collects the queue, however small its lag.
+  // True if most of the `others` with a comparable write volume have a much higher service rate.
+  // Latency is not compared, because clients queue at the slowest server even if it is only
+  // slightly slower.
   [[nodiscard]] bool is_far_slower_than(std::span<const WriteActivity* const> others) const;
 
  private:

@@ -33,7 +33,8 @@ class SpaceLedger {
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
 
     [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
-    // The limit for the charges, if a file with `target_count` is to be granted more.
+    // The upper limit of get_charged_bytes() for a further grant. `target_count` is that of the
+    // file's FileSpace.
     [[nodiscard]] uint64_t get_grantable_bytes(size_t target_count) const;
   };
   struct ReplicaCount {
@@ -78,8 +79,8 @@ class SpaceLedger {
   [[nodiscard]] std::vector<ServerId> list_sharing_servers(ServerId id) const;
   // The space for a new replica. Grants do not count: the copy waits for their recall.
   [[nodiscard]] uint64_t get_placeable_bytes(ServerId id) const;
-  // The limit for replicas that leave a full server. They may use neither granted space nor that
-  // for a replacement, and their move pays only if the target is not about to be full too.
+  // The total size of the replicas that may move from a full server to `id`. It excludes granted
+  // space and `replacement_bytes`, and leaves a margin so that `id` does not become full too.
   [[nodiscard]] uint64_t get_max_move_bytes(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
@@ -90,7 +91,9 @@ class SpaceLedger {
     uint64_t file_system_free_bytes = 0;
     ClusterTime report_time = 0;
     uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
-    std::deque<std::pair<ClusterTime, uint64_t>> releases;  // The rest, by space_time.
+    // The other unsampled bytes, by the space_time of the heartbeat reply that followed their
+    // release.
+    std::deque<std::pair<ClusterTime, uint64_t>> releases;
     absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
   };
 

@@ -43,7 +43,8 @@ class SpaceService {
   void remove_grant(LayoutId layout_id, uint64_t max_stored_bytes);
   void encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const;
 
-  // True if the figures of the server limit a grant. Writes to one that is down go elsewhere.
+  // True if the free space of the server limits grants. That of a server that is down does not,
+  // because its replicas are replaced.
   [[nodiscard]] bool is_accounted(ServerId server_id) const;
   [[nodiscard]] uint64_t get_available_bytes(ServerId server_id,
                                              const SpaceLedger::FileSpace& file) const;
@@ -53,8 +54,8 @@ class SpaceService {
   [[nodiscard]] pb::SpaceAmount limit_desired_bytes(const SpaceLedger::FileSpace& file,
                                                     const pb::SpaceAmount& desired) const;
 
-  // Starts whatever may end the shortage, and returns what the request has to wait for. Fails with
-  // kNoSpace if nothing will.
+  // Starts a recall of grants, a compaction or a replica move that may free `required_bytes`, and
+  // returns a description of it for the kRetryLater error. Fails with kNoSpace if none can.
   Result<std::string> resolve_shortage(const Layout& layout, ServerId server_id,
                                        uint64_t required_bytes);
   void recall_grants(ServerId server_id);

@@ -20,7 +20,7 @@ uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
 struct ServerReplicas {
   FileIdSet file_ids;
-  // Includes each of those with a replica here that has data, is being copied or was restored.
+  // A superset of the files whose replica on this server has data, is being copied or was restored.
   FileIdSet stored_file_ids;
   uint64_t replica_count = 0;  // With data.
   absl::uint128 estimated_bytes = 0;

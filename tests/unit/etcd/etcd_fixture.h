@@ -67,7 +67,7 @@ class EtcdFixture : public testing::Test {
 
   // Returns the status of a member once it has replaced `leasefs etcd run` and serves reads.
   api::GetStatus::Reply wait_until_voting(size_t index) {
-    Client member(runtime, {addresses[index]}, credentials);
+    EtcdClient member(runtime, {addresses[index]}, credentials);
     Store member_store(member);
     while (!members[index]->has_exited() && is_launcher(members[index]->get_pid())) {
       std::this_thread::sleep_for(20ms);
@@ -94,10 +94,10 @@ class EtcdFixture : public testing::Test {
 
   std::filesystem::path directory;
   std::vector<std::string> addresses;
-  Credentials credentials;
+  TlsCredentials credentials;
   std::array<std::optional<system::ChildProcess>, kMemberCount> members;
   RealRuntime runtime{1};
-  std::optional<Client> client;
+  std::optional<EtcdClient> client;
   std::optional<Store> store;
 
  private:

@@ -115,7 +115,7 @@ TEST_F(StoreTest, SaveWaitsForARunningOneInsteadOfDisplacingIt) {
 TEST_F(StoreTest, LongIntervalIsTrimmedInSeveralSteps) {
   constexpr uint64_t kEntryCount = 5000;
   for (uint64_t first_index = 1; first_index <= kEntryCount; first_index += 100) {
-    Transaction fill{.on_success = {make_put(kHeadKey, format_number(first_index + 99))}};
+    TransactionRequest fill{.on_success = {make_put(kHeadKey, format_number(first_index + 99))}};
     for (uint64_t index = first_index; index < first_index + 100; ++index) {
       fill.on_success.push_back(make_put(get_entry_key(index), "entry"));
     }
@@ -183,10 +183,11 @@ TEST_F(StoreTest, EraseToleratesDuplicateRequests) {
 }
 
 TEST_F(StoreTest, CertificateFromAnotherKeyIsRefused) {
-  Credentials foreign = *issue_credentials(rpc::generate_server_key());
+  TlsCredentials foreign = *issue_credentials(rpc::generate_server_key());
   foreign.authority_certificate = credentials.authority_certificate;
-  for (const Credentials& presented : {foreign, Credentials{credentials.authority_certificate}}) {
-    Client outsider(runtime, addresses, presented);
+  for (const TlsCredentials& presented :
+       {foreign, TlsCredentials{credentials.authority_certificate}}) {
+    EtcdClient outsider(runtime, addresses, presented);
     EXPECT_FALSE(run_once([&] { return outsider.call<api::GetStatus>({}); }));
   }
   rpc::Key operator_key = rpc::derive_key(rpc::generate_server_key(), rpc::Role::kOperator);
