@@ -2,7 +2,8 @@
 
 One file per decision: the problem, every option tried with its numbers, and what failed. An entry
 describes the code of its time; [docs/](../docs) describes the present. The gains below are those of the
-entry's own measurements, on its own machine.
+entry's own measurements, on its own machine; the entry says if other work loaded that machine.
+Some decisions have been [superseded](#superseded-decisions).
 
 ## Protocol
 
@@ -15,6 +16,11 @@ entry's own measurements, on its own machine.
 | [conflict-queue](conflict-queue.md) | A claim waits for the nearest earlier conflicting one | One wakeup per handover, in place of one per waiter |
 | [batched-aborts](batched-aborts.md) | One abort record for a range of layouts | A killed job adds 1 MiB to the metadata server, in place of 630 |
 | [writable-handle-reads](writable-handle-reads.md) | A read on a writable handle makes the other writers commit | No returned write is missed; doubles the cost if every rank reads |
+| [view-leases](view-leases.md) | A read-only handle trusts its view under a lease of 0.5 s, and repeats a read that a commit overtook | No read returns half of a commit; costs a round trip per read while the file has writers |
+| [truncate-order](truncate-order.md) | A truncate recalls the range beyond the new size | Uncommitted writes no longer reappear; at most N callbacks for N ranks, where flushing needs N * N / 2 |
+| [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
+| [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
+| [space-grants](space-grants.md) | The metadata server grants space per layout and stripe | A full cluster fails `write` within 0.8 s, where only `close` had failed; no added request on a cluster with room |
 
 ## Metadata server
 
@@ -30,6 +36,9 @@ entry's own measurements, on its own machine.
 | [grpc-resolver](grpc-resolver.md) | gRPC resolves names with `getaddrinfo` | No listening socket is shut down, as in one start of ten before |
 | [small-operations](small-operations.md) | Nothing; appends do not wait for more records | Only removals would have gained |
 | [fixed-cost](fixed-cost.md) | Queues per I/O thread; the only-writer recall skips the journal | 4,000 clients open, write and close in 0.53 s, from 0.84 |
+| [replica-index](replica-index.md) | Counts of stripes per set of in-sync servers, in the replicated state | `status` is exact; with the cached scan, two disk replacements lost 3,873 of 50,000 files |
+| [metadata-size](metadata-size.md) | A size limit from an estimate in the state; snapshots in a forked child | A full etcd recovers by itself; a worst create latency of 0.61 s up to a million files |
+| [user-keys](user-keys.md) | The metadata server looks up groups, and a path from an inode id needs a proof of access | The holder of a per-user key can neither claim a group nor skip a search permission |
 
 ## Failures and repair
 
@@ -41,6 +50,7 @@ entry's own measurements, on its own machine.
 | [failure-stall](failure-stall.md) | Spare servers, and written files move after their last close | A hang adds 3 s in place of 5; a drain nothing |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
 | [client-failure-handling](client-failure-handling.md) | A new lease object after an expiry; no sticky error flag | A commit whose reply was lost is never reported as failed |
+| [returning-servers](returning-servers.md) | A restarted mirror is reinstated beside its replacement; errors say whether a repair is advancing | No timeout drops a commit that waits for an advancing copy |
 
 ## Data server
 
@@ -53,11 +63,14 @@ entry's own measurements, on its own machine.
 | [index-memory](index-memory.md) | A compressed index, and a budget for read buffers | A peak of 720 MiB, from 1,200 |
 | [read-latency](read-latency.md) | At most 8 MiB of running writes while small reads arrive | A p99 of 40 to 50 ms, from 125 to 150 |
 | [memory-speed](memory-speed.md) | No preallocation on tmpfs; checksums on receipt | About 5,000 MiB/s, from 3,100 |
+| [background-work](background-work.md) | A separate thread pool for long work on indexes | No server is marked down under 64 B records, from 2 to 10 times per run |
+| [compaction-under-writes](compaction-under-writes.md) | Copy in passes, and pause writes from the third | Continuous overwrites use at most 162 MiB per server, where they had filled 512 |
 
 ## Network and client
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
+| [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 strided clients on separate machines stall for 26.9 s, from 65.1; one run each |
 | [send-window](send-window.md) | CUBIC in place of BBR, and a window per client | A stall of 5.5 s, from 9 to 35 |
 | [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |
 | [receive-window](receive-window.md) | Reverted | It cost 4 to 14% of the stall on separate machines |
@@ -67,6 +80,7 @@ entry's own measurements, on its own machine.
 | [zero-copy-sends](zero-copy-sends.md) | Batches are spliced into sockets | 14% less CPU time on mounts, at the same rate |
 | [runtime](runtime.md) | One lock per process, system calls outside it | The simulator runs the production logic |
 | [combining-lock](combining-lock.md) | The holder of the lock runs the others' work | A stall of 1.5 s, from 2.1 |
+| [own-writes](own-writes.md) | The only writer keeps copies of its recent writes | Read-before-write, as in classic netCDF, needs no commit or request per block |
 
 ## Mount
 
@@ -74,9 +88,15 @@ entry's own measurements, on its own machine.
 | --- | --- | --- |
 | [fuse-mount](fuse-mount.md) | libfuse, uncached attributes, STAT without a journal wait | 1,200 creates per second, from 700 |
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
-| [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised | Strided at 1,030 MiB/s, from 600 |
+| [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised while writers contend | Strided at 1,030 MiB/s, from 600 |
 | [fuse-appends](fuse-appends.md) | The layout is kept until the caller's system call ends | A split append stays contiguous |
+| [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
+| [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
+| [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
+| [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
+| [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
 | [preload-delegations](preload-delegations.md) | Each preloaded process is a client | 2.7 us per write in place of 14, for a file's only writer |
+| [write-ring](write-ring.md) | No preload library; a ring in shared memory was prototyped and removed | The ring gained at most a third on a shared file with a round trip of 200 us or more |
 
 ## Measurement and testing
 
@@ -89,3 +109,15 @@ entry's own measurements, on its own machine.
 | [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
 | [test-review](test-review.md) | Changed tests are reviewed by a model that wrote none of them | Loosened checks were restored, and found a breach of P2 |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
+
+## Superseded decisions
+
+| Entry | What no longer holds | See |
+| --- | --- | --- |
+| [send-window](send-window.md), [write-reservations](write-reservations.md) | Their limits on the bytes in flight; CUBIC and RESERVE remain | [flow-control](flow-control.md) |
+| [receive-window](receive-window.md) | The rejection of a receive window; one with a longer target delay is in use | [flow-control](flow-control.md) |
+| [preload-delegations](preload-delegations.md) | All of it; the library is removed | [write-ring](write-ring.md) |
+| [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
+| [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |
+| [fuse-mount](fuse-mount.md) | The copies of mapped pages, and the cached attributes of directories | [fuse-mappings](fuse-mappings.md), [fuse-names](fuse-names.md) |
+| [performance-0.1](performance-0.1.md) | The figures, which are those of release 0.1.0 | [docs/performance.md](../docs/performance.md) |
