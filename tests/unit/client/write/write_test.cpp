@@ -129,10 +129,27 @@ TEST_F(WriteTest, SlowServerGetsOnlyTheUnreservedBytesAndDelaysNoOther) {
     }
   });
   get_server(1).node.set_paused(true);
-  std::ignore = start_task(write_bytes(handle, 0, generate_bytes(4 * kMiB)));
+  std::ignore = start_task(write_bytes(handle, 0, generate_bytes(16 * kMiB)));
   simulator.run_for(500ms);
-  EXPECT_LE(*sent_bytes, kMiB);
-  EXPECT_EQ(get_server(3).batches.size(), 2);
+  EXPECT_EQ(*sent_bytes, kMiB);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
+}
+
+TEST_F(WriteTest, SlowServerThatDemandsReservationsGetsNoBatchAndDelaysNoOther) {
+  for (ScriptedDataServer& server : data_servers) server.unreserved_bytes = 0;
+  const Handle handle = open_file(connect_session(), true);
+  ASSERT_THAT(run_task(write_bytes(handle, 0, "first")), is_ok());
+  ASSERT_THAT(run_task(handle->sync()), is_ok());
+  const auto sent_methods = std::make_shared<std::multiset<int>>();
+  network.add_send_observer([this, sent_methods](const simulation::FrameEvent& event) {
+    if (&event.destination == &get_server(1).node) sent_methods->insert(event.frame.method);
+  });
+  get_server(1).node.set_paused(true);
+  std::ignore = start_task(write_bytes(handle, 0, generate_bytes(16 * kMiB)));
+  simulator.run_for(500ms);
+  EXPECT_GT(sent_methods->count(pb::Reserve::ID), 0);
+  EXPECT_EQ(sent_methods->count(pb::Write::ID), 0);
+  EXPECT_EQ(get_server(3).batches.size(), 8);
 }
 
 TEST_F(WriteTest, SmallReadAfterACommitOpensNoFurtherConnection) {
