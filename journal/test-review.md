@@ -82,3 +82,27 @@ listing; that case was not reproduced.
 
 No history checked renames, removals, that a handle stays failed, that a truncate commits and discards
 uncommitted writes, or that `fstat` refreshes a descriptor. Each now has a rule.
+
+## Changes after `abdb37c`
+
+Reviewed by a model that wrote none of the product's code, from the differences in `tests` and `spec` and from the names
+of the tests that disappeared.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| Slow server: at most 1 MiB of a 4 MiB write, in place of exactly one batch of 16 MiB | **Loosened.** The credit is gone, but the test passed if nothing was sent | Exactly 1 MiB of 16 MiB, and 8 batches at another server |
+| The test of a slow server that demands reservations is deleted | **Loosened.** No replacement paused such a server | It is back |
+| The tests of the old send window are deleted | **Loosened in part.** The scheduler's tests require a fuller link and a shorter queue, but none required equal shares. The single client on a long path is now tested in two halves, window and scheduler | Equal shares are tested again |
+| Histories: a short read on a mount is discarded if the next byte gives `EIO`; marks are accepted if any call has failed | **Loosened.** The old rule was wrong for incomplete files, but the returned bytes went unchecked, and nothing required a mark | The read is checked up to its end; `lost-write` and `false-mark` |
+| Stores of two machines into one page fail, where they merged | Accepted. A merge loses a store of a byte's old value. Programs lose a feature, which the changelog states | Histories store under a lock |
+| A truncate to the committed size recalls once; a reader sees a commit without a sync; six scenarios of the history checker; the simulator's views | Stricter. The old tests asserted the defects. The upgrade test keeps the old rules, also for new clients | |
+| The clock interval may be 31 us wide, in place of 15 us | Accepted. It follows from the drift limit of 1,000 ppm, adopting the worse sample still fails it, and a new test keeps the old limit for a measured rate | |
+| Two client tests no longer drop a probe | Accepted. A commit now needs one, and the assertions are the same | |
+| Simulator: a read may end at an uncommitted write | Accepted. Only for single, nonempty reads in the seeds with marks. It requires the mark only of handles opened later; the histories require it of all | |
+| Simulator: 30% of the triggers wait for a fault point; shrunken limits and compressible data change each seed | Accepted. No check is weaker | |
+| Histories: a read of a descriptor's own write is no evidence of a commit | Accepted. The only writer reads its buffers. Reads of other descriptors still count, which a scenario shows | |
+| Reservation and write buffer tests use the new window | Accepted. The properties are the same, and the counts exact | |
+| Two scenarios write random bytes; unknown format versions are 3; the compaction test stamps with the ticket's expiry | Accepted. Sizes, bounds and assertions are the same | |
+| The fake data server waits 10 s for its registration, in place of 1 s | Accepted. It is a fixture's timeout in simulated time, and no assertion changed | |
+| Split appends of unidentified callers also use short buffers | Stricter | |
+| The tests of the preload library are deleted | Accepted, with the library. Crashes, stops, lost locks, expiry and signals are tested on mounts, and the histories have as many recorders | |
