@@ -5,44 +5,34 @@ within a few milliseconds. Each byte has few writes, so that a later read reveal
 """
 
 import contextlib
-import random
 import time
 
 from history import content
-from history.recorded_file import RecordedFile
-from history.workload import GENERATION_NS
+from history.workload import GENERATION_NS, Workload
 
 ROW_DURATION_NS = 4 * 10**6
 COLUMN_COUNT = 3
 PIECE_SIZE = 5 * content.UNALIGNED_CELL_SIZE
 
 
-class RowWorkload:
-    def __init__(self, log, client, directory, interface):
-        self._log = log
-        self._client = client
-        self._directory = directory
-        self._interface = interface
-        self._random = random.Random()
-
+class RowWorkload(Workload):
     def run_episode(self):
         """Writes the rest of a generation's rows at most, and reads the previous file."""
-        generation = self._log.clock.get_earliest_time() // GENERATION_NS
+        generation = self._get_generation()
         with contextlib.suppress(OSError):
-            file = self._open_file(generation, "w")
+            file = self._open_file(self._get_path(generation), "w")
             with contextlib.suppress(OSError):
                 for _ in range(self._random.randint(1, 3)):
                     self._write_rows(file, generation, is_regular=self._random.random() < 0.6)
             file.call("close")
         with contextlib.suppress(OSError):
-            file = self._open_file(generation - 1, "r")
+            file = self._open_file(self._get_path(generation - 1), "r")
             with contextlib.suppress(OSError):
                 file.read(0, content.MAX_FILE_SIZE)
             file.call("close")
 
-    def _open_file(self, generation, access):
-        path = f"{self._directory}/{generation}.unaligned.rows"
-        return RecordedFile(self._log, self._client, path, access, interface=self._interface)
+    def _get_path(self, generation):
+        return f"{self._directory}/{generation}.unaligned.rows"
 
     def _write_rows(self, file, generation, is_regular):
         """A regular run keeps its column and skips no row; an irregular one follows the clock."""
