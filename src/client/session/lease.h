@@ -9,6 +9,7 @@
 #include "client/read/extent_cache.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
+#include "client/write/pattern_cache.h"
 #include "client/write/stamp_clock.h"
 
 namespace leasefs::client {
@@ -34,6 +35,7 @@ class Lease {
   [[nodiscard]] Duration get_duration() const { return duration_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   StampClock& get_clock() { return clock_; }
+  PatternCache& get_pattern_cache() { return pattern_cache_; }
   SpaceGrantTable& get_space_grants() { return space_grants_; }
   // It ends with the lease, because a restore from a backup reuses file ids and change counts.
   ExtentCache& get_data_cache() { return data_cache_; }
@@ -112,6 +114,7 @@ class Lease {
   uint64_t view_revocation_count_ = 0;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;
+  PatternCache pattern_cache_;
   SpaceGrantTable space_grants_;
   ExtentCache data_cache_{options_.data_cache_bytes};
   rpc::MetadataLink link_;

@@ -1,12 +1,13 @@
 #include "client/write/pattern_detector.h"
 
-#include <algorithm>
+#include <bit>
 
 namespace leasefs::client {
 namespace {
 
 // Any two ranges of one length have a stride, so only a third is evidence of a pattern.
 constexpr uint64_t kMinEvidenceCount = 3;
+constexpr uint64_t kMinCachedMatchCount = 8;
 
 }  // namespace
 
@@ -24,11 +25,25 @@ void PatternDetector::record_range(ByteRange range) {
     row_range_count_ = 1;
   }
   if (advance_prediction(range)) {
-    ++match_count_;
+    if (++match_count_ >= kMinCachedMatchCount && std::has_single_bit(match_count_)) {
+      const WritePattern& first = prediction_.front();
+      cache_.add_entry({prediction_, first.window.offset - first.origin});
+    }
+  } else if (use_cached_prediction(range)) {
+    match_count_ = 1;
   } else {
-    match_count_ = 0;
+    match_count_ = expected_length_ = 0;
     prediction_ = make_prediction();
   }
+}
+
+bool PatternDetector::use_cached_prediction(ByteRange range) {
+  std::optional<PatternCache::Entry> entry = cache_.take_entry(range.offset);
+  if (!entry) return false;
+  prediction_ = std::move(entry->patterns);
+  expected_length_ = entry->length;
+  for (WritePattern& pattern : prediction_) pattern.window.offset = pattern.origin;
+  return advance_prediction(range);
 }
 
 void PatternDetector::finish_row() {
@@ -60,7 +75,9 @@ bool PatternDetector::advance_prediction(ByteRange range) {
 WritePatterns PatternDetector::make_prediction() const {
   for (size_t block_count = 1; 2 * block_count <= blocks_.size(); ++block_count) {
     if (!have_blocks_repeated(block_count)) continue;
-    if (WritePatterns patterns = repeat_blocks(block_count); !patterns.empty()) return patterns;
+    WritePatterns patterns = repeat_blocks(block_count);
+    for (WritePattern& pattern : patterns) pattern.origin -= pattern.period;
+    if (!patterns.empty()) return patterns;
   }
   const ByteRange window{row_.end, kMaxFileSize};
   if (!blocks_.empty() && row_.end - row_.offset <= blocks_.back().row_length) {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/write_pattern.h"
+#include "client/write/pattern_cache.h"
 
 namespace leasefs::client {
 
@@ -11,6 +11,8 @@ namespace leasefs::client {
 // growing row, one growing block, and up to kMaxPatternCount blocks that repeat with one period.
 class PatternDetector {
  public:
+  explicit PatternDetector(PatternCache& cache) : cache_(cache) {}
+
   // `range` is not empty.
   void record_range(ByteRange range);
 
@@ -18,6 +20,8 @@ class PatternDetector {
   [[nodiscard]] const WritePatterns& get_prediction() const { return prediction_; }
   // The number of consecutive ranges that get_prediction() has predicted.
   [[nodiscard]] uint64_t get_match_count() const { return match_count_; }
+  // How far beyond its origin the prediction has held for an earlier handle; 0 if it is new.
+  [[nodiscard]] uint64_t get_expected_length() const { return expected_length_; }
 
  private:
   struct Block {
@@ -31,15 +35,18 @@ class PatternDetector {
 
   void finish_row();
   bool advance_prediction(ByteRange range);
+  bool use_cached_prediction(ByteRange range);
   [[nodiscard]] WritePatterns make_prediction() const;
   [[nodiscard]] bool have_blocks_repeated(size_t block_count) const;
   [[nodiscard]] WritePatterns repeat_blocks(size_t block_count) const;
 
+  PatternCache& cache_;
   std::vector<Block> blocks_;  // The latest ones, without `row_`.
   ByteRange row_;
   uint64_t row_range_count_ = 0;
   WritePatterns prediction_;
   uint64_t match_count_ = 0;
+  uint64_t expected_length_ = 0;
 };
 
 }  // namespace leasefs::client

@@ -1,7 +1,6 @@
 #include "client/write/stamp_lease.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 namespace leasefs::client {
@@ -83,9 +82,10 @@ bool StampLease::needs_request() const {
   if (!was_last_call_covered_ || now >= renewal_time_) return true;
   return std::ranges::any_of(prediction, [&](const WritePattern& pattern) {
     const WritePattern* desired = find_same_rows(desired_, pattern);
-    return desired == nullptr ||
-           (desired->window.end != trim_offset_ && desired->window.end < kMaxFileSize &&
-            pattern.window.offset > std::midpoint(desired->window.offset, desired->window.end));
+    if (desired == nullptr) return true;
+    const ByteRange window = desired->window;
+    return window.end != trim_offset_ && window.end < kMaxFileSize &&
+           pattern.window.offset > window.offset + (window.end - window.offset) / 4;
   });
 }
 
@@ -111,7 +111,9 @@ WritePatterns StampLease::select_desired_patterns() {
     ByteRange& window = pattern.window;
     const uint64_t progress =
         std::min(window.offset - pattern.origin, kMaxFileSize / kWindowFactor);
-    window.end = std::min(window.offset + kWindowFactor * progress, kMaxFileSize);
+    window.end = std::min(std::max(window.offset + kWindowFactor * progress,
+                                   pattern.origin + detector_.get_expected_length()),
+                          kMaxFileSize);
     if (trim_offset_ && *trim_offset_ > window.offset &&
         pattern.contains({*trim_offset_, *trim_offset_ + 1})) {
       window.end = *trim_offset_;

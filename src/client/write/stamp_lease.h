@@ -9,7 +9,8 @@ namespace leasefs::client {
 
 class StampLease {
  public:
-  explicit StampLease(Layout& layout) : layout_(layout) {}
+  explicit StampLease(Layout& layout)
+      : layout_(layout), detector_(layout.get_lease()->get_pattern_cache()) {}
 
   // Returns the first of one stamp per piece, or nullopt unless the lease covers all `pieces` and
   // the layout may stamp.

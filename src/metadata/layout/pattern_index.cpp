@@ -5,6 +5,10 @@
 namespace leasefs::metadata {
 namespace {
 
+// Each search visits every group. Patterns with further moduli are ordered by their windows, which
+// suits ranks that each have a stride of their own within their segment.
+constexpr size_t kMaxGroupCount = 64;
+
 // `width` consecutive residues, which may wrap around.
 struct Residues {
   uint64_t first = 0;
@@ -33,7 +37,8 @@ void PatternIndex::set_patterns(LayoutId layout_id, const WritePatterns& pattern
   for (size_t index = 0; index < patterns.size(); ++index) {
     const WritePattern& pattern = patterns[index];
     if (pattern.window.is_empty()) continue;
-    const uint64_t modulus = select_modulus(pattern);
+    uint64_t modulus = select_modulus(pattern);
+    if (groups_.size() >= kMaxGroupCount && !groups_.contains(modulus)) modulus = kMaxFileSize;
     const Residues residues = compute_residues(pattern, modulus);
     const Key key{residues.first, layout_id, index};
     Group& group = groups_[modulus];

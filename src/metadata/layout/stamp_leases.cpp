@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "common/task_group.h"
+
 namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kCallbackRetryDelay = 50ms;
+// Other requests run between such groups.
+constexpr size_t kCallbackGroupSize = 256;
 constexpr Duration kRemovalInterval = 500ms;
 
 Duration get_requested_margin(const pb::LeaseStamps::Request& request) {
@@ -124,13 +128,15 @@ Task<> StampLeases::raise_margin(FileId file_id, Duration margin) {
     ++margin_version_;
     pb::SetStampMargin::Request request;
     fill_margin(leases.announced_margin, *request.mutable_margin());
-    std::vector<Task<Status>> callbacks;
-    for (const LayoutId layout_id : writer_ids) {
-      request.set_layout_id(layout_id);
-      callbacks.push_back(announce_margin(request));
+    TaskGroup callbacks(term_.runtime);
+    callbacks.spawn_task(wait_for_removals(term_));
+    const std::vector layout_ids(writer_ids.begin(), writer_ids.end());
+    for (size_t index = 0; index < layout_ids.size(); ++index) {
+      request.set_layout_id(layout_ids[index]);
+      callbacks.spawn_task(announce_margin(request));
+      if ((index + 1) % kCallbackGroupSize == 0) co_await sleep_for(term_.runtime, 0s);
     }
-    callbacks.push_back(wait_for_removals(term_));
-    std::ignore = co_await wait_for_all(term_.runtime, std::move(callbacks));
+    std::ignore = co_await callbacks.finish();
   }
   if (leases.refusal_end == previous_refusal_end) leases.confirmed_margin = leases.announced_margin;
   leases.is_raising_margin = false;
@@ -214,8 +220,12 @@ Task<> StampLeases::remove_expired_leases() {
         if (entry.second.expiry <= now) index.remove_patterns(entry.first);
         return entry.second.expiry <= now;
       });
+      if (leases.holders.empty() && !leases.is_raising_margin && leases.announced_margin > 0s) {
+        leases.announced_margin = leases.confirmed_margin = 0s;
+        ++margin_version_;
+      }
     }
-    margin_version_ += std::erase_if(files_, [&](const auto& entry) {
+    std::erase_if(files_, [&](const auto& entry) {
       const FileLeases& leases = entry.second;
       return leases.holders.empty() && !leases.is_raising_margin && leases.refusal_end <= now;
     });

@@ -15,7 +15,7 @@ class Edit:
 @dataclasses.dataclass
 class Mutation:
     edits: list[Edit]
-    model_mutation: str | None = None  # The same change in spec/layouts.pml.
+    model_mutation: str | None = None  # The same change in a model of spec/.
 
 
 MUTATIONS = {
@@ -72,6 +72,75 @@ MUTATIONS = {
     # A write returns before every later stamp is known to outrank it.
     "write_ordering_wait": Mutation(
         [Edit("src/client/write/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
+    ),
+    # A write outside a stamp lease does not wait for the margin.
+    "stamp_margin_wait": Mutation(
+        [Edit("src/client/write/writer.cpp", "is_leased ? last_stamp :", "true ? last_stamp :")],
+        "MARGIN_WAIT",
+    ),
+    # Stamp leases are granted before the other writers know the margin.
+    "stamp_margin_callback": Mutation(
+        [
+            Edit(
+                "src/metadata/layout/stamp_leases.cpp",
+                "callbacks.spawn_task(announce_margin(request));",
+                "",
+            )
+        ],
+        "MARGIN_CALLBACK",
+    ),
+    # A client confirms a margin while a call that was stamped without it is still waiting.
+    "stamp_margin_acknowledgement": Mutation(
+        [
+            Edit(
+                "src/client/session/session_state.cpp",
+                "co_await handle->get_writer().wait_for_last_stamp();",
+                "",
+            )
+        ],
+        "ACKNOWLEDGEMENT_WAIT",
+    ),
+    # The stamp leases of two layouts may overlap.
+    "stamp_lease_overlap": Mutation(
+        [Edit("src/metadata/layout/pattern_index.cpp", "entry.expiry <= now", "true")],
+        "LEASE_OVERLAP",
+    ),
+    # Leased stamps may precede the start of their lease.
+    "stamp_lease_start": Mutation(
+        [
+            Edit(
+                "src/client/write/stamp_lease.cpp",
+                "reply.start(), reply.expiry()",
+                "0, reply.expiry()",
+            )
+        ],
+        "LEASE_START",
+    ),
+    # A stamp lease is used for as long as the stamp, not the time, is before its expiry.
+    "stamp_lease_expiry": Mutation(
+        [Edit("src/client/write/stamp_clock.cpp", "latest >= terms.expiry ||", "")],
+        "LEASE_EXPIRY",
+    ),
+    # A call counts as leased if it merely starts in the pattern.
+    "stamp_lease_pattern": Mutation(
+        [
+            Edit(
+                "src/protocol/write_pattern.cpp",
+                "intersect(range) == range",
+                "offset == range.offset",
+            )
+        ],
+    ),
+    # Leased stamps may precede the grant of their layout.
+    "leased_stamp_floor": Mutation(
+        [
+            Edit(
+                "src/client/session/layout.cpp",
+                "stamp_floor_ = std::max(stamp_floor_, state.time());",
+                "",
+            )
+        ],
+        "GRANT_FLOOR",
     ),
     # The status reuses its count of degraded stripes for a time that grows with the replicas, as
     # a rate-limited scan does. It shows only if the simulator shrinks the rate.

@@ -105,12 +105,20 @@ TEST_F(StampLeaseScenario, WritersOfUnevenTilesWaitOnlyInTheFirstPlanes) {
   };
   Client& third = add_client();
   Client& fourth = add_client();
-  EXPECT_LE(write_rows({{holder_, make_function({0, 3}, {0, 5})},
-                        {other_, make_function({3, 7}, {0, 5})},
-                        {&third, make_function({0, 3}, {5, 12})},
-                        {&fourth, make_function({3, 7}, {5, 12})}},
-                       200),
-            21);
+  const std::vector<std::pair<Client*, RowFunction>> writers(
+      {{holder_, make_function({0, 3}, {0, 5})},
+       {other_, make_function({3, 7}, {0, 5})},
+       {&third, make_function({0, 3}, {5, 12})},
+       {&fourth, make_function({3, 7}, {5, 12})}});
+  EXPECT_LE(write_rows(writers, 200), 21);
+  expect_content({&third, &fourth});
+
+  // The next handles start with the patterns of these.
+  for (const auto& writer : writers)
+    ASSERT_THAT(run_task(writer.first->file->close_file()), is_ok());
+  simulator.run_for(kStampLeaseDuration);
+  for (const auto& writer : writers) ASSERT_THAT(run_task(open_file(*writer.first)), is_ok());
+  EXPECT_LE(write_rows(writers, 200), 2);
   expect_content({&third, &fourth});
 }
 
@@ -158,10 +166,20 @@ TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsed) {
   expect_content();
 }
 
+TEST_F(StampLeaseScenario, CallThatEndsBeyondTheLeaseWaits) {
+  const auto get_first_record = [](uint64_t index) { return get_row(2 * index); };
+  const auto get_second_record = [](uint64_t index) { return get_row(2 * index + 1); };
+  write_rows({{holder_, get_first_record}, {other_, get_second_record}}, 20);
+  EXPECT_FALSE(write_range(*other_, get_row(41)));
+  EXPECT_TRUE(write_range(*holder_, get_row(40).get_hull(get_row(41))));
+  EXPECT_FALSE(write_range(*other_, get_row(41)));
+  expect_content();
+}
+
 TEST_F(StampLeaseScenario, LeaseEndsWithItsTerm) {
   obtain_lease(*holder_);
   fail_over();
-  write_range(*holder_, get_row(0));
+  write_range(*holder_, get_row(1));
   write_range(*other_, get_row(20));
   EXPECT_TRUE(write_range(*holder_, get_row(20)));
   obtain_lease(*holder_, 41);

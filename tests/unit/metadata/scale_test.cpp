@@ -2,6 +2,7 @@
 // time that the active server took. `make soak` also runs the large sizes.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <ctime>
 
 #include "unit/metadata/cluster_fixture.h"
@@ -186,6 +187,49 @@ TEST_P(ScaleTest, SharedWritersGetDisjointExclusiveRangesWithFewRecalls) {
   size_t recall_count = 0;
   for (const ScriptedClient* writer : writers_) recall_count += writer->recalls.size();
   EXPECT_LT(recall_count, 3 * writers_.size());
+}
+
+TEST_P(ScaleTest, WritersOfDisjointPatternsAllGetStampLeases) {
+  add_writers();
+  constexpr uint64_t kRow = 3992;
+  constexpr uint64_t kTileHeight = 16;
+  const uint64_t count = writers_.size();
+  const auto tiles_per_line = static_cast<uint64_t>(std::sqrt(count));
+  const uint64_t line = tiles_per_line * kRow + 200;
+  const uint64_t plane = (count / tiles_per_line + 1) * kTileHeight * line;
+  const auto make_tile = [&](uint64_t rank, uint64_t period) {
+    const uint64_t origin =
+        rank / tiles_per_line * kTileHeight * line + rank % tiles_per_line * kRow;
+    return WritePattern{origin, kRow, line, kTileHeight, period, {origin, kMaxFileSize}};
+  };
+  const auto make_records = [](uint64_t origin, uint64_t stride, uint64_t end) {
+    return WritePattern{origin, kRow, stride, 1, stride, {origin, end}};
+  };
+  const std::vector<std::pair<std::string, std::function<WritePattern(uint64_t rank)>>> cases{
+      {"segments",
+       [](uint64_t rank) { return WritePattern{.window = {rank * kGiB, (rank + 1) * kGiB}}; }},
+      {"records",
+       [&](uint64_t rank) { return make_records(rank * kRow, count * kRow, kMaxFileSize); }},
+      {"tiles", [&](uint64_t rank) { return make_tile(rank, plane); }},
+      {"tiles in padded planes", [&](uint64_t rank) { return make_tile(rank, plane + 8); }},
+      {"a stride for each rank", [&](uint64_t rank) {
+         return make_records(rank * kGiB, 2 * kRow + rank, (rank + 1) * kGiB);
+       }}};
+  for (const auto& [name, make_pattern] : cases) {
+    const auto opens = open_on_writers("/" + name);
+    for (const char* step : {"first stamp leases", "renewals"}) {
+      measure_step(fmt::format("{} on {}", step, name), [&] {
+        const auto replies = call_from_writers<pb::LeaseStamps>([&](size_t rank) {
+          return writers_[rank]->make_stamp_request(opens[rank].layout(), make_pattern(rank));
+        });
+        for (size_t rank = 0; rank < count; ++rank) {
+          ASSERT_THAT(replies[rank].ends(), testing::ElementsAre(make_pattern(rank).window.end));
+        }
+      });
+    }
+  }
+  for (const ScriptedClient* writer : writers_)
+    ASSERT_EQ(writer->margin_callback_count, cases.size());
 }
 
 TEST_P(ScaleTest, ListingAndDrainCoverEveryFile) {

@@ -41,6 +41,7 @@ ScriptedClient::ScriptedClient(simulation::Node& node, rpc::Network& network,
   dispatcher_.add_handler(rpc::Role::kServer, this, &ScriptedClient::handle_recall);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ScriptedClient::handle_flush);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ScriptedClient::handle_change);
+  dispatcher_.add_handler(rpc::Role::kServer, this, &ScriptedClient::handle_margin);
   scope_.spawn(renew_lease());
 }
 
@@ -50,6 +51,18 @@ pb::Layout ScriptedClient::open_file(std::string_view path, pb::Iomode iomode) {
 
 pb::Layout ScriptedClient::refresh_layout(const pb::Layout& layout) {
   return get_value(call<pb::LayoutGet>(make_get_request(layout, pb::IOMODE_NONE, {}))).layout();
+}
+
+pb::LeaseStamps::Request ScriptedClient::make_stamp_request(const pb::Layout& layout,
+                                                            const WritePattern& pattern,
+                                                            Duration margin) {
+  pb::LeaseStamps::Request request;
+  request.set_layout_id(layout.layout_id());
+  request.set_sequence(++last_request_id_);
+  *request.add_patterns() = encode_pattern(pattern);
+  request.add_held_ends(0);
+  request.set_margin_ns(margin.count());
+  return request;
 }
 
 void ScriptedClient::close_layout(const pb::Layout& layout) {
@@ -113,6 +126,7 @@ Task<Status> ScriptedClient::connect_client(rpc::ChannelPointer channel) {
   request.set_verifier(verifier_);
   request.set_connection_number(++connection_number_);
   request.set_name(node.get_name());
+  request.set_observes_stamp_margins(observes_stamp_margins);
   CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Connect>(request, 1s));
   lease = response.reply.lease();
   id = lease.client_id();
@@ -145,6 +159,12 @@ Task<Result<rpc::Response<pb::LayoutChanged>>> ScriptedClient::handle_change(
     rpc::Call<pb::LayoutChanged> call) {
   changes.push_back(call.request);
   co_return pb::LayoutChanged::Reply();
+}
+
+Task<Result<rpc::Response<pb::SetStampMargin>>> ScriptedClient::handle_margin(
+    rpc::Call<pb::SetStampMargin> /*call*/) {
+  ++margin_callback_count;
+  co_return pb::SetStampMargin::Reply();
 }
 
 }  // namespace leasefs::metadata

@@ -3,6 +3,7 @@
 
 #include "protocol/layout.pb.h"
 #include "protocol/segments.h"
+#include "protocol/write_pattern.h"
 #include "rpc/metadata_link.h"
 #include "simulation/network.h"
 
@@ -64,6 +65,9 @@ class ScriptedClient {
   void close_layout(const pb::Layout& layout);
   // Sends the LAYOUTRETURN that `recall` asks for.
   Pending<pb::LayoutReturn> return_layout(const pb::LayoutRecall::Request& recall);
+  // Each request has a higher sequence than those before it.
+  pb::LeaseStamps::Request make_stamp_request(const pb::Layout& layout, const WritePattern& pattern,
+                                              Duration margin = 1ms);
   Result<pb::Attributes> stat_path(std::string_view path);
   Result<pb::MakeNode::Reply> make_node(std::string_view path, uint32_t mode,
                                         std::string_view symlink_target = {});
@@ -77,10 +81,12 @@ class ScriptedClient {
   pb::Credentials credentials;
   bool returns_layouts = true;  // Answers each recall with a LAYOUTRETURN at once.
   bool answers_flushes = true;
-  pb::Lease lease;  // The last one.
+  bool observes_stamp_margins = true;  // For the next CONNECT.
+  pb::Lease lease;                     // The last one.
   std::vector<pb::LayoutRecall::Request> recalls;
   std::vector<pb::LayoutFlush::Request> flushes;
   std::vector<pb::LayoutChanged::Request> changes;
+  size_t margin_callback_count = 0;
 
  private:
   Task<Status> connect_client(rpc::ChannelPointer channel);
@@ -88,6 +94,7 @@ class ScriptedClient {
   Task<Result<rpc::Response<pb::LayoutRecall>>> handle_recall(rpc::Call<pb::LayoutRecall> call);
   Task<Result<rpc::Response<pb::LayoutFlush>>> handle_flush(rpc::Call<pb::LayoutFlush> call);
   Task<Result<rpc::Response<pb::LayoutChanged>>> handle_change(rpc::Call<pb::LayoutChanged> call);
+  Task<Result<rpc::Response<pb::SetStampMargin>>> handle_margin(rpc::Call<pb::SetStampMargin> call);
 
   uint64_t verifier_;
   uint64_t connection_number_ = 0;
