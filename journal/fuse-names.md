@@ -36,4 +36,4 @@ loopback, three directories deep, three alternating runs of 100 calls at a load 
 | Create and close | 9.4, 9.1, 7.2 | 9.1, 8.2, 8.1 |
 | `unlink` | 5.6, 6.3, 6.0 | 7.1, 6.7, 6.8 |
 
-Only attributes under a lease that the server recalls can win that round trip back without old answers.
+[path-prefetch.md](path-prefetch.md) wins that round trip back.

@@ -15,7 +15,7 @@ install_products() {
   cmake --install "$build_directory" --prefix "$1" --strip >/dev/null
   mkdir -p "$1/share/doc/leasefs"
   cp -r --no-preserve=mode "$packaging_directory"/../{*.md,docs,journal} "$1/share/doc/leasefs"
-  install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*.toml
+  install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*
 }
 
 # Prints the paths of the program and the shared libraries below the prefix $1.

@@ -11,7 +11,8 @@ from applications.machines import Machines
 from applications.mpi_jobs import (CHECKPOINT_NAME, make_mpi_command, verify_checkpoint,
                                    write_checkpoint)
 from applications.system_calls import open_descriptor
-from support.build import BINARY
+from support.build import BINARY, REPOSITORY
+from support.metrics import fetch_metrics
 
 # Odd sizes, so that no tile or row is aligned with a page or a stripe unit.
 SHAPE = (2, 23, 37, 211)
@@ -32,6 +33,20 @@ def test_restart_on_another_rank_count(machines, file_format, library):
         write_checkpoint(machines, SHAPE, **options)
         verify_checkpoint(machines, SHAPE, **options)
     assert os.listdir(machines.paths[0]) == [CHECKPOINT_NAME]
+
+
+def test_shipped_romio_hints_prevent_data_sieving(machines):
+    def count_written_bytes():
+        cluster = machines.cluster
+        return sum(fetch_metrics(cluster, node)["leasefs_data_original_written_bytes_total"]
+                   for node in cluster.list_nodes("ds"))
+
+    write_checkpoint(machines, SHAPE, access="independent", library="romio321")
+    default_byte_count = count_written_bytes()
+    machines.environment["ROMIO_HINTS"] = str(REPOSITORY / "packaging/config/romio-hints")
+    write_checkpoint(machines, SHAPE, access="independent", library="romio321")
+    assert count_written_bytes() - default_byte_count < default_byte_count / 1.5
+    verify_checkpoint(machines, SHAPE)
 
 
 def test_restart_detects_a_changed_byte(machines):
