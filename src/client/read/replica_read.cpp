@@ -1,5 +1,7 @@
 #include "client/read/replica_read.h"
 
+#include "client/session/retry.h"
+
 namespace leasefs::client {
 namespace {
 
@@ -102,8 +104,8 @@ Task<Result<ReplicaReply>> ask_replica(HedgedRead& hedged_read, ServerId server_
     if (response.error().code == ErrorCode::kCorrupt) co_return tl::unexpected(response.error());
     // The replicas may have moved, and this client may have missed the callback.
     if (hedged_read.failure_count % 8 == 0) layout.request_refresh();
-    CO_RETURN_IF_ERROR(co_await layout.prepare_retry(server_id, std::move(response.error()),
-                                                     std::move(ticket), backoff));
+    CO_RETURN_IF_ERROR(co_await prepare_retry(layout, server_id, std::move(response.error()),
+                                              std::move(ticket), backoff));
   }
 }
 

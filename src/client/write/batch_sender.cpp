@@ -1,5 +1,6 @@
 #include "client/write/batch_sender.h"
 
+#include "client/session/retry.h"
 #include "protocol/compression/batch_compression.h"
 
 namespace leasefs::client {
@@ -39,18 +40,6 @@ uint64_t select_send_group(FileId file_id, uint32_t stripe, const PendingBatch& 
 
 }  // namespace
 
-Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
-                                 std::string ticket, Backoff& backoff) {
-  if (error.code == ErrorCode::kNoSpace) {
-    Status status = co_await layout.report_server(server_id, ServerFault::kFull);
-    if (has_error(status, ErrorCode::kNoSpace)) co_return status;
-  } else if (error.code == ErrorCode::kIo ||
-             layout.get_pool().get_link(server_id).is_unreachable()) {
-    layout.report_failed_server(server_id, ServerFault::kFailed);
-  }
-  co_return co_await layout.prepare_retry(server_id, std::move(error), std::move(ticket), backoff);
-}
-
 void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transaction,
                                      uint32_t stripe) {
   StripeWrites& writes = transaction->stripes.at(stripe);
@@ -83,7 +72,7 @@ Task<> BatchSender::report_suspected_servers() {
     co_await monitor.wait_for_suspicion();
     if (batches_.empty()) continue;
     for (const ServerId server_id : monitor.claim_suspicions(layout_.get_file_id())) {
-      layout_.report_failed_server(server_id, ServerFault::kSuspected);
+      layout_.get_fault_reporter().report_failed_server(server_id, ServerFault::kSuspected);
     }
   }
 }

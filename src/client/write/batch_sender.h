@@ -47,9 +47,4 @@ class BatchSender {
   TaskScope scope_;
 };
 
-// As Layout::prepare_retry(), for WRITE and CONFIRM: also reports a server that is full, failed or
-// unreachable.
-Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
-                                 std::string ticket, Backoff& backoff);
-
 }  // namespace leasefs::client

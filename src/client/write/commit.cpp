@@ -1,6 +1,6 @@
 #include "client/write/commit.h"
 
-#include "client/write/batch_sender.h"
+#include "client/session/retry.h"
 #include "common/task_group.h"
 
 namespace leasefs::client {

@@ -25,7 +25,8 @@ MUTATIONS = {
     ),
     # A client adopts a layout state that a recall or a return has overtaken.
     "stale_grant_barrier": Mutation(
-        [Edit("src/client/session/layout.cpp", "if (version < barrier_)", "if (false)")], "BARRIER"
+        [Edit("src/client/session/layout_state.cpp", "if (version < barrier_)", "if (false)")],
+        "BARRIER",
     ),
     # The commit of an expired client or a revoked layout is acknowledged.
     "commit_lease_check": Mutation(

@@ -1,0 +1,40 @@
+#include "client/session/fault_reporter.h"
+
+#include "client/session/layout.h"
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kMinReportInterval = 500ms;
+
+}  // namespace
+
+void FaultReporter::report_failed_server(ServerId server_id, ServerFault fault) {
+  if (reported_servers_.insert(server_id).second) {
+    scope_.spawn(report_in_background(server_id, fault));
+  }
+}
+
+Task<> FaultReporter::report_in_background(ServerId server_id, ServerFault fault) {
+  // If the server keeps failing, it is reported again.
+  std::ignore = co_await report_server(server_id, fault);
+  co_await sleep_for(layout_.get_runtime(), kMinReportInterval);
+  reported_servers_.erase(server_id);
+}
+
+Task<Status> FaultReporter::report_server(ServerId server_id, ServerFault fault) {
+  pb::LayoutError::Request request;
+  request.set_server_id(server_id);
+  request.set_is_full(fault == ServerFault::kFull);
+  request.set_is_suspicion(fault == ServerFault::kSuspected);
+  if (fault != ServerFault::kFull) {
+    request.set_is_client_isolated(
+        co_await layout_.get_pool().get_link_monitor().detect_isolation());
+  }
+  CO_RETURN_IF_ERROR(co_await layout_.call<pb::LayoutError>(std::move(request)));
+  // Most suspicions under load are ignored, and a new placement is announced anyway.
+  if (fault != ServerFault::kSuspected) layout_.request_refresh();
+  co_return Status();
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,33 @@
+// Reports the data servers that fail one layout's calls to the metadata server, with LAYOUTERROR.
+#pragma once
+
+#include <set>
+
+#include "common/result.h"
+#include "common/task.h"
+#include "protocol/limits.h"
+
+namespace leasefs::client {
+
+class Layout;
+
+enum class ServerFault { kFailed, kFull, kSuspected };
+
+class FaultReporter {
+ public:
+  explicit FaultReporter(Layout& layout) : layout_(layout) {}
+
+  // Sends LAYOUTERROR in the background, unless it has just been sent for `server_id`.
+  void report_failed_server(ServerId server_id, ServerFault fault);
+  // Sends LAYOUTERROR. With kFull, fails with kNoSpace if no other server has room.
+  Task<Status> report_server(ServerId server_id, ServerFault fault);
+
+ private:
+  Task<> report_in_background(ServerId server_id, ServerFault fault);
+
+  Layout& layout_;
+  std::set<ServerId> reported_servers_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::client
