@@ -27,7 +27,8 @@ struct PrefetchedPath {
   bool has_repeated_parent = false;
 };
 
-// A request that does not continue its thread's PrefetchedPath ends it. Thread-safe.
+// A thread's PrefetchedPath is discarded at its first request that does not match the next step.
+// Thread-safe.
 class PathPrefetcher {
  public:
   explicit PathPrefetcher(const std::filesystem::path& mount_point)

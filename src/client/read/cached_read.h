@@ -8,7 +8,7 @@ namespace leasefs::client {
 
 // As File::read(). Returns nothing unless the cache has every byte below the file size.
 std::optional<uint64_t> read_from_data_cache(const Layout& layout, ReadPiece piece);
-// `piece` has been read without a change of the view's generation.
+// The view's generation must not have changed while `piece` was read.
 void store_in_data_cache(const Layout& layout, ReadPiece piece);
 
 }  // namespace leasefs::client

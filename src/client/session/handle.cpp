@@ -59,7 +59,7 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
       open_time_(parameters.runtime.get_time()),
       layout_(parameters.runtime, parameters.pool, std::move(parameters.lease), file_->view,
               parameters.operation_timeout, file_id, layout_id),
-      writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_settled(); }),
+      writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_finished(); }),
       own_writes_(layout_, writer_, budgets_.own_writes),
       read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
   file_->handles.push_back(this);
@@ -74,11 +74,11 @@ Handle::~Handle() {
 
 void Handle::handle_layout_change() {
   writer_.handle_layout_change();
-  retire_if_settled();
+  retire_if_finished();
 }
 
 // Readers must keep waiting for a running commit: it may succeed although the layout has ended.
-void Handle::retire_if_settled() {
+void Handle::retire_if_finished() {
   if (!layout_.get_status() && !writer_.is_commit_running()) retire();
 }
 
@@ -231,7 +231,7 @@ Task<> Handle::complete_recall(LayoutRelease release) {
 
 Task<Status> Handle::release_rights(LayoutRelease release) {
   layout_.begin_release(release);
-  if (release.includes_only_writer) writer_.expose_stamps();
+  if (release.includes_only_writer) writer_.require_clock_verification();
   if (!release.range.is_empty()) {
     CO_RETURN_IF_ERROR(co_await writer_.commit(Writer::CommitMode::kUrgent));
   }

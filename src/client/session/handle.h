@@ -77,7 +77,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<Result<std::optional<uint64_t>>> read_without_commit(std::span<const ReadPiece> pieces);
   Task<Status> commit_and_truncate(pb::SetAttributes::Request request);
   void handle_layout_change();
-  void retire_if_settled();
+  void retire_if_finished();
   void retire();
   Task<Status> release_rights(LayoutRelease release);
   Task<> complete_recall(LayoutRelease release);

@@ -38,11 +38,11 @@ std::optional<Stamp> LayoutState::take_stamps(size_t count) {
   return Stamp{version_.term, *first};
 }
 
-std::optional<Stamp> LayoutState::take_leased_stamps(size_t count, StampLeaseTerms terms) {
-  if (!may_stamp_ || terms.term != version_.term) return std::nullopt;
-  terms.start = std::max(terms.start, stamp_floor_);
-  terms.expiry = std::min(terms.expiry, ticket_expiry_);
-  const auto first = lease_->get_clock().take_leased_stamps(terms, count);
+std::optional<Stamp> LayoutState::take_leased_stamps(size_t count, StampLeaseBounds bounds) {
+  if (!may_stamp_ || bounds.term != version_.term) return std::nullopt;
+  bounds.start = std::max(bounds.start, stamp_floor_);
+  bounds.expiry = std::min(bounds.expiry, ticket_expiry_);
+  const auto first = lease_->get_clock().take_leased_stamps(bounds, count);
   if (!first) return std::nullopt;
   stamp_floor_ = *first + static_cast<ClusterTime>(count) - 1;
   return Stamp{version_.term, *first};
@@ -118,7 +118,7 @@ Status LayoutState::adopt_placement(const pb::Layout& state) {
 
 void LayoutState::accept_view_lease(const pb::Layout& state, Lease::ViewRequest request) {
   const Duration duration(state.view_lease_ns());
-  if (duration <= 0s || lease_->is_void(request)) return;
+  if (duration <= 0s || lease_->is_view_request_revoked(request)) return;
   view_lease_end_ = std::max(view_lease_end_, request.time + duration - get_max_drift(duration));
   view_renewal_time_ = view_lease_end_ - duration / 2;
 }

@@ -61,7 +61,7 @@ class LayoutState {
   // As StampClock::take_stamps(), and only if the metadata server allows it.
   std::optional<Stamp> take_stamps(size_t count);
   // As StampClock::take_leased_stamps(). The stamps exceed the layout's earlier ones.
-  std::optional<Stamp> take_leased_stamps(size_t count, StampLeaseTerms terms);
+  std::optional<Stamp> take_leased_stamps(size_t count, StampLeaseBounds bounds);
   // A call outside a stamp lease returns only once its last stamp lies this far in the past.
   [[nodiscard]] Duration get_stamp_margin() const { return is_only_writer() ? 0s : stamp_margin_; }
   // Ignores a `margin` that is older than the current one.

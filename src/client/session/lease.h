@@ -42,7 +42,8 @@ class Lease {
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }
 
-  // A view lease is void if REVOKEVIEW has arrived since its request, which it may have overtaken.
+  // The view lease in a reply is invalid if any REVOKEVIEW has arrived since the request was sent,
+  // because that callback may have overtaken the reply.
   struct ViewRequest {
     LocalTime time;
     uint64_t revocation_count = 0;
@@ -50,7 +51,7 @@ class Lease {
   [[nodiscard]] ViewRequest start_view_request() const {
     return {runtime_.get_time(), view_revocation_count_};
   }
-  [[nodiscard]] bool is_void(ViewRequest request) const {
+  [[nodiscard]] bool is_view_request_revoked(ViewRequest request) const {
     return request.revocation_count != view_revocation_count_;
   }
   void count_view_revocation() { ++view_revocation_count_; }

@@ -149,7 +149,7 @@ class Session {
                                                    OpenOptions options = {}) = 0;
   // Sizes in replies include this Session's uncommitted writes.
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
-  // The size in this reply does not.
+  // Like a STAT through call(), but the size excludes uncommitted writes.
   virtual Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) = 0;
   // Leaves out a last step to which this Session has uncommitted writes.
   virtual Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) = 0;

@@ -28,12 +28,12 @@ uint64_t add_batch_bytes(uint64_t byte_count) {
   return byte_count + (byte_count / kBatchSize + 1) * kBytesPerBatch;
 }
 
-void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceDemand& demand) {
+void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceRequirement& requirement) {
   const auto add_bytes = [&](uint32_t stripe, uint64_t byte_count) {
-    if (!demand.empty() && demand.back().first == stripe) {
-      demand.back().second += byte_count;
+    if (!requirement.empty() && requirement.back().first == stripe) {
+      requirement.back().second += byte_count;
     } else {
-      demand.emplace_back(stripe, byte_count);
+      requirement.emplace_back(stripe, byte_count);
     }
   };
   const uint64_t round_length = uint64_t{striping.stripe_unit} * striping.stripe_count;
@@ -52,18 +52,18 @@ void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceDemand&
   }
 }
 
-void merge_stripes(SpaceDemand& demand) {
-  if (demand.size() < 2) return;
-  std::ranges::sort(demand);
+void merge_stripes(SpaceRequirement& requirement) {
+  if (requirement.size() < 2) return;
+  std::ranges::sort(requirement);
   size_t last = 0;
-  for (size_t index = 1; index < demand.size(); ++index) {
-    if (demand[index].first == demand[last].first) {
-      demand[last].second += demand[index].second;
+  for (size_t index = 1; index < requirement.size(); ++index) {
+    if (requirement[index].first == requirement[last].first) {
+      requirement[last].second += requirement[index].second;
     } else {
-      demand[++last] = demand[index];
+      requirement[++last] = requirement[index];
     }
   }
-  demand.resize(last + 1);
+  requirement.resize(last + 1);
 }
 
 void add_stripe(pb::SpaceAmount& amount, uint32_t stripe, uint64_t byte_count) {
@@ -72,21 +72,21 @@ void add_stripe(pb::SpaceAmount& amount, uint32_t stripe, uint64_t byte_count) {
   amount.add_extra_bytes(byte_count);
 }
 
-void encode_demand(const SpaceDemand& demand, pb::SpaceAmount& amount) {
-  for (const auto& [stripe, byte_count] : demand) {
+void encode_requirement(const SpaceRequirement& requirement, pb::SpaceAmount& amount) {
+  for (const auto& [stripe, byte_count] : requirement) {
     add_stripe(amount, stripe, add_batch_bytes(byte_count));
   }
 }
 
 }  // namespace
 
-SpaceDemand compute_space_demand(Striping striping, std::span<const WritePiece> pieces) {
-  SpaceDemand demand;
+SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces) {
+  SpaceRequirement requirement;
   for (const WritePiece& piece : pieces) {
-    add_range(striping, piece.offset, piece.bytes.size(), demand);
+    add_range(striping, piece.offset, piece.bytes.size(), requirement);
   }
-  merge_stripes(demand);
-  return demand;
+  merge_stripes(requirement);
+  return requirement;
 }
 
 void SpaceGrant::Charge::add_bytes(uint64_t byte_count) {
@@ -124,20 +124,20 @@ void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
   }
 }
 
-bool SpaceGrant::covers(const SpaceDemand& demand) const {
-  return !is_limited_ || std::ranges::all_of(demand, [&](const auto& entry) {
+bool SpaceGrant::covers(const SpaceRequirement& requirement) const {
+  return !is_limited_ || std::ranges::all_of(requirement, [&](const auto& entry) {
     const auto found = stripes_.find(entry.first);
     const StripeSpace space = found != stripes_.end() ? found->second : StripeSpace();
     return space.used_bytes + add_batch_bytes(entry.second) <= base_bytes_ + space.extra_bytes;
   });
 }
 
-SpaceGrant::Charges SpaceGrant::charge_call(const SpaceDemand& demand, ByteRange range) {
+SpaceGrant::Charges SpaceGrant::charge_call(const SpaceRequirement& requirement, ByteRange range) {
   history_.add_call(range);
   if (range.offset == sequential_range_.end) range.offset = sequential_range_.offset;
   sequential_range_ = range;
   Charges charges;
-  for (const auto& [stripe, byte_count] : demand) {
+  for (const auto& [stripe, byte_count] : requirement) {
     StripeSpace& space = stripes_[stripe];
     space.used_bytes += byte_count;
     charges.emplace_back(space.held_bytes).add_bytes(byte_count);
@@ -155,32 +155,32 @@ SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
 
 // A sequential writer is expected to write as much again, and at least a batch. Without the other
 // prediction, a strided one would ask for every record once the base grant is smaller than that.
-SpaceDemand SpaceGrant::predict_demand(ByteRange range) const {
+SpaceRequirement SpaceGrant::predict_requirement(ByteRange range) const {
   const Striping striping = layout_.get_placement()->get_striping();
-  SpaceDemand demand;
+  SpaceRequirement requirement;
   if (range.offset == sequential_range_.end) {
     add_range(
         striping, range.end,
         std::clamp<uint64_t>(range.end - sequential_range_.offset, kBatchSize, kMaxPredictedBytes),
-        demand);
+        requirement);
   } else {
     for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
-      add_range(striping, call.offset, call.end - call.offset, demand);
+      add_range(striping, call.offset, call.end - call.offset, requirement);
     }
     // Each call may find its stripe's batch sealed, and need another.
-    for (auto& [stripe, byte_count] : demand) byte_count += kBytesPerBatch;
+    for (auto& [stripe, byte_count] : requirement) byte_count += kBytesPerBatch;
   }
-  merge_stripes(demand);
-  return demand;
+  merge_stripes(requirement);
+  return requirement;
 }
 
-Task<Status> SpaceGrant::request_space(SpaceDemand demand, ByteRange range) {
+Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, ByteRange range) {
   const auto permit = co_await request_mutex_.acquire();
   Backoff backoff = layout_.create_backoff();
-  while (!covers(demand)) {
+  while (!covers(requirement)) {
     pb::GetSpace::Request request = release_unused_space();
-    encode_demand(demand, *request.mutable_required());
-    encode_demand(predict_demand(range), *request.mutable_desired());
+    encode_requirement(requirement, *request.mutable_required());
+    encode_requirement(predict_requirement(range), *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
     if (reply.has_grant() || !is_limited_) continue;
     if (backoff.has_timed_out()) {

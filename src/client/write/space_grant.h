@@ -15,8 +15,8 @@ namespace leasefs::client {
 class Layout;
 
 // An upper bound of the log bytes that a write call needs, by ascending stripe.
-using SpaceDemand = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
-SpaceDemand compute_space_demand(Striping striping, std::span<const WritePiece> pieces);
+using SpaceRequirement = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
+SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces);
 
 // Until set_initial_grant() it is unlimited, as under a metadata server without space accounting.
 class SpaceGrant {
@@ -57,15 +57,15 @@ class SpaceGrant {
 
   void set_initial_grant(const pb::SpaceGrant& grant);
 
-  [[nodiscard]] bool covers(const SpaceDemand& demand) const;
+  [[nodiscard]] bool covers(const SpaceRequirement& requirement) const;
   // Uses the space for a write call of `range`, which keeps the result until it is buffered.
-  Charges charge_call(const SpaceDemand& demand, ByteRange range);
+  Charges charge_call(const SpaceRequirement& requirement, ByteRange range);
   // Uses the space for the framing of a new batch, which keeps the result until it is durable.
   Charge charge_batch(uint32_t stripe);
 
-  // Returns once the grant has covered `demand`, which is that of a call of `range`. Fails with
-  // kNoSpace if it cannot. The writes that were charged earlier keep their space.
-  Task<Status> request_space(SpaceDemand demand, ByteRange range);
+  // Returns once the grant has covered `requirement`, which is that of a call of `range`. Fails
+  // with kNoSpace if it cannot. The writes that were charged earlier keep their space.
+  Task<Status> request_space(SpaceRequirement requirement, ByteRange range);
   // Returns the unused part in the background.
   void handle_recall();
 
@@ -85,7 +85,7 @@ class SpaceGrant {
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
-  [[nodiscard]] SpaceDemand predict_demand(ByteRange range) const;
+  [[nodiscard]] SpaceRequirement predict_requirement(ByteRange range) const;
 
   Layout& layout_;
   Callback send_batches_;

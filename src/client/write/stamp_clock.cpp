@@ -35,13 +35,13 @@ std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime ex
   return first;
 }
 
-std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseTerms& terms,
+std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseBounds& bounds,
                                                           size_t count) {
-  const ClusterTime latest = get_latest_time(terms.term).value_or(terms.expiry);
+  const ClusterTime latest = get_latest_time(bounds.term).value_or(bounds.expiry);
   const ClusterTime first =
-      std::max({latest - terms.margin.count(), terms.start + 1, leased_stamp_floor_ + 1});
+      std::max({latest - bounds.margin.count(), bounds.start + 1, leased_stamp_floor_ + 1});
   const ClusterTime last = first + static_cast<ClusterTime>(count) - 1;
-  if (latest >= terms.expiry || last >= terms.expiry) return std::nullopt;
+  if (latest >= bounds.expiry || last >= bounds.expiry) return std::nullopt;
   last_stamp_ = std::max(last_stamp_, last);
   return first;
 }

@@ -18,7 +18,7 @@ struct Stamp {
 
 // Stamps under a stamp lease lie between `start` and `expiry`, and may precede `latest` by
 // `margin`.
-struct StampLeaseTerms {
+struct StampLeaseBounds {
   uint64_t term = 0;
   ClusterTime start = 0;
   ClusterTime expiry = 0;
@@ -44,7 +44,7 @@ class StampClock {
   // latest or a stamp would reach `expiry`.
   std::optional<ClusterTime> take_stamps(uint64_t term, ClusterTime expiry, size_t count);
   // The same under a stamp lease. These stamps may precede the client's earlier ones.
-  std::optional<ClusterTime> take_leased_stamps(const StampLeaseTerms& terms, size_t count);
+  std::optional<ClusterTime> take_leased_stamps(const StampLeaseBounds& bounds, size_t count);
   // Returns the margin with which leased stamps of `term` would need no wait, and keeps the clock
   // probed, which otherwise only waits do.
   Duration select_margin(uint64_t term);

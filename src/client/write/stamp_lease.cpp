@@ -38,7 +38,7 @@ std::optional<Stamp> StampLease::take_stamps(std::span<const WritePiece> pieces)
   };
   std::optional<Stamp> first;
   if (pieces.size() <= kMaxPieceCount && std::ranges::all_of(pieces, is_covered)) {
-    first = layout_.take_leased_stamps(pieces.size(), terms_);
+    first = layout_.take_leased_stamps(pieces.size(), bounds_);
   }
   was_last_call_covered_ = first.has_value();
   if (!first) return std::nullopt;
@@ -65,7 +65,7 @@ void StampLease::trim_lease(uint64_t offset) {
 }
 
 bool StampLease::is_valid() const {
-  return layout_.get_lease()->get_clock().is_before(terms_.term, terms_.expiry);
+  return layout_.get_lease()->get_clock().is_before(bounds_.term, bounds_.expiry);
 }
 
 bool StampLease::needs_request() const {
@@ -167,7 +167,8 @@ void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply) {
     ByteRange& window = granted_[index].window;
     window.end = std::min(window.end, reply.ends(index));
   }
-  terms_ = {reply.file_margin().term(), reply.start(), reply.expiry(), Duration(reply.margin_ns())};
+  bounds_ = {reply.file_margin().term(), reply.start(), reply.expiry(),
+             Duration(reply.margin_ns())};
   renewal_time_ = layout_.get_runtime().get_time() + Duration(reply.expiry() - reply.start()) / 2;
 }
 

@@ -37,7 +37,7 @@ class StampLease {
 
   WritePatterns desired_;  // In the last request.
   WritePatterns granted_;  // The usable parts of those, in the same order; windows may be empty.
-  StampLeaseTerms terms_;
+  StampLeaseBounds bounds_;
   Stamp last_stamp_;  // Of a covered call.
   std::optional<uint64_t> trim_offset_;
   bool is_trim_pending_ = false;

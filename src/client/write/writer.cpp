@@ -1,6 +1,5 @@
 #include "client/write/writer.h"
 
-#include "client/write/commit.h"
 #include "common/precondition.h"
 
 namespace leasefs::client {
@@ -27,8 +26,8 @@ struct Writer::WriteCall {
   Stamp return_stamp;                  // Once it has passed, any later write outranks the call.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
   ClusterTime merge_floor = 0;
-  SpaceDemand space_demand;
-  bool lacks_space = false;  // That has ended the last attempt at admission.
+  SpaceRequirement space_requirement;
+  bool lacks_space = false;  // The last try_admit_call() failed for lack of granted space.
   SpaceGrant::Charges space_charges;
   size_t piece_index = 0;
   size_t piece_offset = 0;
@@ -153,7 +152,7 @@ bool Writer::try_admit_call(WriteCall& call) {
   }
   if (!call.first_stamp) {
     if (!has_space(call) || !take_stamps(call)) return false;
-    call.space_charges = space_grant_.charge_call(call.space_demand, call.get_written_range());
+    call.space_charges = space_grant_.charge_call(call.space_requirement, call.get_written_range());
     call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
@@ -187,8 +186,9 @@ bool Writer::has_space(WriteCall& call) {
   if (WritePiece* piece = call.appended_piece) {
     piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
   }
-  call.space_demand = compute_space_demand(layout_.get_placement()->get_striping(), call.pieces);
-  call.lacks_space = !space_grant_.covers(call.space_demand);
+  call.space_requirement =
+      compute_space_requirement(layout_.get_placement()->get_striping(), call.pieces);
+  call.lacks_space = !space_grant_.covers(call.space_requirement);
   return !call.lacks_space;
 }
 
@@ -202,7 +202,7 @@ Task<Status> Writer::admit_call(WriteCall& call) {
     }
     if (call.lacks_space) {
       CO_RETURN_IF_ERROR(
-          co_await space_grant_.request_space(call.space_demand, call.get_written_range()));
+          co_await space_grant_.request_space(call.space_requirement, call.get_written_range()));
       continue;
     }
     const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
@@ -316,138 +316,6 @@ RangeSet Writer::get_uncommitted_ranges() const {
   RangeSet ranges = committing_ ? committing_->ranges.get_superset() : RangeSet();
   for (const ByteRange range : open_->ranges.get_superset().get_ranges()) ranges.add_range(range);
   return ranges;
-}
-
-// A handle whose writes wait for flow control is not idle. Neither is one whose program waits in a
-// write to another file.
-bool Writer::is_busy() const {
-  return admitted_call_count_ > 0 || pause_count_ > 0 || open_->unacknowledged_count > 0 ||
-         !buffer_.has_room();
-}
-
-Task<> Writer::commit_in_background() {
-  // A failure means that the layout has ended, which the next call on the handle reports.
-  std::ignore = co_await commit(CommitMode::kBackground);
-}
-
-// A timeout would lose writes, so only a caller that has waited for it may cause one.
-bool Writer::may_retry_after_timeout() const {
-  const Duration timeout = layout_.get_lease()->get_options().operation_timeout;
-  return scheduler_ && layout_.get_status() &&
-         (foreground_commit_count_ == 0 ||
-          layout_.get_runtime().get_time() - foreground_start_time_ < timeout);
-}
-
-Task<> Writer::wait_for_last_stamp() {
-  return layout_.get_lease()->get_clock().wait_until_passed(last_stamp_);
-}
-
-void Writer::expose_stamps() {
-  const uint64_t violation_count = layout_.get_lease()->get_clock().get_violation_count();
-  if (has_unsealed_writes() || admitted_call_count_ > 0) open_->depend_on_clock(violation_count);
-  if (committing_) committing_->depend_on_clock(violation_count);
-}
-
-Task<Status> Writer::commit(CommitMode mode) {
-  const bool close = mode == CommitMode::kClose;
-  const bool includes_open = has_unsealed_writes() || admitted_call_count_ > 0;
-  if (!includes_open && !committing_ && !close) co_return Status();
-  const uint64_t open_number = open_->number;
-
-  const size_t urgency = mode == CommitMode::kUrgent ? 1 : 0;
-  urgent_commit_count_ += urgency;
-  sender_.set_urgent(urgent_commit_count_ > 0);
-  const size_t foreground_count = mode == CommitMode::kBackground ? 0 : 1;
-  if (foreground_commit_count_ == 0) {
-    foreground_start_time_ = layout_.get_runtime().get_time();
-    // They travel while this call waits for the background commit.
-    if (is_commit_running_) send_partial_batches();
-  }
-  foreground_commit_count_ += foreground_count;
-  const absl::Cleanup on_exit = [&] {
-    urgent_commit_count_ -= urgency;
-    sender_.set_urgent(urgent_commit_count_ > 0);
-    foreground_commit_count_ -= foreground_count;
-  };
-  const auto permit = co_await commit_mutex_.acquire();
-  if (committing_) co_return describe_loss();
-  if (!close && (!includes_open || open_->number > open_number)) co_return Status();
-  is_commit_running_ = true;
-  Status status = co_await commit_open_transaction(close);
-  is_commit_running_ = false;
-  on_commit_end_();
-  co_return status;
-}
-
-Task<Status> Writer::commit_open_transaction(bool close) {
-  std::optional<Pause> pause(std::in_place, *this);
-  while (admitted_call_count_ > 0) co_await changed_.wait();
-  if (!has_unsealed_writes()) co_return close ? co_await close_clean_layout() : Status();
-
-  send_partial_batches();
-  // A checkpoint closes its files in a row, and would wait for the disks once per file.
-  // select_file() has sealed neither the last file nor those between which the program alternates.
-  if (close) buffer_.seal_older_batches(0s);
-  committing_ = std::exchange(open_, std::make_shared<Transaction>());
-  open_->number = committing_->number + 1;
-  if (scheduler_) scheduler_->record_seal();
-  const Stamp last_stamp = last_stamp_;
-  if (!close) pause.reset();
-
-  Status status = co_await wait_until_committable(last_stamp, close);
-  if (status) {
-    do {
-      status = co_await commit_transaction(layout_, *committing_, close);
-    } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
-  }
-  if (!status) {
-    layout_.end(std::move(status.error()));
-    co_return describe_loss();
-  }
-  committing_.reset();
-  if (close) layout_.mark_closed();
-  co_return Status();
-}
-
-// Returns once the batches of `committing_` are durable, and its stamps have passed and are
-// verified.
-Task<Status> Writer::wait_until_committable(Stamp last_stamp, bool close) {
-  StampClock& clock = layout_.get_lease()->get_clock();
-  committing_->last_stamp = last_stamp.time;
-  const std::optional<uint64_t>& violation_count = committing_->clock_violation_count;
-  uint64_t probe_number = violation_count ? clock.start_verification() : 0;
-  CO_RETURN_IF_ERROR(co_await sender_.wait_until_drained(*committing_));
-  co_await clock.wait_until_passed(last_stamp);
-  if (!violation_count) co_return Status();
-  if (probe_number == 0) probe_number = clock.start_verification();
-  Status status;
-  do {
-    status = co_await clock.verify_stamps(probe_number, *violation_count,
-                                          layout_.get_operation_timeout());
-  } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
-  co_return status;
-}
-
-Task<Status> Writer::close_clean_layout() {
-  pb::LayoutCommit::Request request;
-  request.set_known_epoch(layout_.get_epoch());
-  request.set_close(true);
-  auto reply = co_await layout_.call<pb::LayoutCommit>(std::move(request));
-  if (reply) {
-    layout_.mark_closed();
-  } else {
-    layout_.end(std::move(reply.error()));  // Nothing is lost.
-  }
-  co_return Status();
-}
-
-Status Writer::describe_loss() const {
-  LEASEFS_CHECK(!layout_.get_status());
-  const Error& cause = layout_.get_status().error();
-  const ByteRange range = get_uncommitted_range();
-  return make_error(Layout::is_revocation(cause) ? ErrorCode::kDataLost : cause.code,
-                    "writes to file {} between offsets {} and {} were not saved: {}",
-                    layout_.get_file_id(), range.offset, range.end, cause.message);
 }
 
 void Writer::handle_layout_change() {

@@ -50,7 +50,7 @@ class Writer {
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
-  void expose_stamps();
+  void require_clock_verification();
 
   // The hull of the writes that are not committed; those that are lost too.
   [[nodiscard]] ByteRange get_uncommitted_range() const;

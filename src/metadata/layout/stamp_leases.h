@@ -15,9 +15,10 @@ namespace leasefs::metadata {
 
 class StampLeases {
  public:
-  // At most a quarter of a client lease. A client without stamp margins waits this long to write.
+  // A stamp lease also lasts at most a quarter of a client lease. A client that ignores stamp
+  // margins waits for up to this long before it may write.
   static constexpr Duration kMaxDuration = 2s;
-  // The most that one client with an imprecise clock adds to the calls of the others.
+  // Bounds the delay that one client with an imprecise clock adds to the write calls of the others.
   static constexpr Duration kMaxMargin = 20ms;
 
   StampLeases(Term& term, Sessions& sessions, const Grace& grace);

@@ -119,7 +119,7 @@ MUTATIONS = {
     ),
     # A stamp lease is used for as long as the stamp, not the time, is before its expiry.
     "stamp_lease_expiry": Mutation(
-        [Edit("src/client/write/stamp_clock.cpp", "latest >= terms.expiry ||", "")],
+        [Edit("src/client/write/stamp_clock.cpp", "latest >= bounds.expiry ||", "")],
         "LEASE_EXPIRY",
     ),
     # A call counts as leased if it merely starts in the pattern.
@@ -136,7 +136,7 @@ MUTATIONS = {
     "leased_stamp_floor": Mutation(
         [
             Edit(
-                "src/client/session/layout.cpp",
+                "src/client/session/layout_state.cpp",
                 "stamp_floor_ = std::max(stamp_floor_, state.time());",
                 "",
             )
