@@ -19,6 +19,7 @@ struct ServerContext {
   Admission admission{runtime, options.ticket_key};
   WriteLoad write_load{runtime};
   TransferScheduler write_scheduler{runtime, &write_load};
+  TransferScheduler local_write_scheduler{runtime, &write_load, TransferScheduler::Path::kLoopback};
   ReplicaTable replicas{storage};
   CompactionState compaction{runtime};
   bool is_directory_open = false;

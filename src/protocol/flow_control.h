@@ -15,10 +15,11 @@ constexpr uint64_t get_write_cost(uint64_t payload_size) {
   return std::max(payload_size, kMinBatchCost);
 }
 
-// Write::Reply::unreserved_bytes holds for this long. Before and after, the initial value applies,
-// which is small because all clients of a job start at once.
+// Write::Reply::unreserved_bytes holds for this long.
 inline constexpr Duration kUnreservedBytesLifetime = 1s;
-inline constexpr uint64_t kInitialUnreservedBytes = 32 * kKiB;
+// A client may have this much more in flight to all servers together, unless the latest reply has
+// allowed it nothing. It is small, because all clients of a job start at once.
+inline constexpr uint64_t kSharedUnreservedBytes = 32 * kKiB;
 
 // The reply to a larger READ waits for its turn, and is confirmed with FINISHREAD.
 inline constexpr uint64_t kMaxUnscheduledReplyBytes = 128 * kKiB;

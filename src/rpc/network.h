@@ -27,6 +27,7 @@ struct Peer {
   Role role = Role::kClient;
   std::optional<uint32_t> user_id;  // Set if the peer's key may act only as this user.
   std::string address;
+  bool is_local = false;  // Of an accepted connection: it comes from this machine.
 };
 
 enum class FrameKind : uint8_t { kRequest = 1, kReply = 2, kError = 3 };

@@ -32,6 +32,12 @@ void shut_down_socket(tcp::socket& socket) {
   std::ignore = socket.close(ignored_error);
 }
 
+bool has_local_peer(const tcp::socket& socket) {
+  std::error_code error;
+  const asio::ip::address address = socket.remote_endpoint(error).address();
+  return !error && (address.is_loopback() || address == socket.local_endpoint(error).address());
+}
+
 bool has_unread_bytes(const tcp::socket& socket) {
   std::error_code ignored_error;
   return socket.available(ignored_error) > 0;

@@ -11,6 +11,7 @@ void set_socket_option(asio::ip::tcp::socket& socket, int level, int name, int v
 void configure_socket(asio::ip::tcp::socket& socket);
 // Ends the connection, even if a forked child shares the descriptor.
 void shut_down_socket(asio::ip::tcp::socket& socket);
+bool has_local_peer(const asio::ip::tcp::socket& socket);
 // Unread bytes mean that this process was paused or busy, not that the peer has stalled.
 bool has_unread_bytes(const asio::ip::tcp::socket& socket);
 

@@ -66,6 +66,7 @@ void TcpStream::start_as_client(const std::string& address, bool has_arrival_tim
 void TcpStream::start_as_server(Peer peer,
                                 std::function<void(std::shared_ptr<TcpStream>)> on_start) {
   peer_ = std::move(peer);
+  peer_.is_local = has_local_peer(socket_);
   has_arrival_times_ = environment_->has_accepted_arrival_times;
   asio::dispatch(io_context_, [self = shared_from_this(), on_start = std::move(on_start)] {
     self->submit_callback([self, on_start] { on_start(self); });

@@ -23,10 +23,11 @@ bool is_transport_error(const Error& error) {
 }
 
 DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                               SendWindow& send_window, LinkMonitor& monitor)
+                               UnreservedAllowance& pool_allowance, LinkMonitor& monitor)
     : runtime_(runtime),
       network_(network),
-      send_window_(send_window),
+      pool_allowance_(pool_allowance),
+      allowance_(runtime, 0),
       monitor_(monitor),
       name_(fmt::format("#{}", server_id)),
       reservations_(runtime, std::bind_front(&DataServerLink::send_reserve_request, this)) {}
@@ -94,9 +95,9 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
 Task<Result<WritePermit>> DataServerLink::acquire_write_permit(uint64_t payload_size,
                                                                bool is_urgent) {
   const uint64_t cost = get_write_cost(payload_size);
-  if (send_window_.may_send_unreserved(cost)) {
-    co_return WritePermit{.unreserved_permit =
-                              co_await send_window_.acquire_unreserved_permit(cost)};
+  if (UnreservedAllowance& allowance = allowance_.has_room(cost) ? allowance_ : pool_allowance_;
+      allowance.has_room(cost)) {
+    co_return WritePermit{.unreserved_permit = co_await allowance.acquire_permit(cost)};
   }
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       co_await reservations_.reserve_bytes(cost, is_urgent));
@@ -115,7 +116,9 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& r
   CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::Write>(write_channel_, request, kCallTimeout,
                                                               std::move(payload)));
   ++acknowledged_write_count_;
-  send_window_.set_unreserved_limit(response.reply.unreserved_bytes());
+  const uint64_t unreserved_bytes = response.reply.unreserved_bytes();
+  allowance_.set_limit(unreserved_bytes);
+  pool_allowance_.set_limit(unreserved_bytes > 0 ? kSharedUnreservedBytes : 0);
   co_return std::move(response.reply);
 }
 

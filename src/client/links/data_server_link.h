@@ -3,7 +3,7 @@
 
 #include "client/links/link_monitor.h"
 #include "client/links/reservation_queue.h"
-#include "client/links/send_window.h"
+#include "client/links/unreserved_allowance.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 #include "protocol/types.pb.h"
@@ -25,7 +25,7 @@ class DataServerLink {
   static constexpr Duration kBlocksRetryDelay = 1min;
 
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                 SendWindow& send_window, LinkMonitor& monitor);
+                 UnreservedAllowance& pool_allowance, LinkMonitor& monitor);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -89,7 +89,8 @@ class DataServerLink {
 
   Runtime& runtime_;
   rpc::Network& network_;
-  SendWindow& send_window_;
+  UnreservedAllowance& pool_allowance_;
+  UnreservedAllowance allowance_;
   LinkMonitor& monitor_;
   std::string name_;
   std::string address_;

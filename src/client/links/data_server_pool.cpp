@@ -22,7 +22,7 @@ std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::N
 }
 
 DataServerLink& DataServerPool::get_link(ServerId server_id) {
-  return links_.try_emplace(server_id, runtime_, network_, server_id, send_window_, link_monitor_)
+  return links_.try_emplace(server_id, runtime_, network_, server_id, allowance_, link_monitor_)
       .first->second;
 }
 

@@ -53,6 +53,7 @@ class DataServerPool {
   Runtime& runtime_;
   rpc::Network& network_;
   SendWindow send_window_;
+  UnreservedAllowance allowance_{runtime_, kSharedUnreservedBytes};
   Semaphore read_permits_;
   Semaphore replication_permits_;
   BatchCompressor compressor_{runtime_};

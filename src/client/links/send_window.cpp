@@ -9,8 +9,7 @@ constexpr Duration kTargetLatency = 400ms;
 
 }  // namespace
 
-SendWindow::SendWindow(Runtime& runtime)
-    : runtime_(runtime), acknowledged_bytes_(kTargetLatency), unreserved_(runtime, UINT64_MAX) {}
+SendWindow::SendWindow(Runtime& runtime) : runtime_(runtime), acknowledged_bytes_(kTargetLatency) {}
 
 uint64_t SendWindow::get_size() const {
   return kMinSize + static_cast<uint64_t>(acknowledged_bytes_.get_sum(runtime_.get_time()));
@@ -19,17 +18,6 @@ uint64_t SendWindow::get_size() const {
 void SendWindow::remove_backlog(uint64_t byte_count) {
   backlog_bytes_ -= byte_count;
   acknowledged_bytes_.add_value(byte_count, runtime_.get_time());
-}
-
-void SendWindow::set_unreserved_limit(uint64_t byte_count) {
-  unreserved_limit_ = byte_count;
-  unreserved_limit_expiry_ = runtime_.get_time() + kUnreservedBytesLifetime;
-}
-
-bool SendWindow::may_send_unreserved(uint64_t byte_count) const {
-  const bool is_limit_valid = runtime_.get_time() < unreserved_limit_expiry_;
-  return unreserved_.get_used_count() + byte_count <=
-         (is_limit_valid ? unreserved_limit_ : kInitialUnreservedBytes);
 }
 
 }  // namespace leasefs::client

@@ -1,4 +1,4 @@
-// Limits the sealed batches of a client, and those of them that it sends without a reservation.
+// Limits the sealed batches of a client.
 #pragma once
 
 #include "common/async.h"
@@ -22,21 +22,10 @@ class SendWindow {
   void remove_backlog(uint64_t byte_count);
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
 
-  // From the latest WRITE reply of any server.
-  void set_unreserved_limit(uint64_t byte_count);
-  [[nodiscard]] bool may_send_unreserved(uint64_t byte_count) const;
-  // Does not suspend. Hold the permit until the reply to the WRITE.
-  Task<Semaphore::Permit> acquire_unreserved_permit(uint64_t byte_count) {
-    return unreserved_.acquire(byte_count);
-  }
-
  private:
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
   DecayingSum acknowledged_bytes_;
-  Semaphore unreserved_;
-  uint64_t unreserved_limit_ = 0;
-  LocalTime unreserved_limit_expiry_ = LocalTime::min();
 };
 
 }  // namespace leasefs::client

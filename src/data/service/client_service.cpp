@@ -148,6 +148,10 @@ ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
 }
 
+TransferScheduler& ClientService::get_write_scheduler(const rpc::Channel& channel) {
+  return channel.get_peer().is_local ? server_.local_write_scheduler : server_.write_scheduler;
+}
+
 ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::Reserve> call) {
   const uint64_t byte_count = call.request.byte_count();
   if (byte_count > kMaxTransferSize) {
@@ -155,18 +159,19 @@ ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::
                          byte_count, kMaxTransferSize);
   }
   if (byte_count > 0) {
-    CO_RETURN_IF_ERROR(co_await server_.write_scheduler.reserve_bytes(call.request, call.channel));
+    CO_RETURN_IF_ERROR(
+        co_await get_write_scheduler(*call.channel).reserve_bytes(call.request, call.channel));
   } else if (call.request.is_urgent()) {
-    server_.write_scheduler.expedite_reservation(call.request.reservation_id());
+    get_write_scheduler(*call.channel).expedite_reservation(call.request.reservation_id());
   } else {
-    server_.write_scheduler.release_reservation(call.request.reservation_id());
+    get_write_scheduler(*call.channel).release_reservation(call.request.reservation_id());
   }
   co_return pb::Reserve::Reply();
 }
 
 ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
-  server_.write_scheduler.record_arrival(call.request.reservation_id(), call.payload.size(),
-                                         call.payload_start_time);
+  get_write_scheduler(*call.channel)
+      .record_arrival(call.request.reservation_id(), call.payload.size(), call.payload_start_time);
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
@@ -180,13 +185,14 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   const Duration latency = server_.runtime.get_time() - start_time;
   server_.write_load.finish_write(byte_count, latency);
   server_.write_scheduler.record_completion();
+  server_.local_write_scheduler.record_completion();
   CO_RETURN_IF_ERROR(postpone_full_disk(server_, status));
   server_.metrics.written_bytes.Increment(byte_count);
   server_.metrics.original_written_bytes.Increment(original_size);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
   reply.set_incarnation(server_.admission.get_incarnation());
-  reply.set_unreserved_bytes(server_.write_scheduler.get_unreserved_bytes());
+  reply.set_unreserved_bytes(get_write_scheduler(*call.channel).get_unreserved_bytes());
   co_return reply;
 }
 
@@ -295,7 +301,8 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
-  if (request.confirms_receipt() && payload_size > kMaxUnscheduledReplyBytes) {
+  if (request.confirms_receipt() && payload_size > kMaxUnscheduledReplyBytes &&
+      !call.channel->get_peer().is_local) {
     pb::Reserve::Request reservation;
     reservation.set_reservation_id(server_.runtime.generate_random() | 1);
     reservation.set_byte_count(payload_size);

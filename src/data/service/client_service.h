@@ -31,6 +31,7 @@ class ClientService {
   Outcome<pb::InspectReplica> handle_inspect_replica(rpc::Call<pb::InspectReplica> call);
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
 
+  TransferScheduler& get_write_scheduler(const rpc::Channel& channel);
   Task<Status> store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
                            std::vector<Extent> extents);
 

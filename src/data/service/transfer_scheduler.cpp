@@ -68,6 +68,7 @@ void TransferScheduler::record_arrival(uint64_t id, uint64_t payload_size,
   reservation.arrived_bytes += get_write_cost(payload_size);
   if (reservation.arrived_bytes < reservation.byte_count) return;
   window_.add_sample({.byte_count = reservation.byte_count,
+                      .first_byte_time = reservation.grant_time + reservation.first_byte_delay,
                       .first_byte_delay = reservation.first_byte_delay,
                       .last_byte_delay = runtime_.get_time() - reservation.grant_time,
                       .is_window_limited = window_limited_time_ >= reservation.grant_time,
@@ -85,8 +86,12 @@ void TransferScheduler::record_read(uint64_t byte_count) {
 }
 
 uint64_t TransferScheduler::get_unreserved_bytes() const {
-  if (runtime_.get_time() < congested_until_) return 0;
-  return std::max(kInitialUnreservedBytes, window_.get_size() / 2 / load_->get_channel_count());
+  if (runtime_.get_time() < congested_until_ || is_backlog_limit_reached()) return 0;
+  return std::max<uint64_t>(1, get_window_size() / load_->get_channel_count());
+}
+
+uint64_t TransferScheduler::get_window_size() const {
+  return path_ == Path::kLink ? window_.get_size() : TransferWindow::kMaxSize;
 }
 
 bool TransferScheduler::is_backlog_limit_reached() const {
@@ -108,7 +113,7 @@ void TransferScheduler::issue_grants() {
     }
     const bool is_backlog_full = is_backlog_limit_reached();
     const bool is_window_full =
-        granted_count_ >= kMinGrantCount && granted_bytes_ >= window_.get_size();
+        granted_count_ >= kMinGrantCount && granted_bytes_ >= get_window_size();
     if (is_backlog_full || is_window_full) {
       if (!is_backlog_full) window_limited_time_ = now;
       congested_until_ = now + kUnreservedBytesLifetime;

@@ -18,8 +18,13 @@ namespace leasefs::data {
 // | overdue     | Memory                  | Its last byte, a release, a further timeout    |
 class TransferScheduler {
  public:
+  // Transfers within one machine cross no link. Their delays come from busy processors, which a
+  // small window would only load further, so theirs stays at its maximum.
+  enum class Path { kLink, kLoopback };
+
   // Without a `load`, there is no backlog limit.
-  TransferScheduler(Runtime& runtime, const WriteLoad* load) : runtime_(runtime), load_(load) {}
+  TransferScheduler(Runtime& runtime, const WriteLoad* load, Path path = Path::kLink)
+      : runtime_(runtime), load_(load), path_(path) {}
 
   // Completes when the client may send `request.byte_count()` bytes, which must not be 0, or has
   // released them.
@@ -56,6 +61,7 @@ class TransferScheduler {
     Timer timer;
   };
 
+  [[nodiscard]] uint64_t get_window_size() const;
   [[nodiscard]] bool is_backlog_limit_reached() const;
   void issue_grants();
   void grant_reservation(uint64_t id, Reservation& reservation);
@@ -65,6 +71,7 @@ class TransferScheduler {
 
   Runtime& runtime_;
   const WriteLoad* load_;
+  Path path_;
   TransferWindow window_;
   std::map<uint64_t, Reservation> reservations_;
   Queue queue_;

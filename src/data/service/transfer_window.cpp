@@ -20,6 +20,8 @@ constexpr Duration kTargetTransferTime = 300ms;
 constexpr int kRoundTripsPerTransfer = 8;
 // The largest change of the window while one window of bytes arrives, as a fraction of it.
 constexpr double kGain = 0.25;
+// A window that grows at the full gain lengthens the queue by 1 ms in this many.
+constexpr int kTimePerQueueGrowth = 4;
 constexpr int kSmoothingFactor = 8;
 constexpr int kTransferTimesPerTimeout = 3;
 constexpr Duration kMinGrantTimeout = 100ms;
@@ -43,12 +45,17 @@ void TransferWindow::add_sample(const Sample& sample) {
   if (sample.first_byte_delay < round_trip_time_ || size_ <= kMinSize) {
     round_trip_time_ = sample.first_byte_delay;
   }
-  const Duration queue_delay = sample.first_byte_delay - round_trip_time_;
-  mean_queue_delay_ += (queue_delay - mean_queue_delay_) / kSmoothingFactor;
+  // All transfers wait in the link's queue, which grows only gradually. So if
+  // another one has just been faster, this one has waited for its client's processor or link.
+  const Duration elapsed = std::chrono::abs(sample.first_byte_time - queue_delay_time_);
+  queue_delay_ = std::min(sample.first_byte_delay - round_trip_time_,
+                          queue_delay_ + elapsed / kTimePerQueueGrowth);
+  queue_delay_time_ = sample.first_byte_time;
+  mean_queue_delay_ += (queue_delay_ - mean_queue_delay_) / kSmoothingFactor;
   mean_transfer_time_ += (sample.last_byte_delay - mean_transfer_time_) / kSmoothingFactor;
 
   const double headroom =
-      std::min(compute_headroom(queue_delay, select_target_delay(sample, size_)),
+      std::min(compute_headroom(queue_delay_, select_target_delay(sample, size_)),
                compute_headroom(sample.last_byte_delay,
                                 kTargetTransferTime + kRoundTripsPerTransfer * round_trip_time_));
   if (headroom > 0 && !sample.is_window_limited) return;

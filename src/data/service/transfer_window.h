@@ -9,9 +9,10 @@ namespace leasefs::data {
 // no rate estimate and no probes: each grant measures the path. See journal/flow-control.md.
 class TransferWindow {
  public:
-  // The times count from when the grant was issued.
+  // The delays count from when the grant was issued.
   struct Sample {
     uint64_t byte_count = 0;
+    LocalTime first_byte_time;
     Duration first_byte_delay{};  // One round trip, with the queue in front of the link.
     Duration last_byte_delay{};
     bool is_window_limited = false;  // Requests waited for the window; only then may it grow.
@@ -32,6 +33,8 @@ class TransferWindow {
  private:
   double size_ = kMiB;
   Duration round_trip_time_ = Duration::max();
+  Duration queue_delay_{};  // As of `queue_delay_time_`.
+  LocalTime queue_delay_time_;
   Duration mean_queue_delay_{};
   Duration mean_transfer_time_ = 100ms;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "client/links/unreserved_allowance.h"
 #include "simulation/simulator.h"
 
 namespace leasefs::client {
@@ -35,15 +36,16 @@ TEST_F(SendWindowTest, ReturnsToItsInitialSizeWhenNothingIsAcknowledged) {
   EXPECT_EQ(window.get_size(), initial_size);
 }
 
-TEST_F(SendWindowTest, LimitOfUnreservedBytesFollowsTheLatestReplyAndExpires) {
-  EXPECT_TRUE(window.may_send_unreserved(kInitialUnreservedBytes));
-  EXPECT_FALSE(window.may_send_unreserved(kInitialUnreservedBytes + 1));
-  window.set_unreserved_limit(0);
-  EXPECT_FALSE(window.may_send_unreserved(kMinBatchCost));
-  window.set_unreserved_limit(kMiB);
-  EXPECT_TRUE(window.may_send_unreserved(kMiB));
+TEST_F(SendWindowTest, UnreservedAllowanceFollowsTheLatestReplyAndExpires) {
+  UnreservedAllowance allowance(simulator.add_node("other"), kSharedUnreservedBytes);
+  EXPECT_TRUE(allowance.has_room(kSharedUnreservedBytes));
+  EXPECT_FALSE(allowance.has_room(kSharedUnreservedBytes + 1));
+  allowance.set_limit(0);
+  EXPECT_FALSE(allowance.has_room(kMinBatchCost));
+  allowance.set_limit(kMiB);
+  EXPECT_TRUE(allowance.has_room(kMiB));
   simulator.run_for(2 * kUnreservedBytesLifetime);
-  EXPECT_FALSE(window.may_send_unreserved(kMiB));
+  EXPECT_FALSE(allowance.has_room(kMiB));
 }
 
 }  // namespace

@@ -169,7 +169,7 @@ TEST_F(WriteTest, SmallReadAfterACommitOpensNoFurtherConnection) {
 }
 
 TEST_F(WriteTest, SmallCommitNeedsNoReservation) {
-  store_bytes(0, generate_bytes(kInitialUnreservedBytes / 2));
+  store_bytes(0, generate_bytes(kSharedUnreservedBytes / 2));
   EXPECT_EQ(count_data_requests<pb::Reserve>(), 0);
 }
 

@@ -117,6 +117,27 @@ TEST_F(TransferSchedulerTest, ClientsThatStartLaterGetEqualShares) {
   EXPECT_GT(2 * lowest_count, highest_count);
 }
 
+TEST_F(TransferSchedulerTest, MajorityOfBusyClientsDoesNotShrinkTheWindow) {
+  path.batch_size = 47'008;
+  start_clients(100);
+  start_clients(900, 100ms);
+  EXPECT_GT(measure_link_share(), 0.95);
+}
+
+TEST_F(TransferSchedulerTest, OnlyTheBacklogLimitsClientsOnTheServersMachine) {
+  TransferScheduler local_scheduler(node, &load, TransferScheduler::Path::kLoopback);
+  EXPECT_GE(local_scheduler.get_unreserved_bytes(), load.get_backlog_limit());
+  pb::Reserve::Request request;
+  request.set_byte_count(kMiB);
+  uint64_t granted_bytes = 0;
+  for (uint64_t id = 1; id <= 100; ++id) {
+    request.set_reservation_id(id);
+    if (local_scheduler.reserve_bytes(request, channel).is_ready()) granted_bytes += kMiB;
+  }
+  EXPECT_EQ(granted_bytes, load.get_backlog_limit());
+  EXPECT_EQ(local_scheduler.get_unreserved_bytes(), 0);
+}
+
 TEST_F(TransferSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
   start_clients(100);
   simulator.run_for(2s);
