@@ -89,9 +89,11 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-mount](fuse-mount.md) | libfuse, uncached attributes, STAT without a journal wait | 1,200 creates per second, from 700 |
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
 | [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised while writers contend | Strided at 1,030 MiB/s, from 600 |
-| [fuse-appends](fuse-appends.md) | The layout is kept until the caller's system call ends | A split append stays contiguous |
+| [fuse-appends](fuse-appends.md) | The layout is kept until the mount has taken the inode lock, which shows that the call has ended | A split append stays contiguous |
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
+| [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | One round trip per path, in place of one per component and one more |
+| [data-cache](data-cache.md) | Bytes are cached under their file's change count | The processes of a machine share one fetch, with no invalidation |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
 | [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
@@ -120,4 +122,5 @@ Some decisions have been [superseded](#superseded-decisions).
 | [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |
 | [fuse-mount](fuse-mount.md) | The copies of mapped pages, and the cached attributes of directories | [fuse-mappings](fuse-mappings.md), [fuse-names](fuse-names.md) |
+| [fuse-names](fuse-names.md) | The added round trip for current directory attributes | [path-prefetch](path-prefetch.md) |
 | [performance-0.1](performance-0.1.md) | The figures, which are those of release 0.1.0 | [docs/performance.md](../docs/performance.md) |
