@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kCallbackRetryDelay = 50ms;
 // Other requests run between such groups.
 constexpr size_t kCallbackGroupSize = 256;
+constexpr Duration kMarginTimeout = 100ms;
 constexpr Duration kRemovalInterval = 500ms;
 
 Duration get_requested_margin(const pb::LeaseStamps::Request& request) {
@@ -82,17 +83,24 @@ Result<const Layout*> StampLeases::check_request(const Caller& caller,
 
 Task<Result<pb::LeaseStamps::Reply>> StampLeases::lease_stamps(
     const Caller& caller, const pb::LeaseStamps::Request& request) {
+  const Duration margin = get_requested_margin(request);
+  const LocalTime start_time = term_.runtime.get_time();
   Result<const Layout*> layout = check_request(caller, request);
-  if (layout && !request.patterns().empty()) {
+  while (layout && !request.patterns().empty()) {
     const FileId file_id = (*layout)->file_id;
-    adjust_margin(file_id, get_requested_margin(request));
-    if (const FileLeases& leases = files_.at(file_id);
-        leases.is_raising_margin && leases.confirmed_margin == 0s) {
-      co_await margin_raised_.wait(file_id, get_duration());
-    }
+    adjust_margin(file_id, margin);
+    const FileLeases& leases = files_.at(file_id);
+    // A margin that is too small still shortens the waits.
+    const Duration timeout = (leases.confirmed_margin > 0s ? kMarginTimeout : get_duration()) -
+                             (term_.runtime.get_time() - start_time);
+    if (!leases.is_raising_margin || margin <= leases.confirmed_margin || timeout <= 0s) break;
+    co_await margin_raised_.wait(file_id, timeout);
+    layout = check_request(caller, request);
   }
-  if (!term_.has_leader_lease()) co_await term_.wait_until_durable();
-  layout = check_request(caller, request);
+  if (!term_.has_leader_lease()) {
+    co_await term_.wait_until_durable();
+    layout = check_request(caller, request);
+  }
   if (layout) co_return grant_lease(**layout, request);
   co_await term_.wait_until_durable();
   co_return tl::unexpected(std::move(layout.error()));

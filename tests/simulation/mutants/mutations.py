@@ -103,7 +103,7 @@ MUTATIONS = {
     ),
     # The stamp leases of two layouts may overlap.
     "stamp_lease_overlap": Mutation(
-        [Edit("src/metadata/layout/pattern_index.cpp", "entry.expiry <= now", "true")],
+        [Edit("src/metadata/layout/pattern_index.cpp", "entry.expiry <= now", "now > 0")],
         "LEASE_OVERLAP",
     ),
     # Leased stamps may precede the start of their lease.

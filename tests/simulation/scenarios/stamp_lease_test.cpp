@@ -1,4 +1,5 @@
 // Stamp leases behind a round trip: which calls wait, and that later writes still win.
+#include "protocol/link.pb.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -54,7 +55,32 @@ class StampLeaseScenario : public Scenario {
     ASSERT_FALSE(write_range(client, get_row(end_index - 1)));
   }
 
+  // Adds a writer whose first clock probe is delayed: its request, which raises `latest`, or its
+  // reply, which lowers `earliest` and leads to a large margin. Its other probes wait for
+  // expect_content().
+  Client& add_skewed_client(rpc::FrameKind delayed_kind) {
+    Client& client = skewed_clients_.emplace_back(Client{cluster.add_client()});
+    delayed_probes_[&client.machine.get_node()] = delayed_kind;
+    SimulatedNetwork& network = cluster.get_network();
+    network.set_frame_filter([this](const FrameEvent& event) {
+      const ObservedCall& call = cluster.get_monitor().get_call(event);
+      const auto delayed = delayed_probes_.find(call.caller);
+      return call.method == pb::Probe::ID && delayed != delayed_probes_.end() &&
+                     delayed->second == event.frame.kind
+                 ? FrameAction::kHold
+                 : FrameAction::kDeliver;
+    });
+    EXPECT_TRUE(simulator.run_until([&] { return network.get_held_frame_count() > 0; }));
+    simulator.run_for(5 * kRoundTrip);
+    network.release_held_frames();
+    EXPECT_TRUE(simulator.run_until([&] { return client.machine.get_session() != nullptr; }));
+    EXPECT_THAT(run_task(open_file(client)), is_ok());
+    return client;
+  }
+
   void expect_content(std::vector<Client*> clients = {}) {
+    cluster.get_network().set_frame_filter({});
+    cluster.get_network().release_held_frames();
     clients.insert(clients.end(), {holder_, other_});
     for (Client* client : clients) ASSERT_THAT(run_task(client->file->sync_file()), is_ok());
     EXPECT_EQ(read_file(), expected_content_);
@@ -62,8 +88,11 @@ class StampLeaseScenario : public Scenario {
 
   Client* holder_ = nullptr;
   Client* other_ = nullptr;
+  std::list<Client> skewed_clients_;
+  std::map<const Node*, rpc::FrameKind> delayed_probes_;
   std::string expected_content_;
   uint64_t write_count_ = 0;
+  SimulatedTime last_grant_time_;
 };
 
 TEST_F(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
@@ -157,13 +186,44 @@ TEST_F(StampLeaseScenario, WritersOfTheSameRowsKeepTheirOrder) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsed) {
-  obtain_lease(*holder_);
-  simulator.run_for(kStampLeaseDuration);
-  obtain_lease(*other_, 40);
-  EXPECT_FALSE(write_range(*other_, get_row(40)));
-  EXPECT_TRUE(write_range(*holder_, get_row(40)));
-  expect_content();
+TEST_F(StampLeaseScenario, LeaseStartsAfterTheCallsThatWereStampedWithoutTheMargin) {
+  Client& ahead = add_skewed_client(rpc::FrameKind::kRequest);
+  Client& behind = add_skewed_client(rpc::FrameKind::kReply);
+  write_rows({{&behind, get_row}}, 3);
+  auto earlier_write = start_task(ahead.write_text(get_row(4).offset, "????"), 0s);
+  write_range(behind, get_row(3));  // Requests the lease.
+  ASSERT_THAT(run_task(std::move(earlier_write)), is_ok());
+  write_range(behind, get_row(4));
+  expect_content({&ahead, &behind});
+}
+
+TEST_F(StampLeaseScenario, NextHolderOutranksThePreviousOneDespiteALargerMargin) {
+  Client& next = add_skewed_client(rpc::FrameKind::kReply);
+  obtain_lease(*other_, 60);
+  obtain_lease(next);
+  simulator.run_for(kStampLeaseDuration / 2);
+  EXPECT_FALSE(write_range(*other_, get_row(60)));
+  ASSERT_THAT(run_task(other_->file->close_file()), is_ok());
+  write_range(next, get_row(20));  // Renews the lease, which now reaches further.
+  simulator.run_for(kRoundTrip + 100us);
+  write_range(next, get_row(60));
+  ASSERT_THAT(run_task(open_file(*other_)), is_ok());
+  expect_content({&next});
+}
+
+TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsedAlthoughItsStampsWouldPrecedeTheExpiry) {
+  Client& previous = add_skewed_client(rpc::FrameKind::kReply);
+  cluster.get_monitor().observe_replies<pb::LeaseStamps>(
+      [this](auto&, const auto&, const auto&, auto&) { last_grant_time_ = simulator.get_time(); });
+  obtain_lease(previous, 60);
+  const SimulatedTime expiry = last_grant_time_ + kStampLeaseDuration;
+  obtain_lease(*other_);
+  simulator.run_for(expiry + 3ms - simulator.get_time());
+  write_range(*other_, get_row(20));  // Renews the lease, which now reaches further.
+  simulator.run_for(kRoundTrip + 100us);
+  write_range(*other_, get_row(60));
+  EXPECT_TRUE(write_range(previous, get_row(60)));
+  expect_content({&previous});
 }
 
 TEST_F(StampLeaseScenario, CallThatEndsBeyondTheLeaseWaits) {
@@ -187,14 +247,20 @@ TEST_F(StampLeaseScenario, LeaseEndsWithItsTerm) {
 }
 
 TEST_F(StampLeaseScenario, LeasedWriteOutranksAnOnlyWriterBetweenARecallAndTheNextGrant) {
-  obtain_lease(*holder_);
-  ASSERT_THAT(run_task(recall_file()), is_ok());
+  Client& holder = add_skewed_client(rpc::FrameKind::kReply);
+  obtain_lease(holder);
+  auto recall = start_task(recall_file(), 0s);
+  for (int count = 0; count < 5; ++count) {
+    simulator.run_for(5 * kRoundTrip);
+    cluster.get_network().release_held_frames();  // The holder's commit needs a probe.
+  }
+  ASSERT_THAT(run_task(std::move(recall)), is_ok());
   write_range(*other_, get_row(0));
   ASSERT_TRUE(other_->file->get_file().is_only_writer());
   write_range(*other_, get_row(20));
-  write_range(*holder_, get_row(20));
-  EXPECT_FALSE(write_range(*holder_, get_row(21)));
-  expect_content();
+  write_range(holder, get_row(20));
+  EXPECT_FALSE(write_range(holder, get_row(21)));
+  expect_content({&holder});
 }
 
 TEST_F(StampLeaseScenario, TruncateRemovesLeasedWritesAndKeepsLaterOnes) {
