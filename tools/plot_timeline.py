@@ -55,7 +55,7 @@ def main() -> None:
     options = parser.parse_args()
     try:
         result = json.loads(sys.stdin.read().splitlines()[-1])
-        repeat = max(result["repeats"], key=lambda repeat: repeat["stall_s"])
+        repeat = max(result["repeats"], key=lambda repeat: float(repeat["stall_s"]))
         timeline = repeat["timeline"]
     except (IndexError, KeyError, TypeError, ValueError) as error:
         parser.error(f"standard input is no result of `bench checkpoint --timeline`: {error!r}")
