@@ -51,20 +51,20 @@ class ConsistencyChecker {
     RETURN_IF_ERROR(walk_tree(session, root, std::bind_front(&ConsistencyChecker::add_file, this)));
     ASSIGN_OR_RETURN(auto orphans, find_orphans());
     for (int attempt = 0; attempt < kRecheckCount; ++attempt) {
-      if (suspects_.empty() && orphans.empty()) break;
+      if (rechecks_.empty() && orphans.empty()) break;
       std::this_thread::sleep_for(kRecheckDelay);
       RETURN_IF_ERROR(refresh_servers());
-      for (const auto& [file_id, suspect] : std::exchange(suspects_, {})) {
-        RETURN_IF_ERROR(check_file(file_id, suspect.path));
+      for (const auto& [file_id, recheck] : std::exchange(rechecks_, {})) {
+        RETURN_IF_ERROR(check_file(file_id, recheck.path));
       }
       ASSIGN_OR_RETURN(const auto current_orphans, find_orphans());
       std::erase_if(orphans, [&](const auto& orphan) { return !current_orphans.contains(orphan); });
     }
-    for (const auto& [file_id, suspect] : suspects_) {
-      report_.changing_file_count += suspect.has_changed ? 1 : 0;
-      if (suspect.has_changed) continue;
-      for (const std::string& text : suspect.problems)
-        report_.problems.push_back({suspect.path, text});
+    for (const auto& [file_id, recheck] : rechecks_) {
+      report_.changing_file_count += recheck.has_changed ? 1 : 0;
+      if (recheck.has_changed) continue;
+      for (const std::string& text : recheck.problems)
+        report_.problems.push_back({recheck.path, text});
     }
     for (const auto& [server_name, file_id] : orphans) {
       report_.problems.push_back(
@@ -74,7 +74,7 @@ class ConsistencyChecker {
   }
 
  private:
-  struct Suspect {
+  struct PendingRecheck {
     std::string path;
     std::vector<std::string> problems;
     bool has_changed = false;
@@ -98,7 +98,7 @@ class ConsistencyChecker {
     return {};
   }
 
-  // Adds the file to `suspects_` if its replicas differ from its metadata.
+  // Adds the file to `rechecks_` if its replicas differ from its metadata.
   Status check_file(FileId file_id, const std::string& path) {
     auto layout = admin_client_.describe_layout(make_file_location(file_id));
     if (is_file_gone(layout)) return {};
@@ -109,7 +109,7 @@ class ConsistencyChecker {
     const bool has_changed = !later ||
                              later->view().change_count() != layout->view().change_count() ||
                              later->placement().epoch() != layout->placement().epoch();
-    suspects_[file_id] = {path, std::move(problems), has_changed};
+    rechecks_[file_id] = {path, std::move(problems), has_changed};
     return {};
   }
 
@@ -188,7 +188,7 @@ class ConsistencyChecker {
   AdminClient& admin_client_;
   std::map<ServerId, pb::ServerAddress> servers_;
   std::map<FileId, uint64_t> replica_counts_;  // Has an entry for each file known to exist.
-  std::map<FileId, Suspect> suspects_;
+  std::map<FileId, PendingRecheck> rechecks_;
   ConsistencyReport report_;
 };
 

@@ -74,7 +74,7 @@ class CheckpointProgram {
   }
 
   // Returns when the checkpoint starts. The writers do not wait for `rank` until it has ended.
-  static void accompany_checkpoint(Rank& rank, const StallPhases& phases) {
+  static void arrive_at_checkpoint_barriers(Rank& rank, const StallPhases& phases) {
     rank.begin_phase(phases.create);
     for (const char* phase : {phases.write, phases.publish, kUntimedPhase}) {
       rank.arrive_at_barrier(phase);
@@ -85,7 +85,7 @@ class CheckpointProgram {
     if (rank.get_role() == RankRole::kWriter) {
       return write_checkpoint(analysis_files_, {rank, kAnalysisGeneration}, kSetupPhases);
     }
-    accompany_checkpoint(rank, kSetupPhases);
+    arrive_at_checkpoint_barriers(rank, kSetupPhases);
     return {};
   }
 
@@ -95,10 +95,10 @@ class CheckpointProgram {
     }
     if (rank.get_role() == RankRole::kReader) {
       const View view{rank, kAnalysisGeneration};
-      accompany_checkpoint(rank, kTimedPhases);
+      arrive_at_checkpoint_barriers(rank, kTimedPhases);
       return analysis_files_.run_analysis_reads(view);
     }
-    accompany_checkpoint(rank, kTimedPhases);
+    arrive_at_checkpoint_barriers(rank, kTimedPhases);
     auto removal = std::async(std::launch::async, [&] {
       return generation > 1 ? files_.remove_files(rank.get_client(), generation - 1) : Status();
     });

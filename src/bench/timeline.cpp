@@ -8,7 +8,7 @@
 namespace leasefs::bench {
 namespace {
 
-// That of the heartbeats.
+// Equals the interval of the heartbeats.
 constexpr Duration kPollInterval = 250ms;
 // The samples are rows of these columns, after the server's id.
 constexpr std::array kColumns{"time_s",

@@ -7,7 +7,8 @@ namespace leasefs::fuse {
 namespace {
 
 constexpr size_t kMaxCandidateCount = 64;
-// One change of the caller is also what a thread that follows another one looks like.
+// A single change of the caller also occurs without contention, when one thread writes after
+// another has finished.
 constexpr size_t kMinCallerChangeCount = 2;
 constexpr Duration kProbeInterval = 1ms;
 constexpr Duration kIdlePollInterval = 5ms;

@@ -15,7 +15,8 @@ constexpr Duration kMinSilence = 500ms;
 constexpr Duration kWriteChannelPingTimeout = 400ms;
 constexpr int kMissedPingCountForFailure = 4;
 constexpr size_t kMaxReportedSuspicionCount = 2;
-// A later timeout shows that this process was not running, so a reply may be unread.
+// A timer that fires later than this shows that the process was not running, so a reply may have
+// arrived and be unread.
 constexpr Duration kMaxTimerLateness = 250ms;
 constexpr size_t kMaxSampleSize = 16;
 constexpr Duration kSampleLifetime = 1s;
@@ -30,7 +31,7 @@ std::set<ServerId> LinkMonitor::claim_suspicions(FileId file_id) {
   return reported_file_ids_.insert(file_id).second ? suspected_server_ids_ : std::set<ServerId>();
 }
 
-// At random, so that some of many clients notice a silent server at once.
+// The interval is random, so that among many clients some notice a silent server at once.
 Duration LinkMonitor::draw_check_interval() {
   const Duration excess = cluster_client_count_ * kCheckIntervalPerClient - kMinCheckInterval;
   if (excess <= 0s) return kMinCheckInterval;
@@ -100,7 +101,8 @@ Task<bool> LinkMonitor::detect_isolation() {
   co_return false;
 }
 
-// The sample is not random: one of the many samples of an isolated machine would then succeed.
+// The sample is deterministic. An isolated machine has many clients, and with random samples one of
+// them would find a reachable majority by chance.
 void LinkMonitor::start_sample() {
   std::vector<DataServerLink*> up_links;
   for (auto& [server_id, link] : links_) {

@@ -9,26 +9,29 @@
 namespace leasefs::client {
 namespace {
 
-// A smaller batch costs its frame and its tasks rather than its bytes.
+// The cost of a smaller batch is dominated by its frame and its tasks, so compression gains
+// nothing.
 constexpr SizeLimit kMinBatchSize{"min_compressed_batch_size", 4 * kKiB, kMinCompressedBlockSize};
 constexpr SizeLimit kMaxBlockSize{"max_compressed_block_size", kDefaultCompressedBlockSize,
                                   kMinCompressedBlockSize};
 // One for each background thread.
 constexpr uint64_t kMaxRunningJobCount = 4;
 
-// A client that waits for the servers fills its send window, which takes several times as long.
+// A delivery that takes less is *fast*. When the servers are the bottleneck, the send window fills
+// and deliveries take several times as long.
 constexpr Duration kMinSlowLatency = 50ms;
 // Compression stops above this many fast bytes. The count saturates at twice as many.
 constexpr uint64_t kMaxFastBytes = 4 * kMiB;
-// A checkpoint starts with compression, because its first batches say nothing about the servers.
+// After this idle time, earlier deliveries are disregarded. A checkpoint thus starts with
+// compression, before any latency of its own is known.
 constexpr Duration kDeliveryMemory = 10s;
 
-// A client that is short of processors delivers slowly too. So compression also stops if keeping up
-// with the links would take more than this many jobs at a time, and twice as many to double them.
+// Deliveries are also slow if the client lacks processor time. So compression also stops if
+// compressing at the present rate of the links would need more than this many concurrent jobs.
 constexpr double kMaxJobCountAtLinkRate = 1.5;
 constexpr Duration kRateWindow = 100ms;
 constexpr double kEarlierJobWeight = 0.875;
-// After this long without a job, their speed is measured again.
+// After this long without a job, the speed of compression is measured again.
 constexpr Duration kJobMemory = 2s;
 
 }  // namespace

@@ -6,9 +6,9 @@
 namespace leasefs::client {
 namespace {
 
-// A call with more pieces spreads its ordering wait over them.
+// A call with more pieces uses no lease, because its one ordering wait costs little per piece.
 constexpr size_t kMaxPieceCount = 64;
-// A request reaches this many times as far as its pattern has been followed.
+// The requested window is this multiple of the length over which the pattern has matched so far.
 constexpr uint64_t kWindowFactor = 32;
 // A request counts as useful once this many calls have been covered after it.
 constexpr uint64_t kUsefulCallCount = 8;

@@ -49,7 +49,8 @@ Task<Result<pb::DiskIdentity>> load_identity(Storage& storage) {
     const Result<Buffer> block = co_await opened.file->read(copy * kBlockSize, kBlockSize);
     auto identity =
         block.and_then([](const Buffer& bytes) { return decode_identity(bytes.get_view()); });
-    // The present version keeps older programs, which would discard newer groups, from starting.
+    // Storing the current format version makes older programs refuse to start. They would discard
+    // groups of that version.
     if (identity &&
         (copy > 0 ||
          read_header<IdentityHeader>(block->get_view())->prefix.format_version < kFormatVersion)) {

@@ -5,22 +5,24 @@
 namespace leasefs::data {
 namespace {
 
-// Bridges the scheduling delays of clients and of this server.
+// The queue in front of the link must cover the scheduling delays of clients and of this server.
 constexpr Duration kTargetQueueDelay = 30ms;
-// Every request waits in that queue.
+// Lower, because small READs wait in the same queue.
 constexpr Duration kTargetQueueDelayWithReads = 15ms;
 // Where the clients' links are saturated too, arrivals are irregular, and only a window of several
 // grants keeps the link busy. A slow link gets a longer queue for them, though well below TCP's
 // shortest retransmission timeout of 200 ms.
 constexpr double kMinGrantsPerWindow = 8;
 constexpr Duration kMaxQueueDelay = 100ms;
-// A queue that is shorter than the target drops packets instead, which only the last byte shows.
+// If the link's buffer cannot hold the target delay, it drops packets instead of delaying them.
+// That delays only the last byte of a transfer, so its delay has a target too.
 constexpr Duration kTargetTransferTime = 300ms;
 // TCP's slow start needs about this many round trips for a batch.
 constexpr int kRoundTripsPerTransfer = 8;
 // The largest change of the window while one window of bytes arrives, as a fraction of it.
 constexpr double kGain = 0.25;
-// A window that grows at the full gain lengthens the queue by 1 ms in this many.
+// While the window grows at kGain, the queue delay increases by at most 1 / this of the elapsed
+// time.
 constexpr int kTimePerQueueGrowth = 4;
 constexpr int kSmoothingFactor = 8;
 constexpr int kTransferTimesPerTimeout = 3;

@@ -21,8 +21,8 @@ ViewLeases::ViewLeases(Term& term, Sessions& sessions)
           term.state.fences, [](const stored::Fence& fence) { return fence.client_id() != 0; })),
       revoked_(term.runtime) {
   term.add_observer([this](const Effects& effects) {
-    // Only an eviction both fences and removes layouts. Others end by consent or with their
-    // tickets.
+    // Only an eviction both fences and removes layouts. Other layouts end at their client's
+    // request, or after their tickets have expired.
     if (!effects.has_new_fence) return;
     for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
       if (!removed.was_writer) continue;
