@@ -38,7 +38,10 @@ postponed. 320,000 files were then deleted in 22.5 s, without a second alarm.
 | `fork` (chosen) | The lock is held only to copy the page tables |
 
 A test process of 7.5 GiB forked in 0.18 to 0.40 s, and in 1.0 to 3.8 s at a load average above 100 on 32 cores. With huge
-pages it took 7 ms, but jemalloc selects those for all commands of the program at once. That is the next step if it matters.
+pages it took 7 ms, but jemalloc selects those for all commands of the program at once. And each page that the parent changes
+beside the child is split, so the next fork would probably be slow again. The pause exceeds the leader lease of 1 s, which matters when the standbys are
+overdue and the leader forks. Each entry names its lease, so the leader now stores one with a longer lease first. A crash during the fork
+then delays the takeover by up to 9 s.
 
 An upload now waits while another one makes progress; each chunk rewrites the upload key to show that. Uploads and
 deletions pause for as long as their last request took, and one deletion covers at most 1,024 entries or 16 chunks.

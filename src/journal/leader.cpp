@@ -15,6 +15,10 @@ constexpr Duration kAppendRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 5s;
 // The waiters of one entry may need longer than the leader lease, which appends renew meanwhile.
 constexpr Duration kMaxResumeDuration = 10ms;
+// A capture pauses the process for a time that grows with the state. It gets one more leader lease
+// for each multiple of `snapshot_bytes`, 128 MiB by default. See journal/metadata-size.md.
+constexpr double kSnapshotIntervalsPerLease = 4;
+constexpr double kMaxLeaseFactor = 10;
 
 }  // namespace
 
@@ -42,6 +46,7 @@ Task<Error> Leader::run_term() {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
     if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
     if (!captured_state_ && snapshotter_.is_due_on_leader(position_)) {
+      if (Status status = co_await extend_lease_for_capture(); !status) co_return status.error();
       captured_state_ = {appended_record_count_, snapshotter_.capture_state(state_machine_)};
     }
     if (Status status = co_await append_entry(build_entry()); !status) co_return status.error();
@@ -50,6 +55,18 @@ Task<Error> Leader::run_term() {
       captured_state_.reset();
     }
   }
+}
+
+// Only the standbys honor the longer lease, and the next entry ends it.
+Task<Status> Leader::extend_lease_for_capture() {
+  const auto state_bytes =
+      static_cast<double>(position_.snapshot.size + position_.bytes_since_snapshot);
+  const double factor = std::min(
+      1 + state_bytes / kSnapshotIntervalsPerLease / static_cast<double>(options_.snapshot_bytes),
+      kMaxLeaseFactor);
+  Entry entry = build_entry();
+  entry.set_leader_lease_ns(static_cast<int64_t>(factor * entry.leader_lease_ns()));
+  return append_entry(std::move(entry));
 }
 
 void Leader::append_record(std::string record) {

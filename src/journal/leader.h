@@ -43,6 +43,7 @@ class Leader {
     Future<Result<std::string>> bytes;
   };
 
+  Task<Status> extend_lease_for_capture();
   Entry build_entry();
   Task<Status> append_entry(Entry entry);
   void warn_of_late_renewal(LocalTime start_time);

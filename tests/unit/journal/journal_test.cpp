@@ -360,6 +360,37 @@ TEST(JournalTest, SlowCaptureDelaysNeitherRecordsNorATakeover) {
   cluster.expect_convergence();
 }
 
+TEST(JournalTest, PauseForTheCaptureOfALargeStateEndsNoTerm) {
+  Cluster cluster({.snapshot_bytes = 4 * kKiB});
+  size_t pause_count = 0;
+  for (Server& server : cluster.servers) {
+    JournalOptions options = cluster.options;
+    // No capture ends, so that of the leader becomes due.
+    options.start_capture = [&, &server = server](const auto& /*serialize_state*/) {
+      Node& node = server.get_node();
+      const Promise<Result<std::string>> promise(node);
+      node.schedule_timer(1h, [promise] {});
+      if (server.get_term() > 0) {
+        ++pause_count;
+        // A simulated call takes no time, so an outage stands for the pause.
+        cluster.store.set_reachable(node, false);
+        node.schedule_timer(2s, [&] { cluster.store.set_reachable(node, true); });
+      }
+      return promise.get_future();
+    };
+    server.start(options);
+  }
+  Server& leader = cluster.wait_for_leader();
+  cluster.commit_record(leader, std::string(64 * kKiB, 'x'));
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(pause_count, 1);
+  EXPECT_EQ(leader.get_term(), 1);
+
+  leader.crash();
+  cluster.simulator.run_for(1500ms);
+  EXPECT_EQ(std::ranges::count(cluster.servers, 2, &Server::get_term), 1);
+}
+
 TEST(JournalTest, SmallStoreShortensTheIntervalAndPostponesASnapshotThatDoesNotFit) {
   Cluster cluster;
   StoreUsage& usage = cluster.store.get_options().usage;
