@@ -35,6 +35,13 @@ def is_process_running(pid):
     return bool(status) and (status["State"][0] not in "ZX" or int(status["Threads"]) > 1)
 
 
+def is_process_stopped(pid):
+    """SIGSTOP is asynchronous. A thread in state D stops before it leaves the kernel."""
+    states = {read_process_status(thread.name).get("State", "X")[0]
+              for thread in Path(f"/proc/{pid}/task").glob("*")}
+    return not states & {"R", "S"}
+
+
 def get_resident_bytes(pid):
     return int(read_process_status(pid)["VmRSS"].split()[0]) * 1024
 
@@ -48,6 +55,7 @@ def list_child_processes(pid):
 def pause_process(pid):
     os.kill(pid, signal.SIGSTOP)
     try:
+        wait_until(lambda: is_process_stopped(pid), f"process {pid} stops")
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
