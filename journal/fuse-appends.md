@@ -87,4 +87,13 @@ outdated size it overwrote another machine's record.
 | Fail a write at the cached size if the file is longer | Rank 0 of a checkpoint does exactly that. |
 | Read the flags from `/proc/TID/syscall` | Chosen, for writes at a size that the kernel may have cached. The only writer skips it. |
 
-It needs the right to trace the caller, and does not show the flags of aio or io_uring. Those cases remain.
+It needs the right to trace the caller, and does not show the flags of aio or io_uring. Native aio is synchronous here, so the mount
+reads the control blocks of the caller's `io_submit`. An io_uring entry has been consumed by then, and its slot may be reused.
+
+| For hidden flags, a write at the cached size | Verdict |
+| --- | --- |
+| Fails if the true size is larger | Every segmented checkpoint on a mount without root would fail. |
+| Fails if it would overwrite data | Each such write would need a flush of all writers and a read, and two appends at the true end would still collide. |
+| Fails if another client has appended | Two machines that both hide their flags never append. |
+
+Those cases remain.

@@ -54,7 +54,11 @@ Measured with stopped servers and a load average above 100, from the signal to t
 SIGKILL and 0.52 s for SIGINT, except 1.07 s for `dd`, which needs two interrupted calls.
 Writing 3 GiB under a caught SIGTERM every 10 ms gave no error.
 
-## Not solved
+## A process that is already exiting
 
 The kernel discards signals to a process that is already in `exit`. Its closes wait for their commits, because an exit status
-of 0 must not precede them. They are released only if the status is not 0 and a signal has just interrupted that thread.
+of 0 must not precede them. They are released at once only if the status is not 0 and a signal has just interrupted that thread.
+
+Otherwise the wait was `operation_timeout`, and nothing shows whether Slurm has sent SIGKILL meanwhile. It now ends after 40 s without a
+transfer. A short limit for a status other than 0 was rejected: `diff a b >out` exits with 1, and during a failover the next step on another
+machine would read an empty file. That can still happen after an outage of 40 s, where it took 120 s before.

@@ -48,3 +48,25 @@ HDF5 1.10.8 deadlocks if one rank's metadata write fails during `H5Fclose`. It d
 stopped just before the close, and also on a local file system with `EIO` injected into one rank's small writes. The file is marked.
 Letting writes succeed on a handle that has lost some would avoid the deadlock and break P5; killing the rank would also hit programs
 that handle the error. Neither was built.
+
+## Readers that hide a short read
+
+A restart that opens with `O_RDWR` passed the check at `open`, and `ncdump` padded a short read with zeros. Failing every read that
+touches a lost byte would hide committed bytes from `cat`, and would not help: netCDF reads 2 MiB at a time, and the kernel
+turns the failure of the second request into a short count. So the mount also recognizes `libnetcdf` in `/proc/TID/maps`, and sends `SIGBUS`
+if such a process or a rank reads short. Both looks happen only for incomplete files.
+
+`leasefs_attributes` has no spare byte and callers allocate it, so the library reports the mark through a function.
+
+## A mount that crashes
+
+The ranks on a crashed mount get `ENOTCONN`, which Open MPI ignores too. The ranges die with the daemon.
+
+| Option | Verdict |
+| --- | --- |
+| The server marks the whole file when a rank's lease expires | After each node crash, the padding in a synced history file would fail reads and block the restart. |
+| A second process reports ranges from shared memory | It needs a client of its own, and each write would pay for it. |
+| A second process kills the writing ranks | Chosen. The job fails as if the machine had crashed. |
+
+The watchdog holds `/dev/fuse`, so no call fails before the signal is sent. It takes the writers from shared memory: a scan of `/proc` would
+miss a rank inside `close`, whose descriptor is already gone.

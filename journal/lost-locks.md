@@ -25,3 +25,13 @@ only compares a count of losses. If it has changed, the attempt is refused, the 
 again or fails. Without lost locks, a request pays two atomic loads and one comparison.
 
 A library client is one process, so it refuses all changes until its lost locks are released.
+
+## Orphans and mappings
+
+A child that inherited the descriptor after the scan escaped once its parent had exited. Counting every process with the file open would
+also stop the next job. But an exiting process closes its files before its children are reparented, so each close of a descriptor
+from before the loss adds the closer's descendants that have the file open.
+
+A write-back names no process. The mount checked the thread that had opened the file, which may have exited, and missed a child that
+locks and stores into its parent's mapping. It now checks the opening process, its ancestors and its descendants, and refuses the stores if that
+process has exited. `/proc/PID/maps` would be exact, but needs a lock that a process can hold while it waits for this write-back.

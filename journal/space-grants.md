@@ -41,6 +41,9 @@ the written files. With two replicas per server, one file can therefore take two
 space would lift that limit, but part of a replica's size replaces nothing. Estimating the size from the file's size fails for
 sparse files and omits uncommitted batches, so heartbeats report the sizes of the logs.
 
+With as many failure domains as mirrors, a replica can move only within its domain. The first version counted all servers as targets,
+which with two racks of two servers keeps half of what the single target needs. `df` shows the kept part as reserved.
+
 ## Servers on one file system
 
 On one tmpfs, four servers each granted all of the free space, and `close` lost a whole file. Always dividing the space would leave the 200

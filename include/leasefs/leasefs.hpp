@@ -144,6 +144,9 @@ class Client {
         (follow_symlink ? leasefs_stat : leasefs_lstat)(get_handle(), path.c_str(), &attributes));
     return attributes;
   }
+  bool is_incomplete(const std::string& path) {
+    return detail::check_result(leasefs_is_incomplete(get_handle(), path.c_str())) != 0;
+  }
   void create_directory(const std::string& path, uint32_t mode = 0755) {
     detail::check_result(leasefs_mkdir(get_handle(), path.c_str(), mode));
   }

@@ -56,6 +56,13 @@ int leasefs_lstat(leasefs_client* client, const char* path, leasefs_attributes* 
   return get_attributes(client, path, false, attributes);
 }
 
+// Callers allocate leasefs_attributes, so a new field would overrun the buffers of older programs.
+int leasefs_is_incomplete(leasefs_client* client, const char* path) {
+  pb::Stat::Reply reply;
+  RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, true, {}, &reply));
+  return reply.attributes().is_incomplete() ? 1 : 0;
+}
+
 int leasefs_mkdir(leasefs_client* client, const char* path, uint32_t mode) {
   pb::MakeNode::Request request;
   request.set_mode(S_IFDIR | (mode & 07777));

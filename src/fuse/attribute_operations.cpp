@@ -248,14 +248,15 @@ Status remove_extended_attribute(const Request& request, fuse_ino_t inode, const
 Status get_statistics(const Request& request, fuse_ino_t /*inode*/) {
   client::Session& session = request.get_file_system().session;
   ASSIGN_OR_RETURN(const auto reply, request.run_task(session.call(pb::StatFileSystem::Request())));
-  const struct statvfs statistics = {.f_bsize = kBlockSize,
-                                     .f_frsize = kBlockSize,
-                                     .f_blocks = reply.capacity_bytes() / kBlockSize,
-                                     .f_bfree = reply.free_bytes() / kBlockSize,
-                                     .f_bavail = reply.free_bytes() / kBlockSize,
-                                     .f_files = reply.inode_count() + kReportedFreeInodeCount,
-                                     .f_ffree = kReportedFreeInodeCount,
-                                     .f_namemax = kMaxNameLength};
+  const struct statvfs statistics = {
+      .f_bsize = kBlockSize,
+      .f_frsize = kBlockSize,
+      .f_blocks = reply.capacity_bytes() / kBlockSize,
+      .f_bfree = reply.free_bytes() / kBlockSize,
+      .f_bavail = (reply.free_bytes() - reply.reserved_bytes()) / kBlockSize,
+      .f_files = reply.inode_count() + kReportedFreeInodeCount,
+      .f_ffree = kReportedFreeInodeCount,
+      .f_namemax = kMaxNameLength};
   fuse_reply_statfs(request.get_raw(), &statistics);
   return {};
 }

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "fuse/aio_inspection.h"
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
 
@@ -41,23 +42,36 @@ Task<Result<bool>> write_at_end(client::File& file, DirectWrite& write) {
   co_return true;
 }
 
+// Returns the RWF_* flags of the calls to which the request may belong, or nothing if they are
+// hidden from the mount.
+std::optional<std::vector<uint64_t>> list_call_flags(pid_t thread_id, FileId file_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || call->number == SYS_io_uring_enter) return std::nullopt;
+  if (call->number == SYS_io_submit) return list_aio_write_flags(thread_id, *call, file_id);
+  return std::vector<uint64_t>{call->number == SYS_pwritev2 ? call->arguments[5] : 0};
+}
+
 // The kernel places an append at its cached size, and a request carries O_APPEND but not the flags
-// of pwritev2(), which override it.
-Result<bool> is_append(const Request& request, const DirectWrite& write, bool is_at_kernel_size) {
+// of pwritev2() or aio, which override it.
+Result<bool> is_append(const Request& request, const Handle& handle, const DirectWrite& write,
+                       bool is_at_kernel_size) {
   const bool has_append_flag = (write.flags & O_APPEND) != 0;
   if (!has_append_flag && !is_at_kernel_size) return false;
-  const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
-  if (call && call->number == SYS_pwritev2) {
-    const uint64_t call_flags = call->arguments[5];
-    return (call_flags & RWF_APPEND) != 0 || (has_append_flag && (call_flags & kNoAppendFlag) == 0);
-  }
-  const bool may_have_hidden_flags =
-      !call || call->number == SYS_io_submit || call->number == SYS_io_uring_enter;
-  if (may_have_hidden_flags && !is_at_kernel_size) {
+  const auto call_flags = list_call_flags(request.get_thread_id(), handle.file_id);
+  if (!call_flags) {
+    if (is_at_kernel_size) return has_append_flag;
     return make_error(ErrorCode::kNotSupported, "cannot confirm RWF_NOAPPEND for offset {}",
                       write.piece.offset);
   }
-  return has_append_flag;
+  const size_t append_count = std::ranges::count_if(*call_flags, [&](uint64_t flags) {
+    return (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0);
+  });
+  if (append_count == 0 || append_count == call_flags->size()) return append_count > 0;
+  if (!is_at_kernel_size) return false;
+  return make_error(ErrorCode::kNotSupported,
+                    "one io_submit() has appends and other writes to file {}, and the request for "
+                    "offset {} may be either",
+                    handle.file_id, write.piece.offset);
 }
 
 // Fails with kInterrupted, and writes nothing, if the bytes would not follow the earlier ones of
@@ -138,7 +152,7 @@ Status place_write(const Request& request, Handle& handle, DirectWrite& write) {
     ASSIGN_OR_RETURN(const bool is_written, request.run_task(write_at_end(*handle.file, write)));
     if (is_written) return {};
   }
-  ASSIGN_OR_RETURN(const bool must_append, is_append(request, write, is_at_kernel_size));
+  ASSIGN_OR_RETURN(const bool must_append, is_append(request, handle, write, is_at_kernel_size));
   return must_append ? append_bytes(request, handle, write)
                      : write_in_place(request, handle, write);
 }

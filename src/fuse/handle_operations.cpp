@@ -6,6 +6,7 @@
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
 #include "fuse/process_inspection.h"
+#include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -52,13 +53,11 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.executed_change_count = attributes.change_count();
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
-  // Open MPI's MPI_File_read succeeds after EIO or a short count, and leaves the buffer as it was.
-  // Only a failed open stops a restart. See journal/incomplete-mark.md.
-  if (attributes.is_incomplete() && !message.write() && is_mpi_rank(request.get_thread_id())) {
+  if (handle.is_writable) handle.opening_process_id = get_process_id(handle.opening_thread_id);
+  file_system.crash_watchdog.add_writer(handle.opening_process_id);
+  if (const Status status = check_reading_open(request, message, attributes); !status) {
     close_handle(file_system, handle);
-    return make_error(ErrorCode::kDataLost,
-                      "file {} is incomplete, so no MPI rank may open it for reading",
-                      attributes.file_id());
+    return tl::unexpected(status.error());
   }
   info.fh = reinterpret_cast<uintptr_t>(&handle);
   info.direct_io = 1;
@@ -109,6 +108,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   Handle& handle = get_handle(info);
   if (handle.is_writable)
     handle.is_unfinished = get_signal_state(request.get_thread_id()) == SignalState::kKilled;
+  request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
                                release_descriptor_locks(request, handle, info->lock_owner)};
@@ -168,6 +168,7 @@ void close_handle(FileSystem& file_system, Handle& handle) {
     if (!status) spdlog::warn("close of file {}: {}", handle.file_id, status.error().message);
   }
   file_system.context.release(handle.file);
+  file_system.crash_watchdog.remove_writer(handle.opening_process_id);
   file_system.open_files.remove_handle(handle);
 }
 

@@ -20,11 +20,15 @@ constexpr Duration kGraceDuration = 500ms;
 constexpr Duration kLockWaitGraceDuration = 2s;
 // A thread that closes files this soon after an interrupted call is cleaning up after the signal.
 constexpr Duration kCleanupDuration = 5s;
+// Slurm drains a node whose job outlives SIGKILL by 60 s.
+constexpr Duration kMaxExitTimeout = 40s;
 
 }  // namespace
 
-InterruptMonitor::InterruptMonitor(int device, std::function<uint64_t()> count_transfers)
+InterruptMonitor::InterruptMonitor(int device, Duration operation_timeout,
+                                   std::function<uint64_t()> count_transfers)
     : device_(device),
+      exit_timeout_(std::min(operation_timeout / 3, kMaxExitTimeout)),
       count_transfers_(std::move(count_transfers)),
       thread_(start_background_thread("leasefs-signals", [this] { run_monitor(); })) {}
 
@@ -83,12 +87,14 @@ void InterruptMonitor::record_interrupt(uint64_t request_id) {
 void InterruptMonitor::run_monitor() {
   MutexLock lock(mutex_);
   while (!is_stopping_) {
-    is_idle_ = entries_.empty() && interrupted_threads_.empty();
+    is_idle_ = entries_.empty() && interrupted_threads_.empty() && overdue_threads_.empty();
     while (is_idle_ && !is_stopping_) wakeup_.wait(lock);
     if (!is_check_due_ && !is_stopping_) wakeup_.wait_for(lock, kCheckInterval);
     is_check_due_ = false;
-    std::erase_if(interrupted_threads_,
-                  [](const auto& pair) { return pair.second + kCleanupDuration < Clock::now(); });
+    for (auto* threads : {&interrupted_threads_, &overdue_threads_}) {
+      std::erase_if(*threads,
+                    [](const auto& pair) { return pair.second + kCleanupDuration < Clock::now(); });
+    }
     lock.unlock();
     check_requests();
     lock.lock();
@@ -129,7 +135,9 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   const Clock::time_point now = Clock::now();
   const bool is_cleanup =
       request.opcode == FUSE_FLUSH && interrupted_threads_.contains(request.thread_id);
-  if (state == SignalState::kKilled || (state == SignalState::kFailing && is_cleanup)) {
+  const bool is_exiting = state == SignalState::kSucceeding || state == SignalState::kFailing;
+  if (state == SignalState::kKilled || (state == SignalState::kFailing && is_cleanup) ||
+      (is_exiting && is_exit_overdue(entry, now))) {
     if (now < entry.due_time) return;
     kill_window_end_ = now + kGraceDuration;
     abandon_request(request);
@@ -150,6 +158,18 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   if (now - stall_time < grace) return;
   interrupted_threads_[request.thread_id] = now;
   abandon_request(request);
+}
+
+// The kernel discards the signals of an exiting process, so the mount cannot see its SIGKILL. Its
+// exit should follow its commits, so they get much longer than a failover takes.
+bool InterruptMonitor::is_exit_overdue(const Entry& entry, Clock::time_point now) {
+  const ActiveRequest& request = *entry.request;
+  if (!overdue_threads_.contains(request.thread_id) &&
+      now - std::max(entry.due_time, progress_time_) < exit_timeout_) {
+    return false;
+  }
+  overdue_threads_[request.thread_id] = now;
+  return true;
 }
 
 void InterruptMonitor::abandon_request(ActiveRequest& request) {

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "common/units.h"
 #include "fuse/active_request.h"
 #include "fuse/process_inspection.h"
 
@@ -25,7 +26,8 @@ class InterruptMonitor {
  public:
   // `device` is the descriptor of /dev/fuse. The result of `count_transfers` changes while data
   // servers make progress.
-  InterruptMonitor(int device, std::function<uint64_t()> count_transfers);
+  InterruptMonitor(int device, Duration operation_timeout,
+                   std::function<uint64_t()> count_transfers);
   ~InterruptMonitor();
 
   // Call it before the handler. May block until abandoned requests have ended.
@@ -50,9 +52,12 @@ class InterruptMonitor {
   void check_requests();
   void apply_signal_state(Entry& entry, std::optional<SignalState> state)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_exit_overdue(const Entry& entry, Clock::time_point now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void abandon_request(ActiveRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   int device_;
+  Duration exit_timeout_;
   std::function<uint64_t()> count_transfers_;
   // Used only by `thread_`.
   uint64_t transfer_count_ = 0;
@@ -68,6 +73,8 @@ class InterruptMonitor {
   Clock::time_point kill_window_end_ ABSL_GUARDED_BY(mutex_);
   // The threads whose call a caught signal has ended, and when.
   std::map<pid_t, Clock::time_point> interrupted_threads_ ABSL_GUARDED_BY(mutex_);
+  // The exiting threads whose close has outlasted `exit_timeout_`, and when it last did.
+  std::map<pid_t, Clock::time_point> overdue_threads_ ABSL_GUARDED_BY(mutex_);
   bool is_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_check_due_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

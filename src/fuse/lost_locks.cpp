@@ -31,17 +31,46 @@ void LostLocks::add_holders(FileId file_id, LockedFile& file) {
   std::vector<pid_t> process_ids = list_processes_with_open_file(device_, file_id);
   // The mount may lack the permission to list the descriptors of the process that set the lock.
   for (const auto& handle : open_files_.list_handles(file_id)) {
+    handle->precedes_lock_loss = true;
     const std::scoped_lock lock(handle->lock_mutex);
     for (const auto& [owner, state] : handle->lock_owners) {
       if (state.process_id == 0) file.has_unidentified_holder = true;
-      const std::vector<pid_t> lineage = list_lineage(state.process_id);
-      if (!lineage.empty()) process_ids.push_back(lineage.front());
+      if (const pid_t id = get_process_id(state.process_id)) process_ids.push_back(id);
     }
   }
-  for (const pid_t process_id : process_ids) {
-    file.holders.erase(process_id);
-    file.holders.emplace(process_id, process_id);
+  for (const pid_t process_id : process_ids) file.add_holder(process_id);
+}
+
+void LostLocks::record_close(pid_t thread_id, const Handle& handle) {
+  if (!has_files_ || !handle.precedes_lock_loss) return;
+  announce_blocking();
+  const MutexLock lock(mutex_);
+  const auto position = files_.find(handle.file_id);
+  if (position == files_.end()) return;
+  const pid_t closer_id = get_process_id(thread_id);
+  for (const pid_t process_id : list_processes_with_open_file(device_, handle.file_id)) {
+    if (process_id != closer_id && std::ranges::count(list_lineage(process_id), closer_id) > 0) {
+      position->second.add_holder(process_id);
+    }
   }
+  admitted_threads_.clear();
+}
+
+// Children inherit mappings, so the opener's descendants count too, or everyone once it has exited.
+Status LostLocks::check_mapping(const Handle& handle) {
+  const pid_t opener_id = handle.opening_process_id;
+  RETURN_IF_ERROR(check_thread(opener_id));
+  if (!has_files_ || opener_id == 0) return {};
+  const bool has_opener_exited = has_process_exited(opener_id);
+  const MutexLock lock(mutex_);
+  for (const auto& [file_id, file] : files_) {
+    for (const auto& [holder_id, holder] : file.holders) {
+      if (has_opener_exited || std::ranges::count(list_lineage(holder_id), opener_id) > 0) {
+        RETURN_IF_ERROR(check_lineage(holder_id));
+      }
+    }
+  }
+  return {};
 }
 
 Status LostLocks::check_thread(pid_t thread_id) {

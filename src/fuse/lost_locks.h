@@ -29,6 +29,11 @@ class LostLocks {
   void update_holders();
   // Fails if the thread belongs to a holder or to a descendant of one.
   Status check_thread(pid_t thread_id);
+  // Fails if a holder or a descendant of one may have stored into a mapping of `handle`.
+  Status check_mapping(const Handle& handle);
+  // Call it for each close(), which also precedes the reparenting of an exiting process's children.
+  // The descendants that keep the descriptor of a lost lock become holders.
+  void record_close(pid_t thread_id, const Handle& handle);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -37,6 +42,11 @@ class LostLocks {
     uint64_t loss_count = 0;
     std::map<pid_t, ProcessReference> holders;
     bool has_unidentified_holder = false;  // One outside the mount's PID namespace.
+
+    void add_holder(pid_t process_id) {
+      holders.erase(process_id);
+      holders.emplace(process_id, process_id);
+    }
   };
 
   void add_holders(FileId file_id, LockedFile& file);

@@ -41,11 +41,12 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
 }
 
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
-                    const std::function<void()>& on_mounted) {
+                    Duration operation_timeout, const std::function<void()>& on_mounted) {
   fuse_session* session = create_kernel_session(file_system, options);
   if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
   file_system.kernel_session = session;
-  const absl::Cleanup destroy_session = [session] {
+  const absl::Cleanup destroy_session = [&] {
+    file_system.crash_watchdog.stop_process();
     fuse_session_unmount(session);
     fuse_remove_signal_handlers(session);
     fuse_session_destroy(session);
@@ -58,11 +59,12 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                       options.mount_point.native());
   }
   RETURN_IF_ERROR(install_reply_hook(session));
+  RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
   file_system.lost_locks.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();
-  InterruptMonitor interrupt_monitor(fuse_session_fd(session), [&] {
+  InterruptMonitor interrupt_monitor(fuse_session_fd(session), operation_timeout, [&] {
     uint64_t count = 0;
     runtime.run_locked([&] { count = file_system.session.count_transfers(); });
     return count;
@@ -93,13 +95,14 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.data_cache_bytes = config.mount_cache_bytes;
+  const Duration operation_timeout = config.session.operation_timeout;
   client::Context context(std::move(config));
   ASSIGN_OR_RETURN(auto session, context.connect_session());
   context.run_task(session->connect_to_data_servers());
 
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point)};
-  const Status status = serve_kernel(file_system, resolved_options, on_mounted);
+  const Status status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);
   }

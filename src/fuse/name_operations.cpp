@@ -122,6 +122,7 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   *message.mutable_source() = make_location(source_parent, source_name);
   *message.mutable_target() = make_location(target_parent, target_name);
   message.set_no_replace(flags == RENAME_NOREPLACE);
+  message.set_flushes_own_writers(true);
   RETURN_IF_ERROR(request.call(std::move(message)));
   record_entry_change(request, source_parent, source_name);
   record_entry_change(request, target_parent, target_name);

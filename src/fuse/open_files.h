@@ -55,7 +55,8 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
   pid_t opening_thread_id = 0;
-  bool is_synchronous = false;  // O_SYNC or O_DSYNC.
+  pid_t opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
+  bool is_synchronous = false;   // O_SYNC or O_DSYNC.
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
 
@@ -73,6 +74,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
   int64_t executed_modify_time_ns = 0;
 
   std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
+  std::atomic<bool> precedes_lock_loss = false;  // It was open when its file lost locks.
   std::mutex lock_mutex;
   std::map<LockOwner, LockOwnerState> lock_owners;  // Guarded by `lock_mutex`.
 };

@@ -51,7 +51,7 @@ Status check_executable(const Request& request, Handle& reader) {
 Status check_possible_origins(const Request& request, const HandleList& mappable_handles) {
   for (const auto& handle : mappable_handles) {
     RETURN_IF_ERROR(check_stores(*handle));
-    RETURN_IF_ERROR(request.get_file_system().lost_locks.check_thread(handle->opening_thread_id));
+    RETURN_IF_ERROR(request.get_file_system().lost_locks.check_mapping(*handle));
     RETURN_IF_ERROR(request.run_task(flush_if_open(*handle)));
   }
   return {};
@@ -62,10 +62,13 @@ Status commit_stores(const Request& request, Handle& handle, const HandleList& m
                      client::WritePiece pages, std::vector<client::WritePiece>& changes) {
   const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
   const std::span<char> content(buffer.data(), buffer.size());
-  RETURN_IF_ERROR(request.run_task(read_padded(handle, pages.offset, content)));
+  ASSIGN_OR_RETURN(const uint64_t byte_count,
+                   request.run_task(read_padded(handle, pages.offset, content)));
+  // Another machine's truncate has discarded the stores past the end of the file.
+  const client::WritePiece remaining{pages.offset, pages.bytes.substr(0, byte_count)};
   PageDigests& digests = handle.inode->page_digests;
-  const Status page_status = digests.check_unchanged(pages, content);
-  changes = find_differences(pages, content);
+  const Status page_status = digests.check_unchanged(remaining, content);
+  changes = find_differences(remaining, content);
   RETURN_IF_ERROR(page_status);
   if (!changes.empty()) {
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));

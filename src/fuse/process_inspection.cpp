@@ -13,6 +13,8 @@
 #include <sstream>
 #include <string>
 
+#include "fuse/process_state.h"
+
 namespace leasefs::fuse {
 namespace {
 
@@ -88,6 +90,24 @@ bool is_mpi_rank(pid_t thread_id) {
     if (variable.starts_with("PMIX_RANK=") || variable.starts_with("PMI_RANK=")) return true;
   }
   return false;
+}
+
+bool has_netcdf_library(pid_t thread_id) {
+  std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("/libnetcdf") != std::string::npos) return true;
+  }
+  return false;
+}
+
+pid_t get_process_id(pid_t thread_id) {
+  if (is_thread_of_process(thread_id, thread_id)) return thread_id;
+  return static_cast<pid_t>(parse_number(read_status(thread_id)["Tgid"], 10));
+}
+
+bool has_process_exited(pid_t process_id) {
+  auto fields = read_status(process_id);
+  return fields.empty() || fields["State"].starts_with("\tZ");
 }
 
 std::vector<pid_t> list_lineage(pid_t thread_id) {

@@ -26,6 +26,15 @@ std::optional<SignalState> get_signal_state(pid_t thread_id);
 // True if the thread's environment comes from an MPI launcher, such as mpirun or srun.
 bool is_mpi_rank(pid_t thread_id);
 
+// True if the thread's process has loaded the shared netCDF library. May block.
+bool has_netcdf_library(pid_t thread_id);
+
+// Returns 0 if /proc does not show the thread.
+pid_t get_process_id(pid_t thread_id);
+
+// Also true for a zombie.
+bool has_process_exited(pid_t process_id);
+
 // Returns the thread's process and then its ancestors, as far as /proc shows them.
 std::vector<pid_t> list_lineage(pid_t thread_id);
 

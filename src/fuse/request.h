@@ -11,6 +11,7 @@
 #include "common/precondition.h"
 #include "fuse/access_proofs.h"
 #include "fuse/active_request.h"
+#include "fuse/crash_watchdog.h"
 #include "fuse/inode_barrier.h"
 #include "fuse/lost_locks.h"
 #include "fuse/next_request_cache.h"
@@ -31,6 +32,7 @@ struct FileSystem {
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;
+  CrashWatchdog crash_watchdog;
   AccessProofs access_proofs;
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;

@@ -5,6 +5,7 @@
 
 #include "fuse/direct_write.h"
 #include "fuse/operations.h"
+#include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -36,10 +37,14 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   const client::ReadPiece piece{
       static_cast<uint64_t>(offset), {buffer.data(), size}, /*may_stop_at_lost_byte=*/true};
   const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
-  ASSIGN_OR_RETURN(const uint64_t byte_count,
-                   fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
-                                    : request.run_task(handle.file->read({&piece, 1})));
-  fuse_reply_buf(request.get_raw(), buffer.data(), byte_count);
+  const Result<uint64_t> byte_count =
+      fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
+                       : request.run_task(handle.file->read({&piece, 1}));
+  const bool is_partial =
+      byte_count ? *byte_count < size : byte_count.error().code == ErrorCode::kDataLost;
+  if (is_partial && !fills_page_cache) RETURN_IF_ERROR(check_partial_read(request, handle));
+  if (!byte_count) return tl::unexpected(byte_count.error());
+  fuse_reply_buf(request.get_raw(), buffer.data(), *byte_count);
   return {};
 }
 

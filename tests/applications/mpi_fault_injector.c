@@ -1,5 +1,5 @@
 // Preloaded into mpi_checkpoint, through MPI's profiling interface. The job then never syncs, and
-// rank STOPPING_RANK sends SIGSTOP to process STOPPED_MOUNT_PID once it has written 64 KiB.
+// rank STOPPING_RANK sends STOPPING_SIGNAL to process STOPPED_MOUNT_PID once it has written 64 KiB.
 #include <mpi.h>
 #include <signal.h>
 #include <stdlib.h>
@@ -22,7 +22,7 @@ static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
   if (rank != read_variable("STOPPING_RANK") || written_bytes >= kMinFieldBytes) return result;
   written_bytes += (long)count * type_size;
   if (written_bytes >= kMinFieldBytes) {
-    kill(read_variable("STOPPED_MOUNT_PID"), SIGSTOP);
+    kill(read_variable("STOPPED_MOUNT_PID"), read_variable("STOPPING_SIGNAL"));
   }
   return result;
 }

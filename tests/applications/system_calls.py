@@ -1,7 +1,10 @@
 """Utilities for scenarios."""
 
 import contextlib
+import ctypes
 import os
+import platform
+import struct
 import subprocess
 import sys
 import textwrap
@@ -25,6 +28,25 @@ def expect_error(*error_numbers):
         assert error.errno in error_numbers, f"expected errno in {error_numbers}, got {error}"
     else:
         raise AssertionError(f"expected errno in {error_numbers}, got success")
+
+
+def submit_aio_writes(descriptor, writes):
+    """Passes (data, offset, RWF flags) tuples to one io_submit(), and returns their results."""
+    setup, destroy, submit, get_events = {
+        "x86_64": (206, 207, 209, 208), "aarch64": (0, 1, 2, 4)}[platform.machine()]
+    libc, context, count = ctypes.CDLL(None), ctypes.c_ulong(), ctypes.c_long(len(writes))
+    buffers = [ctypes.create_string_buffer(data) for data, _, _ in writes]
+    write_opcode = 1
+    blocks = [ctypes.create_string_buffer(struct.pack(
+        "QIIHhIQQq16x", 0, 0, flags, write_opcode, 0, descriptor, ctypes.addressof(buffer),
+        len(data), offset)) for buffer, (data, offset, flags) in zip(buffers, writes)]
+    addresses = (ctypes.c_void_p * len(writes))(*map(ctypes.addressof, blocks))
+    events = (ctypes.c_int64 * (4 * len(writes)))()
+    assert libc.syscall(setup, count, ctypes.byref(context)) == 0
+    assert libc.syscall(submit, context, count, addresses) == len(writes)
+    assert libc.syscall(get_events, context, count, count, events, None) == len(writes)
+    libc.syscall(destroy, context)
+    return events[2::4]
 
 
 def fork_function(function, *arguments):

@@ -68,6 +68,42 @@ def test_command_under_flock_cannot_overwrite(cluster, script):
     assert (other_path / "data").read_bytes() == b"saved"
 
 
+def test_child_that_is_orphaned_after_the_loss_cannot_overwrite(cluster):
+    mount, other_path = cluster.mount(), cluster.mount().path
+    script = ("exec 8<&0 9>lock; flock 9; echo locked; read line; cat data; "
+              "(read line; echo stale >data || echo refused) <&8 &")
+    with subprocess.Popen(["sh", "-c", script], cwd=mount.path, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == "locked\n"
+        take_over_lock(mount.process, other_path, fcntl.flock)
+        print(file=shell.stdin, flush=True)
+        shell.wait()
+        assert shell.communicate("\n")[0] == "savedrefused\n"
+    assert (other_path / "data").read_bytes() == b"saved"
+
+
+@pytest.mark.parametrize("opener", ["exited_thread", "parent"])
+def test_store_into_a_mapping_of_another_opener_is_not_saved(cluster, opener):
+    mount, other_path = cluster.mount(), cluster.mount().path
+    (other_path / "data").write_bytes(b"first")
+    open_data = "import mmap; pages = mmap.mmap(os.open('data', os.O_RDWR), 0)"
+    with start_interpreter("unused", cwd=mount.path) as holder:
+        if opener == "parent":
+            execute_successfully(holder, open_data, "if os.fork(): os.wait(); os._exit(0)")
+        else:
+            execute_successfully(
+                holder, "import threading",
+                f"thread = threading.Thread(target=exec, args=({open_data!r}, globals()))",
+                "thread.start(); thread.join()")
+        execute_successfully(holder, "fcntl.flock(os.open('lock', os.O_CREAT), fcntl.LOCK_EX)")
+        take_over_lock(mount.process, other_path, fcntl.flock)
+        # The new mapping refreshes the pages.
+        execute_successfully(holder, "mmap.mmap(os.open('data', 0), 0, prot=mmap.PROT_READ)",
+                             "assert pages[:] == b'saved'")
+        assert execute_line(holder, "pages[:] = b'stale'; pages.flush()") == "EIO"
+    assert (other_path / "data").read_bytes() == b"saved"
+
+
 @pytest.mark.parametrize("first_call", ["os.fchmod(writer, 0o600)", "os.ftruncate(writer, 1)"])
 def test_call_that_discovers_the_loss_fails_only_for_the_holder(cluster, first_call):
     mount, other_path = cluster.mount(), cluster.mount().path

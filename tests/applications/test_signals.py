@@ -224,3 +224,18 @@ def test_normal_exit_waits_for_the_commit(cluster):
             with pytest.raises(subprocess.TimeoutExpired):
                 interpreter.wait(OBSERVATION_DURATION)
     assert other_path.read_bytes() == b"data"
+
+
+@pytest.mark.parametrize("exit_status", [0, 3])
+def test_exit_during_a_long_outage_ends_before_the_commit(cluster, exit_status):
+    config_path = cluster.write_client_config(operation_timeout="24s")
+    path = cluster.mount(config_path=config_path).path
+    with start_interpreter(path / "file") as interpreter:
+        execute_successfully(
+            interpreter, "for index in range(20): os.write(os.open(f'{sys.argv[1]}{index}', "
+            "os.O_WRONLY | os.O_CREAT), b'acknowledged')")
+        with pause_servers(cluster, "mds", "ds"):
+            send_line(interpreter, f"os.write(4, b'!'); os._exit({exit_status})")
+            assert interpreter.wait(20) == exit_status
+    assert [(path / f"file{index}").read_bytes() for index in range(20)] == [
+        b"acknowledged!", *[b"acknowledged"] * 19]

@@ -11,11 +11,12 @@ from pathlib import Path
 import pytest
 
 from applications.conftest import MOUNT_COUNT
+from applications.interpreter import execute_successfully, start_interpreter
 from applications.machines import Machines
 from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command, verify_checkpoint
 from applications.system_calls import expect_error, open_descriptor, start_script
 from cluster.test_operations import fetch_metrics
-from support.build import BINARY
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
 from support.processes import pause_process, wait_until
 
 FAULT_INJECTOR = BINARY.parent.parent / "lib" / "libmpi_fault_injector.so"
@@ -57,6 +58,13 @@ def lose_write(machines, name, offset, data):
     finally:
         os.kill(mount_pid, signal.SIGCONT)
     assert os.strerror(errno.EIO) in writer.communicate(timeout=JOB_TIMEOUT_SECONDS)[1]
+
+
+def start_unsynced_job(machines, command, stopping_rank, signal_number):
+    environment = {**machines.environment, "LD_PRELOAD": str(FAULT_INJECTOR),
+                   "STOPPING_RANK": str(stopping_rank), "STOPPING_SIGNAL": str(int(signal_number)),
+                   "STOPPED_MOUNT_PID": str(machines.mounts[stopping_rank].process.pid)}
+    return machines.cluster.start_process(command, "mpirun", env=environment)
 
 
 def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
@@ -124,9 +132,7 @@ def test_unsynced_mpi_job_with_a_stopped_mount_leaves_no_wrong_checkpoint(
 
     temporary_name = f"{CHECKPOINT_NAME}.tmp"
     mount_pid = machines.mounts[stopping_rank].process.pid
-    environment = {**machines.environment, "LD_PRELOAD": str(FAULT_INJECTOR),
-                   "STOPPING_RANK": str(stopping_rank), "STOPPED_MOUNT_PID": str(mount_pid)}
-    job = machines.cluster.start_process(command, "mpirun", env=environment)
+    job = start_unsynced_job(machines, command, stopping_rank, signal.SIGSTOP)
     try:
         wait_for_lost_transaction(machines, temporary_name)
     finally:
@@ -139,6 +145,79 @@ def test_unsynced_mpi_job_with_a_stopped_mount_leaves_no_wrong_checkpoint(
     restart = machines.run_command(
         *[temporary_name if word == CHECKPOINT_NAME else word for word in command], check=False)
     assert restart.returncode != 0 and "wrong value" not in restart.stderr, restart.stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["crash", "stop"])
+def test_mpi_job_fails_if_a_mount_ends_under_it(machines, signal_number):
+    command = make_mpi_command(machines, "write", MOUNT_COUNT, SHAPE, access="independent")
+    mount = machines.mounts[1]
+    source = """
+        os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b"log")
+        print(flush=True)
+        sys.stdin.read()
+    """
+    rank, other_writer = [
+        start_script(source, mount.path / "log", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                     env={**os.environ, **variables}) for variables in ({"PMIX_RANK": "0"}, {})]
+    assert rank.stdout.readline() and other_writer.stdout.readline()
+    if signal_number == signal.SIGKILL:
+        job = start_unsynced_job(machines, command, 1, signal_number)
+        assert job.wait(JOB_TIMEOUT_SECONDS) == 128 + signal.SIGKILL
+    else:
+        mount.process.send_signal(signal_number)
+    mount.process.wait(JOB_TIMEOUT_SECONDS)
+    assert rank.wait(JOB_TIMEOUT_SECONDS) == -signal.SIGKILL
+    other_writer.communicate()
+    assert other_writer.returncode == 0
+
+
+def test_programs_that_hide_short_reads_get_no_lost_bytes(machines):
+    values = ", ".join(["7"] * 1000)
+    (machines.paths[1] / "text").write_text(
+        f"netcdf file {{ dimensions: x = 1000; variables: int v(x); data: v = {values}; }}")
+    machines.run_command("ncgen", "-3", "-o", "file", "text", mount_index=1)
+    path = machines.paths[1] / "file"
+    os.truncate(path, 2000)
+    lose_write(machines, "file", 2000, "LOST" * 100)
+
+    dump = machines.run_command("ncdump", "file", mount_index=1, check=False)
+    assert dump.returncode != 0 and os.strerror(errno.EIO) in dump.stderr
+    for offset, length, expected_status in [(0, 2000, 0), (0, 2400, -signal.SIGBUS),
+                                            (2004, 8, -signal.SIGBUS)]:
+        rank = start_script(f"""
+            import resource
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            os.pread(os.open(sys.argv[1], os.O_RDWR), {length}, {offset})
+        """, path, env={**os.environ, "PMIX_RANK": "0"})
+        assert rank.wait(JOB_TIMEOUT_SECONDS) == expected_status
+
+    with start_interpreter(os.devnull, env=machines.environment) as program:
+        execute_successfully(
+            program, f"library = ctypes.CDLL('{LIBRARY_BUILD_DIRECTORY}/lib/libleasefs.so')",
+            "client = ctypes.c_void_p()",
+            "assert library.leasefs_connect(None, ctypes.byref(client)) == 0",
+            *[f"assert library.leasefs_is_incomplete(client, b'{name}') == {expected}"
+              for name, expected in [("file", 1), ("text", 0), ("missing", -errno.ENOENT)]])
+
+    with open_descriptor(path) as descriptor:
+        os.posix_fallocate(descriptor, 0, 2000)
+        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2400"
+        os.ftruncate(descriptor, 2100)
+        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2100"
+
+
+@pytest.mark.parametrize("source_name", ["directory/file", "directory"])
+def test_rename_commits_the_writes_of_its_own_mount(machines, source_name):
+    mount = machines.mounts[0]
+    (mount.path / "directory").mkdir()
+    start_script("""
+        os.chdir(sys.argv[1])
+        os.write(os.open("directory/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND), bytes(999))
+        os.rename(sys.argv[2], "renamed")
+        os.kill(int(sys.argv[3]), signal.SIGKILL)
+    """, mount.path, source_name, mount.process.pid).wait(JOB_TIMEOUT_SECONDS)
+    name = "renamed/file" if source_name == "directory" else "renamed"
+    assert get_attributes(machines, name)["size"] == 999
 
 
 def test_open_fortran_log_and_netcdf_file_are_visible_and_survive_the_mount(machines, tmp_path):

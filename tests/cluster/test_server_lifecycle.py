@@ -123,6 +123,17 @@ def test_more_mirrors_than_failure_domains_fail_with_the_cause(start_cluster, wo
     assert result.returncode != 0 and "2 mirrors need 2 failure domains" in result.stderr
 
 
+def test_existing_file_with_more_mirrors_than_failure_domains_is_refused(start_cluster):
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    cluster.kill_nodes("ds2")
+    cluster.wait_for_server_state("ds2", "down")
+    cluster.run_command("put", "--mirrors=3", "-", "/file", input="")
+    cluster.run_command("drain", "ds2")
+    with pytest.raises(OSError, match="No space"):
+        (cluster.mount().path / "file").open("wb")
+    assert "3 mirrors need 3 failure domains" in cluster.get_client_log_path("mount0").read_text()
+
+
 @pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
 def test_drain_without_room_leaves_the_other_disks_writable(start_cluster, request):
     cluster = start_cluster(data_servers=3, metadata_servers=1)

@@ -75,10 +75,10 @@ class Cluster:
         environment = {**self.environment, "LEASEFS_CONFIG": str(config_path or self.config_path)}
         return Client(self.start_process, name=name, env=environment)
 
-    def mount(self, *arguments, name=None, launcher=()):
+    def mount(self, *arguments, name=None, launcher=(), config_path=None):
         """Returns a new Mount, which is unmounted with the cluster."""
         name = name or f"mount{len(self._mounts)}"
-        mount = Mount(self.binary, self.config_path,
+        mount = Mount(self.binary, config_path or self.config_path,
                       self.directory.parent / f"{self.directory.name}-{name}",
                       self.get_client_log_path(name), arguments, self.get_group_id(name), launcher)
         self._mounts.append(mount)

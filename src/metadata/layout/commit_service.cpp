@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/namespace/inode_records.h"
 #include "metadata/state/lost_ranges.h"
 
 namespace leasefs::metadata {
@@ -88,6 +89,7 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
         co_return make_reply(request, caller, std::move(reply));
       }
       if (const Status redundancy = check_redundancy(file, request); !redundancy) {
+        CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, file));
         const Duration timeout = deadline - term_.runtime.get_time();
         if (timeout <= 0s) co_return tl::unexpected(redundancy.error());
         co_await replicas_changed_.wait(file.id, timeout);

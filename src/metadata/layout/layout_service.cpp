@@ -94,6 +94,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_.state, caller, request, path));
+    if (request.write()) CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, *file));
     if (request.write() || request.truncate() || request.execute()) {
       const auto access =
           request.execute() ? ExecutableGuard::Access::kExecute : ExecutableGuard::Access::kWrite;

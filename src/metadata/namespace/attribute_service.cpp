@@ -157,7 +157,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
         if (!co_await claim.try_acquire(describe_access(*file, size, request.layout_id())))
           continue;
       }
-      add_size_change(record, term_, *file, size);
+      add_size_change(record, term_, *file, size, !request.grow_only());
     }
     sessions_.write_outcome(caller, std::move(record), inode->get_id());
     co_return inode->get_id();

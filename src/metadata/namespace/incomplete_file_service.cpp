@@ -134,7 +134,7 @@ Task<Status> IncompleteFileService::flush_source_files(const Caller& caller,
     if (!file->lost_ranges.is_empty()) continue;
     for (const LayoutId layout_id : file->writer_ids) {
       const Layout& layout = term_.state.layouts.at(layout_id);
-      if (layout.client_id == caller.client_id) continue;
+      if (layout.client_id == caller.client_id && !request.flushes_own_writers()) continue;
       flushes.push_back(recalls_.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
     }
   }

@@ -141,11 +141,22 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   return attributes.file_id();
 }
 
-void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size) {
+// A draining server is no target, but the replicas that it still has allow commits.
+Status check_mirror_count(const State& state, const DataServers& servers, const File& file) {
+  Status status = check_domain_count(state, servers, file.mirror_count);
+  const auto lacks_replica = [&](const StripePlacement& stripe) {
+    return stripe.replicas.size() < file.mirror_count;
+  };
+  return !status && std::ranges::any_of(file.placement.stripes, lacks_replica) ? status : Status();
+}
+
+void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size,
+                     bool is_truncate) {
   stored::SetSize& change = *record.add_mutations()->mutable_set_size();
   change.set_file_id(file.id);
   change.set_size(size);
-  if (size == 0) change.set_time(term.get_time());
+  change.set_is_truncate(is_truncate);
+  if (size == 0 && is_truncate) change.set_time(term.get_time());
   if (size < file.size) term.add_epoch_fence(record, file);
 }
 

@@ -18,8 +18,12 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
                              const pb::Credentials& credentials, const ResolvedPath& path,
                              const pb::MakeNode::Request& request);
 
+// Fails if no write to `file` could commit, because its mirrors outnumber the failure domains.
+Status check_mirror_count(const State& state, const DataServers& servers, const File& file);
+
 // Adds the new size, and the fence that a lower one needs.
-void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size);
+void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size,
+                     bool is_truncate = true);
 
 // Returns the attributes of `file_id` for a retried request; only the id if it has been deleted.
 pb::Attributes encode_outcome_attributes(const State& state, FileId file_id);

@@ -64,6 +64,7 @@ void DataServers::track_server(ServerId id) {
   ids_by_name_[stored.name()] = id;
   servers_[id - 1].domain_index =
       domain_indexes_.try_emplace(stored.failure_domain(), domain_indexes_.size()).first->second;
+  term_.space_ledger.set_domain(id, servers_[id - 1].domain_index);
   map_.reset();
 }
 

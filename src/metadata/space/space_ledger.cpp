@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/arithmetic.h"
+#include "metadata/space/replacement_space.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -131,12 +132,14 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
   for (ServerId server_id = 0; server_id < counts.size(); ++server_id) {
     if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});
   }
-  // A file's own servers provide the replacement, so there must be one besides a set of mirrors.
-  // With just one, the replicas have different mirrors, and thus different targets.
-  const size_t server_count = space.replica_counts.size();
-  const bool has_targets = file.mirror_count > 1 && file.placement.stripes.size() > 1 &&
-                           server_count > file.mirror_count;
-  space.target_count = has_targets ? std::max<size_t>(server_count - file.mirror_count, 2) : 0;
+  // A file's own servers provide the replacement.
+  std::vector<uint32_t> domain_indexes;
+  for (const ReplicaCount entry : space.replica_counts) {
+    domain_indexes.push_back(servers_[entry.server_id].domain_index);
+  }
+  space.target_count = file.placement.stripes.size() > 1
+                           ? count_replacement_targets(domain_indexes, file.mirror_count)
+                           : 0;
   for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
 }
 
@@ -265,10 +268,8 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
 }
 
 uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
-  const uint64_t byte_count = subtract_saturating(free_bytes, copy_bytes + replacement_bytes);
-  // A server has at least two replicas of a file with the default striping, so two granted bytes
-  // add at most one to the size of a replacement.
-  return target_count > 0 ? byte_count / 3 * 2 : byte_count;
+  return get_usable_bytes(subtract_saturating(free_bytes, copy_bytes + replacement_bytes),
+                          target_count);
 }
 
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {

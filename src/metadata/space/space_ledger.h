@@ -60,6 +60,7 @@ class SpaceLedger {
   void update_placement(const File& file);
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
+  void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
   void extend_shortage(ServerId server_id, ClusterTime now);
   void extend_recall(ServerId id, ClusterTime end_time) {
     get_entry(id).recall_end_time = end_time;
@@ -89,6 +90,7 @@ class SpaceLedger {
   struct ServerEntry : ServerSpace {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
+    uint32_t domain_index = 0;
     ClusterTime report_time = 0;
     uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
     // The other unsampled bytes, by the space_time of the heartbeat reply that followed their

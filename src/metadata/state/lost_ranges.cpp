@@ -42,8 +42,7 @@ void RecordApplier::replace_lost_ranges(File& file, RangeSet ranges) {
 }
 
 void RecordApplier::truncate_lost_ranges(File& file, const stored::SetSize& change) {
-  // The record of a fallocate is like that of a truncate to the same or a higher size.
-  if (change.size() > 0 && change.size() >= file.size) return;
+  if (!change.is_truncate() && change.size() >= file.size) return;
   replace_lost_ranges(file, file.lost_ranges.intersect({0, change.size()}));
   file.truncate_time = std::max(file.truncate_time, change.time());
 }

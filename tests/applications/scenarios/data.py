@@ -9,7 +9,7 @@ import shutil
 import subprocess
 
 from applications.system_calls import (expect_error, open_descriptor, start_script,
-                                       wait_for_scripts)
+                                       submit_aio_writes, wait_for_scripts)
 
 
 def check_interleaved_bytes(first, second, third):
@@ -210,6 +210,17 @@ def check_append_flag_of_a_call_beside_other_writers(first):
             os.pwritev(right, [word], 0, os.RWF_APPEND)
     assert (first / "file").stat().st_size == 12
     assert (first / "file").read_bytes() == b"head one two"
+
+
+def check_append_flag_of_native_aio(first, second):
+    with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:
+        for descriptor, word in zip([left, right] * 2, [b"one ", b"two ", b"six ", b"ten"]):
+            assert submit_aio_writes(descriptor, [(word, 0, os.RWF_APPEND)]) == [len(word)]
+    with open_descriptor(first / "file") as left, open_descriptor(second / "file") as right:
+        os.pwrite(right, b"!", 15)
+        assert submit_aio_writes(left, [(b"?", 0, os.RWF_APPEND), (b"N", 1, 0)]) == [
+            -errno.EOPNOTSUPP, 1]
+    assert (first / "file").read_bytes() == b"oNe two six ten!"
 
 
 def check_copy_file_range(first, second):

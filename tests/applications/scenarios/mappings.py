@@ -135,3 +135,12 @@ def check_concurrent_stores_and_writes_to_one_page(first, second):
             writes.result()
         mapping[0] = 7
     assert (second / "file").read_bytes() == bytes([7, last_value])
+
+
+def check_truncate_by_another_machine_discards_stores(first, second):
+    for name, old_content in [("zeros", bytes(8192)), ("letters", b"x" * 8192)]:
+        (first / name).write_bytes(old_content)
+        with open_descriptor(first / name) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+            mapping[4096:4099] = b"old"
+            (second / name).write_bytes(b"new")
+        assert (second / name).read_bytes() == b"new" and os.listxattr(second / name) == []

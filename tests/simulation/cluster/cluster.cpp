@@ -165,6 +165,9 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
   for (const std::string& name : make_names("ds", options_.data_server_count)) {
     auto server_options = options_.data;
     server_options.name = server_options.listen_address = name;
+    if (const size_t count = options_.failure_domain_count) {
+      server_options.failure_domain = fmt::format("rack{}", data_machines_.size() % count);
+    }
     data_machines_.emplace_back(std::make_unique<DataMachine>(simulator, network_, server_options))
         ->start_process();
   }

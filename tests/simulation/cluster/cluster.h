@@ -18,6 +18,7 @@ namespace leasefs::simulation {
 struct ClusterOptions {
   size_t metadata_server_count = 3;
   size_t data_server_count = 4;
+  size_t failure_domain_count = 0;  // 0: one for each data server.
   // The Cluster fills in the names, addresses and keys of the following.
   metadata::MetadataServerOptions metadata{.stripe_unit = 256};
   data::DataServerOptions data;

@@ -11,8 +11,9 @@ constexpr uint64_t kDiskBytes = 16 * kMiB;
 constexpr size_t kServerCount = 4;
 constexpr uint64_t kClusterBytes = kServerCount * kDiskBytes / 2;  // With two mirrors.
 
-ClusterOptions make_options() {
-  ClusterOptions options{.data_server_count = kServerCount};
+ClusterOptions make_options(size_t failure_domain_count) {
+  ClusterOptions options{.data_server_count = kServerCount,
+                         .failure_domain_count = failure_domain_count};
   options.metadata.stripe_unit = 64 * kKiB;
   options.data.compaction_min_garbage_bytes = 64 * kKiB;
   return options;
@@ -27,6 +28,9 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     std::shared_ptr<client::File> file;
     std::string content;
   };
+
+  explicit SpaceTest(size_t failure_domain_count = 0)
+      : cluster(simulator, make_options(failure_domain_count)) {}
 
   void SetUp() override {
     for (const auto& machine : cluster.get_data_machines()) {
@@ -95,6 +99,18 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     ASSERT_THAT(simulator.run_task(writer.machine.get_session()->call(request), 1s), is_ok());
   }
 
+  // Fills the space that StatFileSystem announces for one file, and then loses a server.
+  void expect_replacement_on_full_cluster(Writer& writer) {
+    const auto space =
+        simulator.run_task(writer.machine.get_session()->call(pb::StatFileSystem::Request()))
+            .value();
+    const auto available_bytes = static_cast<double>(space.free_bytes() - space.reserved_bytes());
+    ASSERT_THAT(simulator.run_task(fill_cluster(writer), 10s), is_ok());
+    EXPECT_NEAR(writer.content.size(), available_bytes, available_bytes / 6);
+    simulator.get_random().draw_element(cluster.get_data_machines())->crash_process();
+    expect_saved(writer);
+  }
+
   void fail_over() {
     MetadataMachine* active = cluster.find_active_server();
     ASSERT_NE(active, nullptr);
@@ -122,7 +138,7 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
   }
 
   Simulator simulator{GetParam()};
-  Cluster cluster{simulator, make_options()};
+  Cluster cluster;
   size_t request_count = 0;  // Of GETSPACE.
 
  private:
@@ -173,10 +189,8 @@ TEST_P(SpaceTest, FilesLeaveServersWithSmallDisks) {
 
 TEST_P(SpaceTest, FullClusterHasRoomToReplaceServer) {
   Writer& writer = open_writer("/file");
-  ASSERT_THAT(simulator.run_task(fill_cluster(writer), 10s), is_ok());
+  expect_replacement_on_full_cluster(writer);
   EXPECT_GT(writer.content.size(), kClusterBytes / 2);
-  simulator.get_random().draw_element(cluster.get_data_machines())->crash_process();
-  expect_saved(writer);
 }
 
 TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
@@ -237,7 +251,17 @@ TEST_P(SpaceTest, ClusterWithRoomNeedsNoRequest) {
   EXPECT_EQ(request_count, 0);
 }
 
+class TwoRackSpaceTest : public SpaceTest {
+ protected:
+  TwoRackSpaceTest() : SpaceTest(2) {}
+};
+
+TEST_P(TwoRackSpaceTest, FullClusterHasRoomToReplaceServerInItsRack) {
+  expect_replacement_on_full_cluster(open_writer("/file"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackSpaceTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
 }  // namespace leasefs::simulation

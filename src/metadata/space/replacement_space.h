@@ -1,0 +1,17 @@
+// The space that the servers of a written file keep for the replicas of one that fails.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace leasefs::metadata {
+
+// Returns the least number of servers among which the replicas of a failed one are spread, or 0 if
+// no server can be replaced. `domain_indexes` has the failure domain of each server of the file.
+size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint32_t mirror_count);
+
+// Returns the part of `free_bytes` that a file with `target_count` may fill.
+uint64_t get_usable_bytes(uint64_t free_bytes, size_t target_count);
+
+}  // namespace leasefs::metadata
