@@ -25,7 +25,8 @@ void PatternDetector::record_range(ByteRange range) {
     row_range_count_ = 1;
   }
   if (advance_prediction(range)) {
-    if (++match_count_ >= kMinCachedMatchCount && std::has_single_bit(match_count_)) {
+    ++match_count_;
+    if (match_count_ >= kMinCachedMatchCount && std::has_single_bit(match_count_)) {
       const WritePattern& first = prediction_.front();
       cache_.add_entry({prediction_, first.window.offset - first.origin});
     }
