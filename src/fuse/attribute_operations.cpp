@@ -23,7 +23,7 @@ bool is_opening(const Request& request) {
 // A size or time that a program has seen must not change without a write or truncate, so this
 // commits the mount's writes first. `seeking_handle` is null except for SEEK_END.
 Result<pb::Attributes> fetch_durable_attributes(const Request& request, FileId file_id,
-                                                const Handle* seeking_handle) {
+                                                const FuseHandle* seeking_handle) {
   FileSystem& file_system = request.get_file_system();
   auto handles = file_system.open_files.list_handles(file_id);
   // A descriptor learns of the loss of its own writes from their error.
@@ -52,7 +52,7 @@ Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse
 }
 
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
-                                            const Handle* seeking_handle = nullptr) {
+                                            const FuseHandle* seeking_handle = nullptr) {
   const auto open_inode = request.get_file_system().open_files.find_inode(inode);
   if (!open_inode || !open_inode->may_be_modified) {
     // The kernel takes this reply for newer than a write that has ended since the lookup.
@@ -99,7 +99,7 @@ void update_size_of_resized_file(const Request& request, const pb::Attributes& a
 }
 
 Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  const Handle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
+  const FuseHandle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
   ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode, seeking_handle));
   if (S_ISREG(attributes.mode())) {
     // This request follows the last lookup of a system call, for the permission check.
@@ -143,7 +143,7 @@ pb::SetAttributes::Request encode_changes(fuse_ino_t inode, const struct stat& v
   return message;
 }
 
-Result<pb::Attributes> truncate_handle(const Request& request, Handle& handle, uint64_t size) {
+Result<pb::Attributes> truncate_handle(const Request& request, FuseHandle& handle, uint64_t size) {
   // After a failed asynchronous write the kernel truncates to the size that it has cached, which
   // would remove what other clients have written. That request looks like any ftruncate().
   if (handle.has_failed_write.exchange(false)) {
@@ -182,7 +182,7 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
   ASSIGN_OR_RETURN(const auto attributes,
                    mark_missing_as_stale(change_attributes(request, inode, *values, fields, info)));
   request.get_file_system().nodes.update_attributes(inode, attributes);
-  if (open_inode) open_inode->kernel_size.set_exact(attributes.size());
+  if (open_inode) open_inode->kernel_size.set_exact_size(attributes.size());
   return reply_attributes(request, attributes);
 }
 

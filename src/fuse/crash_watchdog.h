@@ -22,7 +22,8 @@ class CrashWatchdog {
 
   // Call it before the first request. `device` is the descriptor of /dev/fuse.
   Status start_process(int device);
-  // Has the effect of a crash, and waits for the watchdog's exit. May be repeated.
+  // Signals the registered writers as after a crash of the daemon, and waits for the watchdog's
+  // exit. May be repeated.
   void stop_process();
 
   // Call them for each writable handle. `process_id` is 0 if it is unknown. Thread-safe.
@@ -37,7 +38,7 @@ class CrashWatchdog {
 
   SharedCounts* counts_ = nullptr;
   pid_t watchdog_id_ = 0;
-  int output_ = -1;  // Of a pipe, whose end of file wakes the watchdog.
+  int output_ = -1;  // The write end of a pipe; closing it wakes the watchdog.
 };
 
 }  // namespace leasefs::fuse

@@ -19,7 +19,7 @@ constexpr size_t kMinFullRequestSize = 255 * (4 * kKiB) + 1;
 
 // Raises the size that the kernel has cached to kRaisedKernelSize, by storing one byte in the page
 // cache. Call it only for requests that hold the inode lock, which excludes SEEK_END.
-void raise_kernel_size(const Request& request, const Handle& handle, bool must_watch) {
+void raise_kernel_size(const Request& request, const FuseHandle& handle, bool must_watch) {
   FileSystem& file_system = request.get_file_system();
   announce_blocking();  // The store waits for the lock of its page.
   // Makes the kernel discard the attributes in flight, which would lower the size unnoticed.
@@ -53,7 +53,7 @@ std::optional<std::vector<uint64_t>> list_call_flags(pid_t thread_id, FileId fil
 
 // The kernel places an append at its cached size, and a request carries O_APPEND but not the flags
 // of pwritev2() or aio, which override it.
-Result<bool> is_append(const Request& request, const Handle& handle, const DirectWrite& write,
+Result<bool> is_append(const Request& request, const FuseHandle& handle, const DirectWrite& write,
                        bool is_at_kernel_size) {
   const bool has_append_flag = (write.flags & O_APPEND) != 0;
   if (!has_append_flag && !is_at_kernel_size) return false;
@@ -76,7 +76,7 @@ Result<bool> is_append(const Request& request, const Handle& handle, const Direc
 
 // Fails with kInterrupted, and writes nothing, if the bytes would not follow the earlier ones of
 // their call. The kernel then returns the count of those, or EINTR if there are none.
-Status append_bytes(const Request& request, Handle& handle, const DirectWrite& write) {
+Status append_bytes(const Request& request, FuseHandle& handle, const DirectWrite& write) {
   OpenInode& inode = *handle.inode;
   const client::WritePiece& piece = write.piece;
   inode.kernel_size.require_true_size();
@@ -110,7 +110,7 @@ bool is_other_writer_blocked(const Request& request, FileId file_id) {
   return false;
 }
 
-Status write_in_place(const Request& request, Handle& handle, DirectWrite& write) {
+Status write_in_place(const Request& request, FuseHandle& handle, DirectWrite& write) {
   FileSystem& file_system = request.get_file_system();
   OpenInode& inode = *handle.inode;
   inode.append_tracker.end_call();
@@ -133,7 +133,7 @@ Status write_in_place(const Request& request, Handle& handle, DirectWrite& write
   return status;
 }
 
-Status place_write(const Request& request, Handle& handle, DirectWrite& write) {
+Status place_write(const Request& request, FuseHandle& handle, DirectWrite& write) {
   if (!write.may_append) return write_in_place(request, handle, write);
   KernelSize& kernel_size = handle.inode->kernel_size;
   if (write.piece.offset == kRaisedKernelSize) {
@@ -159,7 +159,7 @@ Status place_write(const Request& request, Handle& handle, DirectWrite& write) {
 
 }  // namespace
 
-Status write_directly(const Request& request, Handle& handle, DirectWrite& write) {
+Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
   RETURN_IF_ERROR(check_stores(handle));
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;

@@ -15,6 +15,6 @@ struct DirectWrite {
   LocalTime reply_time;  // The call must not return earlier.
 };
 
-Status write_directly(const Request& request, Handle& handle, DirectWrite& write);
+Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write);
 
 }  // namespace leasefs::fuse

@@ -40,7 +40,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   ASSIGN_OR_RETURN(
       auto file, request.run_task(open_with_attributes(file_system.session, message, attributes)));
   if (message.create()) file_system.open_files.record_reported_size(attributes);
-  Handle& handle =
+  FuseHandle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
   handle.opening_thread_id = request.get_thread_id();
@@ -105,7 +105,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   if (handle.is_writable)
     handle.is_unfinished = get_signal_state(request.get_thread_id()) == SignalState::kKilled;
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
@@ -118,7 +118,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
 
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                  fuse_file_info* info) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   handle.inode->append_tracker.end_call();
   RETURN_IF_ERROR(check_stores(handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
@@ -136,13 +136,14 @@ Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info
 
 }  // namespace
 
-Task<Status> flush_if_open(Handle& handle) {
+Task<Status> flush_if_open(FuseHandle& handle) {
   const std::shared_ptr<client::File> file = handle.file;
   const Status status = file ? co_await file->flush() : Status();
   co_return has_error(status, ErrorCode::kBadHandle) ? Status() : status;
 }
 
-void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles) {
+void flush_handles(const Request& request,
+                   const std::vector<std::shared_ptr<FuseHandle>>& handles) {
   std::vector<Task<Status>> commits;
   for (const auto& handle : handles) {
     if (handle->is_writable) commits.push_back(flush_if_open(*handle));
@@ -158,7 +159,7 @@ void commit_local_writes(const Request& request, FileId file_id) {
   flush_handles(request, handles);
 }
 
-void close_handle(FileSystem& file_system, Handle& handle) {
+void close_handle(FileSystem& file_system, FuseHandle& handle) {
   handle.is_executing = false;
   const std::array statuses = {
       release_handle_locks(file_system, handle),

@@ -68,8 +68,9 @@ class InterruptMonitor {
   // An INTERRUPT can arrive before its request blocks.
   std::array<uint64_t, 64> early_interrupts_ ABSL_GUARDED_BY(mutex_) = {};
   size_t early_interrupt_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  // Until then, calls of killed threads get no grace. A process closes its files one by one, and
-  // the ranks of a job get the kernel's lock of an inode one by one.
+  // Until this time, the calls of killed threads are abandoned without the usual delay. The delays
+  // would otherwise add up, because a process closes its files in sequence, and the ranks of a job
+  // get the kernel's lock of an inode in sequence.
   Clock::time_point kill_window_end_ ABSL_GUARDED_BY(mutex_);
   // The threads whose call a caught signal has ended, and when.
   std::map<pid_t, Clock::time_point> interrupted_threads_ ABSL_GUARDED_BY(mutex_);

@@ -20,7 +20,7 @@ void KernelSize::add_candidate(uint64_t size) {
   insert_candidate(size);
 }
 
-void KernelSize::set_exact(uint64_t size) {
+void KernelSize::set_exact_size(uint64_t size) {
   const MutexLock lock(mutex_);
   candidates_ = {size};
   is_unknown_ = false;
@@ -36,7 +36,7 @@ void KernelSize::extend_to(uint64_t end) {
   insert_candidate(end);
 }
 
-void KernelSize::set_unknown() {
+void KernelSize::mark_size_unknown() {
   const MutexLock lock(mutex_);
   is_unknown_ = true;
 }

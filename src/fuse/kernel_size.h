@@ -28,11 +28,11 @@ class KernelSize {
   // The kernel may or may not cache `size`: it discards replies that race with a write.
   void add_candidate(uint64_t size);
   // The kernel caches `size`, from a reply to a request that holds the inode lock.
-  void set_exact(uint64_t size);
+  void set_exact_size(uint64_t size);
   // The kernel extends its size to `end`.
   void extend_to(uint64_t end);
   // The kernel may have cached a size that the mount has not recorded.
-  void set_unknown();
+  void mark_size_unknown();
 
   [[nodiscard]] bool may_equal(uint64_t size) const;
   [[nodiscard]] bool is_exactly(uint64_t size) const;

@@ -61,28 +61,26 @@ struct flock decode_record_lock(const std::optional<pb::FileLock>& lock) {
           .l_pid = static_cast<pid_t>(lock->process_id())};
 }
 
-// Its holder may be waiting for the metadata server.
-std::unique_lock<std::mutex> acquire_lock_mutex(Handle& handle) {
-  std::unique_lock guard(handle.lock_mutex, std::try_to_lock);
-  if (guard) return guard;
+// Announces a wait, because the holder of the mutex may be waiting for the metadata server.
+void acquire_lock_mutex(FuseHandle& handle) ABSL_EXCLUSIVE_LOCK_FUNCTION(handle.lock_mutex) {
+  if (handle.lock_mutex.try_lock()) return;
   announce_blocking();
-  guard.lock();
-  return guard;
+  handle.lock_mutex.lock();
 }
 
-Status set_without_waiting(FileSystem& file_system, Handle& handle, pb::FileLock lock) {
+Status set_without_waiting(FileSystem& file_system, FuseHandle& handle, pb::FileLock lock) {
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
 
 // Commits the changes of mapped pages, and makes their next access read the file again.
-void sync_mapped_pages(const Request& request, const Handle& handle) {
+void sync_mapped_pages(const Request& request, const FuseHandle& handle) {
   if (!handle.inode->has_cached_pages) return;
   announce_blocking();  // It waits for write-back.
   fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
 }
 
 // Lets the calls that use the kernel's cached size see the commits of earlier lock holders.
-void update_kernel_size(const Request& request, const Handle& handle) {
+void update_kernel_size(const Request& request, const FuseHandle& handle) {
   FileSystem& file_system = request.get_file_system();
   uint64_t size = 0;
   file_system.context.get_runtime().run_locked(
@@ -95,7 +93,8 @@ void update_kernel_size(const Request& request, const Handle& handle) {
   }
 }
 
-Status change_lock(const Request& request, Handle& handle, const pb::FileLock& lock, bool wait) {
+Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
+                   bool wait) {
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
   const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
@@ -106,7 +105,8 @@ Status change_lock(const Request& request, Handle& handle, const pb::FileLock& l
   // After a timeout the lock may be held, and must end with its owner.
   if (!status && !has_error(status, ErrorCode::kTimeout)) return status;
   {
-    const auto guard = acquire_lock_mutex(handle);
+    acquire_lock_mutex(handle);
+    const MutexLock guard(handle.lock_mutex, std::adopt_lock);
     LockOwnerState& state = handle.lock_owners[{lock.owner(), lock.is_flock()}];
     state.process_id = static_cast<pid_t>(lock.process_id());
     state.is_description = state.is_description || lock.is_flock();
@@ -138,7 +138,7 @@ Status set_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_i
 
 Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                            int operation) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   const pb::LockType type = (operation & LOCK_SH) != 0   ? pb::LOCK_TYPE_SHARED
                             : (operation & LOCK_EX) != 0 ? pb::LOCK_TYPE_EXCLUSIVE
                                                          : pb::LOCK_TYPE_UNLOCKED;
@@ -159,9 +159,10 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
 
 }  // namespace
 
-Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id) {
+Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint64_t owner_id) {
   FileSystem& file_system = request.get_file_system();
-  const auto guard = acquire_lock_mutex(handle);
+  acquire_lock_mutex(handle);
+  const MutexLock guard(handle.lock_mutex, std::adopt_lock);
   handle.lock_owners.erase({owner_id});
   Status status = set_without_waiting(file_system, handle, make_unlock({owner_id}));
   for (auto& [owner, state] : handle.lock_owners) {
@@ -177,10 +178,14 @@ Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t
   return status;
 }
 
-Status release_handle_locks(FileSystem& file_system, Handle& handle) {
+Status release_handle_locks(FileSystem& file_system, FuseHandle& handle) {
   // Each process has removed itself with its close(), so only the description's locks remain.
+  acquire_lock_mutex(handle);
+  MutexLock guard(handle.lock_mutex, std::adopt_lock);
+  const auto lock_owners = handle.lock_owners;
+  guard.unlock();
   Status result;
-  for (const auto& [owner, state] : handle.lock_owners) {
+  for (const auto& [owner, state] : lock_owners) {
     Status status = set_without_waiting(file_system, handle, make_unlock(owner));
     if (!status) result = std::move(status);
   }

@@ -32,7 +32,7 @@ void LostLocks::add_holders(FileId file_id, LockedFile& file) {
   // The mount may lack the permission to list the descriptors of the process that set the lock.
   for (const auto& handle : open_files_.list_handles(file_id)) {
     handle->precedes_lock_loss = true;
-    const std::scoped_lock lock(handle->lock_mutex);
+    const MutexLock lock(handle->lock_mutex);
     for (const auto& [owner, state] : handle->lock_owners) {
       if (state.process_id == 0) file.has_unidentified_holder = true;
       if (const pid_t id = get_process_id(state.process_id)) process_ids.push_back(id);
@@ -41,7 +41,7 @@ void LostLocks::add_holders(FileId file_id, LockedFile& file) {
   for (const pid_t process_id : process_ids) file.add_holder(process_id);
 }
 
-void LostLocks::record_close(pid_t thread_id, const Handle& handle) {
+void LostLocks::record_close(pid_t thread_id, const FuseHandle& handle) {
   if (!has_files_ || !handle.precedes_lock_loss) return;
   announce_blocking();
   const MutexLock lock(mutex_);
@@ -49,7 +49,7 @@ void LostLocks::record_close(pid_t thread_id, const Handle& handle) {
   if (position == files_.end()) return;
   const pid_t closer_id = get_process_id(thread_id);
   for (const pid_t process_id : list_processes_with_open_file(device_, handle.file_id)) {
-    if (process_id != closer_id && std::ranges::count(list_lineage(process_id), closer_id) > 0) {
+    if (process_id != closer_id && std::ranges::count(list_ancestry(process_id), closer_id) > 0) {
       position->second.add_holder(process_id);
     }
   }
@@ -57,7 +57,7 @@ void LostLocks::record_close(pid_t thread_id, const Handle& handle) {
 }
 
 // Children inherit mappings, so the opener's descendants count too, or everyone once it has exited.
-Status LostLocks::check_mapping(const Handle& handle) {
+Status LostLocks::check_mapping(const FuseHandle& handle) {
   const pid_t opener_id = handle.opening_process_id;
   RETURN_IF_ERROR(check_thread(opener_id));
   if (!has_files_ || opener_id == 0) return {};
@@ -65,8 +65,8 @@ Status LostLocks::check_mapping(const Handle& handle) {
   const MutexLock lock(mutex_);
   for (const auto& [file_id, file] : files_) {
     for (const auto& [holder_id, holder] : file.holders) {
-      if (has_opener_exited || std::ranges::count(list_lineage(holder_id), opener_id) > 0) {
-        RETURN_IF_ERROR(check_lineage(holder_id));
+      if (has_opener_exited || std::ranges::count(list_ancestry(holder_id), opener_id) > 0) {
+        RETURN_IF_ERROR(check_ancestry(holder_id));
       }
     }
   }
@@ -82,20 +82,20 @@ Status LostLocks::check_thread(pid_t thread_id) {
     admission_expiry_ = now + kAdmissionDuration;
   }
   if (admitted_threads_.contains(thread_id)) return {};
-  RETURN_IF_ERROR(check_lineage(thread_id));
+  RETURN_IF_ERROR(check_ancestry(thread_id));
   admitted_threads_.insert(thread_id);
   return {};
 }
 
-Status LostLocks::check_lineage(pid_t thread_id) {
-  const std::vector<pid_t> lineage = list_lineage(thread_id);
+Status LostLocks::check_ancestry(pid_t thread_id) {
+  const std::vector<pid_t> ancestry = list_ancestry(thread_id);
   for (const auto& [file_id, file] : files_) {
     // The kernel reports the last close of a description only after that call has returned.
     const auto is_holder = [&](pid_t process_id) {
       const auto position = file.holders.find(process_id);
       return position != file.holders.end() && position->second.may_have_open(device_, file_id);
     };
-    if (thread_id == 0 ? file.has_unidentified_holder : std::ranges::any_of(lineage, is_holder)) {
+    if (thread_id == 0 ? file.has_unidentified_holder : std::ranges::any_of(ancestry, is_holder)) {
       return make_error(ErrorCode::kDataLost,
                         "the process or an ancestor has not released a lock on file {} that ended "
                         "with the mount's lease",

@@ -30,10 +30,10 @@ class LostLocks {
   // Fails if the thread belongs to a holder or to a descendant of one.
   Status check_thread(pid_t thread_id);
   // Fails if a holder or a descendant of one may have stored into a mapping of `handle`.
-  Status check_mapping(const Handle& handle);
+  Status check_mapping(const FuseHandle& handle);
   // Call it for each close(), which also precedes the reparenting of an exiting process's children.
   // The descendants that keep the descriptor of a lost lock become holders.
-  void record_close(pid_t thread_id, const Handle& handle);
+  void record_close(pid_t thread_id, const FuseHandle& handle);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -50,7 +50,7 @@ class LostLocks {
   };
 
   void add_holders(FileId file_id, LockedFile& file);
-  Status check_lineage(pid_t thread_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status check_ancestry(pid_t thread_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   client::Context& context_;
   client::Session& session_;

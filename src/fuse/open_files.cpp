@@ -4,13 +4,13 @@
 
 namespace leasefs::fuse {
 
-Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
-                              bool is_writable) {
-  const auto handle = std::make_shared<Handle>();
+FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
+                                  bool is_writable) {
+  const auto handle = std::make_shared<FuseHandle>();
   handle->file_id = file_id;
   handle->file = std::move(file);
   handle->is_writable = is_writable;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Entry& entry = entries_[file_id];
   if (entry.handles.empty()) {
     bool is_reported = false;
@@ -19,7 +19,7 @@ Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id
       entry.inode->kernel_size.add_candidate(size);
       is_reported = true;
     }
-    if (!is_reported) entry.inode->kernel_size.set_unknown();
+    if (!is_reported) entry.inode->kernel_size.mark_size_unknown();
   }
   entry.handles.insert(handle);
   ++entry.inode->handle_count;
@@ -28,31 +28,31 @@ Handle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id
   return *handle;
 }
 
-void OpenFiles::remove_handle(Handle& handle) {
+void OpenFiles::remove_handle(FuseHandle& handle) {
   --handle.inode->handle_count;
   if (handle.is_writable) --handle.inode->writer_count;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = entries_.find(handle.file_id);
   position->second.handles.erase(handle.shared_from_this());
   if (position->second.handles.empty()) entries_.erase(position);
 }
 
 std::shared_ptr<OpenInode> OpenFiles::find_inode(FileId file_id) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = entries_.find(file_id);
   return position == entries_.end() ? nullptr : position->second.inode;
 }
 
-std::vector<std::shared_ptr<Handle>> OpenFiles::list_handles(FileId file_id) {
-  const std::scoped_lock lock(mutex_);
+std::vector<std::shared_ptr<FuseHandle>> OpenFiles::list_handles(FileId file_id) {
+  const MutexLock lock(mutex_);
   const auto position = entries_.find(file_id);
   if (position == entries_.end()) return {};
   return {position->second.handles.begin(), position->second.handles.end()};
 }
 
-std::vector<std::shared_ptr<Handle>> OpenFiles::list_all_handles() {
-  const std::scoped_lock lock(mutex_);
-  std::vector<std::shared_ptr<Handle>> handles;
+std::vector<std::shared_ptr<FuseHandle>> OpenFiles::list_all_handles() {
+  const MutexLock lock(mutex_);
+  std::vector<std::shared_ptr<FuseHandle>> handles;
   for (const auto& [file_id, entry] : entries_) {
     handles.insert(handles.end(), entry.handles.begin(), entry.handles.end());
   }
@@ -61,7 +61,7 @@ std::vector<std::shared_ptr<Handle>> OpenFiles::list_all_handles() {
 
 void OpenFiles::record_reported_size(const pb::Attributes& attributes) {
   if (!S_ISREG(attributes.mode())) return;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   reported_sizes_[report_count_++ % reported_sizes_.size()] = {attributes.file_id(),
                                                                attributes.size()};
   const auto position = entries_.find(attributes.file_id());

@@ -6,10 +6,10 @@
 #include <array>
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <set>
 
 #include "client/session/session.h"
+#include "common/mutex.h"
 #include "fuse/append_tracker.h"
 #include "fuse/kernel_size.h"
 #include "fuse/page_digests.h"
@@ -48,7 +48,7 @@ struct LockOwnerState {
 };
 
 // One open file description.
-struct Handle : std::enable_shared_from_this<Handle> {
+struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   FileId file_id = 0;
   // Reset on the client's runtime when the handle closes.
   std::shared_ptr<client::File> file;
@@ -65,7 +65,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::atomic<bool> has_failed_write = false;
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
   std::atomic<bool> has_set_id_bits = false;
-  // A read-only handle's view is at least as new as this value of its inode.
+  // The OpenInode::reported_change_count that the view of a read-only handle is known to include.
   std::atomic<uint64_t> change_count = 0;
 
   // For the handle of a running executable, with the file's attributes at its start.
@@ -75,34 +75,35 @@ struct Handle : std::enable_shared_from_this<Handle> {
 
   std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
   std::atomic<bool> precedes_lock_loss = false;  // It was open when its file lost locks.
-  std::mutex lock_mutex;
-  std::map<LockOwner, LockOwnerState> lock_owners;  // Guarded by `lock_mutex`.
+  Mutex lock_mutex;
+  std::map<LockOwner, LockOwnerState> lock_owners ABSL_GUARDED_BY(lock_mutex);
 };
 
 // Thread-safe.
 class OpenFiles {
  public:
   // The handle is valid until remove_handle().
-  Handle& add_handle(std::shared_ptr<client::File> file, FileId file_id, bool is_writable);
-  void remove_handle(Handle& handle);
+  FuseHandle& add_handle(std::shared_ptr<client::File> file, FileId file_id, bool is_writable);
+  void remove_handle(FuseHandle& handle);
   // Returns null if the file is not open.
   std::shared_ptr<OpenInode> find_inode(FileId file_id);
-  std::vector<std::shared_ptr<Handle>> list_handles(FileId file_id);
-  std::vector<std::shared_ptr<Handle>> list_all_handles();
+  std::vector<std::shared_ptr<FuseHandle>> list_handles(FileId file_id);
+  std::vector<std::shared_ptr<FuseHandle>> list_all_handles();
   // Call it before each reply from which the kernel may cache the size of a file.
   void record_reported_size(const pb::Attributes& attributes);
 
  private:
   struct Entry {
     std::shared_ptr<OpenInode> inode = std::make_shared<OpenInode>();
-    std::set<std::shared_ptr<Handle>> handles;
+    std::set<std::shared_ptr<FuseHandle>> handles;
   };
 
-  std::mutex mutex_;
-  absl::flat_hash_map<FileId, Entry> entries_;
-  // A ring, which tells a file's first handle what the kernel has cached while opening it.
-  std::array<std::pair<FileId, uint64_t>, 256> reported_sizes_{};
-  size_t report_count_ = 0;
+  Mutex mutex_;
+  absl::flat_hash_map<FileId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  // A ring buffer of recently reported sizes. The first handle of a file learns from it which sizes
+  // the kernel may have cached during the open.
+  std::array<std::pair<FileId, uint64_t>, 256> reported_sizes_ ABSL_GUARDED_BY(mutex_){};
+  size_t report_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace leasefs::fuse

@@ -20,26 +20,26 @@ Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Locati
 void commit_local_writes(const Request& request, FileId file_id);
 
 // Commits `handles` in parallel. A failure is reported by the handle that made the writes.
-void flush_handles(const Request& request, const std::vector<std::shared_ptr<Handle>>& handles);
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles);
 // Succeeds if `handle` has been closed meanwhile.
-Task<Status> flush_if_open(Handle& handle);
+Task<Status> flush_if_open(FuseHandle& handle);
 
 // Fills `pages` for the page cache. Returns the count of bytes below the end of the file.
-Result<uint64_t> read_pages(const Request& request, Handle& handle, uint64_t offset,
+Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
                             std::span<char> pages);
 // Commits the stores in `pages`. If that fails, so does every handle that could have made them.
-Status write_back_pages(const Request& request, Handle& handle, client::WritePiece pages);
+Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages);
 // Fails if stores that may have come from `handle` were not saved.
-Status check_stores(const Handle& handle);
+Status check_stores(const FuseHandle& handle);
 // Call it before a truncate to `size`, after which the kernel writes back a partial page.
 void prepare_page_truncate(const Request& request, FileId file_id, uint64_t size);
 
 // Commits and releases `handle`, with its locks. Errors are logged.
-void close_handle(FileSystem& file_system, Handle& handle);
+void close_handle(FileSystem& file_system, FuseHandle& handle);
 
 // Does what the close of one descriptor means for locks. `owner_id` names the closing process.
-Status release_descriptor_locks(const Request& request, Handle& handle, uint64_t owner_id);
+Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint64_t owner_id);
 // Releases the locks that belong to the open file description.
-Status release_handle_locks(FileSystem& file_system, Handle& handle);
+Status release_handle_locks(FileSystem& file_system, FuseHandle& handle);
 
 }  // namespace leasefs::fuse

@@ -7,7 +7,7 @@
 namespace leasefs::fuse {
 namespace {
 
-using HandleList = std::vector<std::shared_ptr<Handle>>;
+using HandleList = std::vector<std::shared_ptr<FuseHandle>>;
 
 HandleList list_mappable_handles(const Request& request, FileId file_id) {
   HandleList handles = request.get_file_system().open_files.list_handles(file_id);
@@ -16,7 +16,7 @@ HandleList list_mappable_handles(const Request& request, FileId file_id) {
 }
 
 // Returns the count of bytes below the end of the file, and fills the rest of `pages` with zeros.
-Task<Result<uint64_t>> read_padded(Handle& handle, uint64_t offset, std::span<char> pages) {
+Task<Result<uint64_t>> read_padded(FuseHandle& handle, uint64_t offset, std::span<char> pages) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
   const client::ReadPiece piece{.offset = offset, .destination = pages, .must_be_committed = true};
@@ -26,7 +26,7 @@ Task<Result<uint64_t>> read_padded(Handle& handle, uint64_t offset, std::span<ch
 }
 
 // The metadata server protects a running executable only while this machine has a lease.
-Status check_executable(const Request& request, Handle& reader) {
+Status check_executable(const Request& request, FuseHandle& reader) {
   FileSystem& file_system = request.get_file_system();
   for (const auto& handle : file_system.open_files.list_handles(reader.file_id)) {
     if (!handle->is_executing) continue;
@@ -58,7 +58,7 @@ Status check_possible_origins(const Request& request, const HandleList& mappable
 }
 
 // Narrows `changes` to the bytes of `pages` that differ from the file, once it knows them.
-Status commit_stores(const Request& request, Handle& handle, const HandleList& mappable_handles,
+Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
                      client::WritePiece pages, std::vector<client::WritePiece>& changes) {
   const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
   const std::span<char> content(buffer.data(), buffer.size());
@@ -80,7 +80,7 @@ Status commit_stores(const Request& request, Handle& handle, const HandleList& m
   return {};
 }
 
-Task<Status> report_lost_stores(Handle& handle, std::span<const client::WritePiece> stores) {
+Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
   co_return co_await file->report_lost_writes(stores);
@@ -88,7 +88,7 @@ Task<Status> report_lost_stores(Handle& handle, std::span<const client::WritePie
 
 }  // namespace
 
-Result<uint64_t> read_pages(const Request& request, Handle& handle, uint64_t offset,
+Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
                             std::span<char> pages) {
   OpenInode& inode = *handle.inode;
   inode.has_cached_pages = true;
@@ -102,7 +102,7 @@ Result<uint64_t> read_pages(const Request& request, Handle& handle, uint64_t off
   return byte_count;
 }
 
-Status write_back_pages(const Request& request, Handle& handle, client::WritePiece pages) {
+Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages) {
   const HandleList handles = list_mappable_handles(request, handle.file_id);
   std::vector<client::WritePiece> changes = {pages};
   Status status = commit_stores(request, handle, handles, pages, changes);
@@ -116,7 +116,7 @@ Status write_back_pages(const Request& request, Handle& handle, client::WritePie
   return status;
 }
 
-Status check_stores(const Handle& handle) {
+Status check_stores(const FuseHandle& handle) {
   if (!handle.has_lost_stores) return {};
   return make_error(ErrorCode::kDataLost, "stores into a mapping of file {} were not saved",
                     handle.file_id);

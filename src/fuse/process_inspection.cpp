@@ -110,7 +110,7 @@ bool has_process_exited(pid_t process_id) {
   return fields.empty() || fields["State"].starts_with("\tZ");
 }
 
-std::vector<pid_t> list_lineage(pid_t thread_id) {
+std::vector<pid_t> list_ancestry(pid_t thread_id) {
   std::vector<pid_t> process_ids;
   for (auto fields = read_status(thread_id); !fields.empty();
        fields = read_status(static_cast<pid_t>(parse_number(fields["PPid"], 10)))) {

@@ -36,7 +36,7 @@ pid_t get_process_id(pid_t thread_id);
 bool has_process_exited(pid_t process_id);
 
 // Returns the thread's process and then its ancestors, as far as /proc shows them.
-std::vector<pid_t> list_lineage(pid_t thread_id);
+std::vector<pid_t> list_ancestry(pid_t thread_id);
 
 struct FileIdentity {
   dev_t device = 0;

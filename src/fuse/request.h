@@ -150,7 +150,7 @@ Result<T> mark_missing_as_stale(Result<T> result) {
 }
 
 // Returns the object whose address an open or opendir reply stored in `info`.
-template <typename T = Handle>
+template <typename T = FuseHandle>
 T& get_handle(const fuse_file_info* info) {
   return *reinterpret_cast<T*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
 }

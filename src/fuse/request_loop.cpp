@@ -114,7 +114,7 @@ bool RequestLoop::serve_request(const fuse_buf& buffer, size_t size) {
   bool has_blocked = false;
   Callback on_blocking = [&] {
     if (std::exchange(has_blocked, true)) return;
-    resign_reader();
+    release_reader_role();
     interrupt_monitor_.add_blocked_request(request);
   };
   set_blocking_hook(&on_blocking);
@@ -164,7 +164,7 @@ bool RequestLoop::wait_for_work() {
   return true;
 }
 
-void RequestLoop::resign_reader() {
+void RequestLoop::release_reader_role() {
   const MutexLock lock(mutex_);
   --reader_count_;
   if (reader_count_ == 0 || (!deferred_replies_.empty() && reader_count_ == polling_count_)) {

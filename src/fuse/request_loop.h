@@ -39,7 +39,7 @@ class RequestLoop {
   void send_due_replies();
   // Returns false if the calling thread, which is then no reader, should exit.
   bool wait_for_work();
-  void resign_reader();
+  void release_reader_role();
   void stop(Status status);
   void add_reader() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

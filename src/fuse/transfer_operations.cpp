@@ -19,7 +19,7 @@ constexpr size_t kMaxCopySize = 64 * kMiB;
 
 // Lets a read-only handle see the data that a stat() has announced. The protocol already guarantees
 // that for a writable handle.
-Status refresh_stale_view(const Request& request, Handle& handle) {
+Status refresh_stale_view(const Request& request, FuseHandle& handle) {
   if (handle.is_writable) return {};
   const uint64_t change_count = handle.inode->reported_change_count;
   if (change_count <= handle.change_count) return {};
@@ -30,7 +30,7 @@ Status refresh_stale_view(const Request& request, Handle& handle) {
 
 Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_t offset,
                  fuse_file_info* info) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   if (size >= kMinParallelTransferSize) announce_blocking();
   RETURN_IF_ERROR(refresh_stale_view(request, handle));
   const Buffer buffer = Buffer::allocate(size);
@@ -50,7 +50,7 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
 
 Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
                   off_t offset, fuse_file_info* info) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   DirectWrite write{.piece = {static_cast<uint64_t>(offset), {data, size}},
                     .flags = info->flags,
                     .caller = absl::HashOf(request.get_thread_id(), info->lock_owner),
@@ -71,8 +71,8 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
                   fuse_file_info* source_info, fuse_ino_t /*target_inode*/, off_t target_offset,
                   fuse_file_info* target_info, size_t length, int /*flags*/) {
   announce_blocking();
-  Handle& source = get_handle(source_info);
-  Handle& target = get_handle(target_info);
+  FuseHandle& source = get_handle(source_info);
+  FuseHandle& target = get_handle(target_info);
   RETURN_IF_ERROR(refresh_stale_view(request, source));
   length = std::min(length, kMaxCopySize);
   const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
@@ -102,7 +102,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
 // Data servers append to logs, so no space can be reserved for an offset; only the size changes.
 Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
                       off_t length, fuse_file_info* info) {
-  Handle& handle = get_handle(info);
+  FuseHandle& handle = get_handle(info);
   if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
   handle.inode->may_be_modified = true;

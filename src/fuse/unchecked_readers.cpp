@@ -18,7 +18,7 @@ Status check_reading_open(const Request& request, const pb::Open::Request& messa
       attributes.file_id());
 }
 
-Status check_partial_read(const Request& request, const Handle& handle) {
+Status check_partial_read(const Request& request, const FuseHandle& handle) {
   bool is_incomplete = false;
   request.get_file_system().context.get_runtime().run_locked(
       [&] { is_incomplete = handle.file->get_attributes().is_incomplete(); });

@@ -7,13 +7,13 @@
 
 namespace leasefs::fuse {
 
-// Fails if such a program opens an incomplete file for reading. An MPI rank may open it with
-// O_RDWR, which parallel HDF5 does before it truncates the file.
+// Fails if an MPI rank or a netCDF program opens an incomplete file for reading. An MPI rank may
+// open it with O_RDWR, which parallel HDF5 does before it truncates the file.
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes);
 
 // Call it for a read that has failed with kDataLost or is short. If the file is incomplete, it
 // sends SIGBUS to such a program, as a mapping would, and fails.
-Status check_partial_read(const Request& request, const Handle& handle);
+Status check_partial_read(const Request& request, const FuseHandle& handle);
 
 }  // namespace leasefs::fuse

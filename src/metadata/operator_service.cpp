@@ -24,7 +24,7 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
   std::vector<Task<Status>> recalls;
   for (FileId file_id : file_ids) {
     recalls.push_back(
-        recall_file(AccessRequest::for_recall(file_id, range, request.client_id()), reply));
+        recall_file(AccessRequest::make_recall(file_id, range, request.client_id()), reply));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_all(term_.runtime, std::move(recalls)));
   // An eviction removes the client's layouts before their tickets are fenced.

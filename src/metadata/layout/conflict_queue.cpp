@@ -73,8 +73,8 @@ void visit_obstacles(const State& state, const File& file, const AccessRequest& 
 
 }  // namespace
 
-AccessRequest AccessRequest::for_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
-                                       LayoutId layout_id) {
+AccessRequest AccessRequest::make_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
+                                        LayoutId layout_id) {
   pb::Iomode tolerated_iomode = pb::IOMODE_EXCLUSIVE;
   if (iomode == pb::IOMODE_WRITE) tolerated_iomode = pb::IOMODE_WRITE;
   if (iomode == pb::IOMODE_EXCLUSIVE) tolerated_iomode = pb::IOMODE_READ;
@@ -87,15 +87,15 @@ AccessRequest AccessRequest::for_grant(FileId file_id, ByteRange range, pb::Iomo
           .exempt_layout_id = layout_id};
 }
 
-AccessRequest AccessRequest::for_growth(const File& file, uint64_t size, LayoutId layout_id) {
+AccessRequest AccessRequest::make_growth(const File& file, uint64_t size, LayoutId layout_id) {
   // An appender and an only writer rely on the size that came with their grant.
-  AccessRequest access = for_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
+  AccessRequest access = make_grant(file.id, {file.size, size}, pb::IOMODE_WRITE, layout_id);
   access.changes_size = true;
   access.needs_fence = false;
   return access;
 }
 
-AccessRequest AccessRequest::for_truncate(const File& file, uint64_t size, LayoutId layout_id) {
+AccessRequest AccessRequest::make_truncate(const File& file, uint64_t size, LayoutId layout_id) {
   return {.file_id = file.id,
           .range = {std::min(size, kMaxFileSize - 1), kMaxFileSize},
           .iomode = pb::IOMODE_EXCLUSIVE,
@@ -105,7 +105,7 @@ AccessRequest AccessRequest::for_truncate(const File& file, uint64_t size, Layou
           .exempt_layout_id = layout_id};
 }
 
-AccessRequest AccessRequest::for_recall(FileId file_id, ByteRange range, ClientId client_id) {
+AccessRequest AccessRequest::make_recall(FileId file_id, ByteRange range, ClientId client_id) {
   return {.file_id = file_id,
           .range = range,
           .iomode = pb::IOMODE_EXCLUSIVE,

@@ -20,14 +20,14 @@ struct AccessRequest {
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
 
-  static AccessRequest for_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
-                                 LayoutId layout_id);
+  static AccessRequest make_grant(FileId file_id, ByteRange range, pb::Iomode iomode,
+                                  LayoutId layout_id);
   // For a request that only raises the size. `size` must exceed the file's.
-  static AccessRequest for_growth(const File& file, uint64_t size, LayoutId layout_id);
+  static AccessRequest make_growth(const File& file, uint64_t size, LayoutId layout_id);
   // Makes other layouts commit, and return their writable segments beyond `size`. So a later
   // truncate to the same size recalls only the layouts that have been granted that range since.
-  static AccessRequest for_truncate(const File& file, uint64_t size, LayoutId layout_id);
-  static AccessRequest for_recall(FileId file_id, ByteRange range, ClientId client_id);
+  static AccessRequest make_truncate(const File& file, uint64_t size, LayoutId layout_id);
+  static AccessRequest make_recall(FileId file_id, ByteRange range, ClientId client_id);
 
   // True if other layouts must not write to `range`. Two requests conflict only if this holds for
   // one of them.

@@ -110,8 +110,8 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       grant.iomode = pb::IOMODE_READ;
     }
     const AccessRequest access =
-        request.truncate() ? AccessRequest::for_truncate(*file, 0, 0)
-                           : AccessRequest::for_grant(file->id, kWholeFile, grant.iomode, 0);
+        request.truncate() ? AccessRequest::make_truncate(*file, 0, 0)
+                           : AccessRequest::make_grant(file->id, kWholeFile, grant.iomode, 0);
     if (!co_await claim.try_acquire(access)) continue;
 
     if (grant.iomode == pb::IOMODE_WRITE) {
@@ -206,7 +206,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
       co_await grace_.wait_until_may_stamp(file_id);
       continue;
     }
-    const AccessRequest access = AccessRequest::for_grant(file_id, required, iomode, layout->id);
+    const AccessRequest access = AccessRequest::make_grant(file_id, required, iomode, layout->id);
     if (!co_await claim.try_acquire(access)) continue;
 
     const ByteRange range = claim.widen_range(decode_range(request.desired()));

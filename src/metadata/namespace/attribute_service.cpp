@@ -153,7 +153,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
       if (!request.grow_only() || size > file->size) {
         const auto describe_access =
-            request.grow_only() ? AccessRequest::for_growth : AccessRequest::for_truncate;
+            request.grow_only() ? AccessRequest::make_growth : AccessRequest::make_truncate;
         if (!co_await claim.try_acquire(describe_access(*file, size, request.layout_id())))
           continue;
       }

@@ -32,7 +32,7 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
   }
   const File* file = term_.state.find_file(ticket.file_id());
   if (file == nullptr) co_return reply;
-  // An old ticket gives no power over what was written after a later truncate.
+  // An old ticket must not mark bytes that were written after a later truncate.
   if (std::min(request.last_stamp(), ticket.expiry()) >= file->truncate_time) {
     RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
     if (file->lost_ranges.is_empty() && !ranges.is_empty()) {
