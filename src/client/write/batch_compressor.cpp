@@ -1,6 +1,7 @@
 #include "client/write/batch_compressor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/arithmetic.h"
 #include "common/background.h"
@@ -18,10 +19,10 @@ constexpr SizeLimit kMaxBlockSize{"max_compressed_block_size", kDefaultCompresse
 constexpr uint64_t kMaxRunningJobCount = 4;
 
 // A delivery that takes less is *fast*. When the servers are the bottleneck, the send window fills
-// and deliveries take several times as long.
-constexpr Duration kMinSlowLatency = 50ms;
+// and deliveries take far longer.
+constexpr Duration kMinSlowLatency = 20ms;
 // Compression stops above this many fast bytes. The count saturates at twice as many.
-constexpr uint64_t kMaxFastBytes = 4 * kMiB;
+constexpr uint64_t kMaxFastBytes = 2 * kMiB;
 // After this idle time, earlier deliveries are disregarded. A checkpoint thus starts with
 // compression, before any latency of its own is known.
 constexpr Duration kDeliveryMemory = 10s;
@@ -30,8 +31,9 @@ constexpr Duration kDeliveryMemory = 10s;
 // compressing at the present rate of the links would need more than this many concurrent jobs.
 constexpr double kMaxJobCountAtLinkRate = 1.5;
 constexpr Duration kRateWindow = 100ms;
-constexpr double kEarlierJobWeight = 0.875;
-// After this long without a job, the speed of compression is measured again.
+constexpr double kLatestJobWeight = 0.125;
+// After kJobMemory without a job, this speed is presumed again.
+constexpr double kInitialJobBytesPerSecond = 400 * kMiB;
 constexpr Duration kJobMemory = 2s;
 
 }  // namespace
@@ -39,25 +41,30 @@ constexpr Duration kJobMemory = 2s;
 BatchCompressor::BatchCompressor(Runtime& runtime)
     : runtime_(runtime),
       running_jobs_(runtime, kMaxRunningJobCount),
-      delivered_bytes_(kRateWindow) {}
+      delivered_bytes_(kRateWindow),
+      job_bytes_per_second_(kInitialJobBytesPerSecond) {}
 
 uint64_t BatchCompressor::get_fast_bytes() const {
   return runtime_.get_time() - last_delivery_time_ < kDeliveryMemory ? fast_bytes_ : 0;
 }
 
-bool BatchCompressor::has_spare_capacity() const {
-  const LocalTime now = runtime_.get_time();
-  const double bytes_per_second = delivered_bytes_.get_sum(now) / convert_to_seconds(kRateWindow);
-  return now - last_job_time_ >= kJobMemory ||
-         bytes_per_second * job_seconds_ <= kMaxJobCountAtLinkRate * job_bytes_;
+double BatchCompressor::get_job_bytes_per_second() const {
+  return runtime_.get_time() - last_job_time_ < kJobMemory ? job_bytes_per_second_
+                                                           : kInitialJobBytesPerSecond;
 }
 
+bool BatchCompressor::has_spare_capacity() const {
+  return delivered_bytes_.get_sum(runtime_.get_time()) / convert_to_seconds(kRateWindow) <=
+         kMaxJobCountAtLinkRate * get_job_bytes_per_second();
+}
+
+// An arithmetic mean of the times would let one preempted job pause the compression.
 void BatchCompressor::record_job(uint64_t original_size, Duration duration) {
-  const LocalTime now = runtime_.get_time();
-  const double weight =
-      now - std::exchange(last_job_time_, now) < kJobMemory ? kEarlierJobWeight : 0;
-  job_seconds_ = job_seconds_ * weight + convert_to_seconds(duration);
-  job_bytes_ = job_bytes_ * weight + static_cast<double>(original_size);
+  const double bytes_per_second =
+      static_cast<double>(original_size) / convert_to_seconds(std::max<Duration>(duration, 1us));
+  const double mean = get_job_bytes_per_second();
+  job_bytes_per_second_ = mean * std::pow(bytes_per_second / mean, kLatestJobWeight);
+  last_job_time_ = runtime_.get_time();
 }
 
 bool BatchCompressor::is_enabled(pb::Compression mode) const {

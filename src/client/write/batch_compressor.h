@@ -27,6 +27,7 @@ class BatchCompressor {
  private:
   [[nodiscard]] bool is_enabled(pb::Compression mode) const;
   [[nodiscard]] uint64_t get_fast_bytes() const;
+  [[nodiscard]] double get_job_bytes_per_second() const;
   [[nodiscard]] bool has_spare_capacity() const;
   void record_job(uint64_t original_size, Duration duration);
 
@@ -36,9 +37,8 @@ class BatchCompressor {
   uint64_t fast_bytes_ = 0;
   LocalTime last_delivery_time_;
   DecayingSum delivered_bytes_;
-  // Of the recent jobs. Their time includes waits for a processor.
-  double job_seconds_ = 0;
-  double job_bytes_ = 0;
+  // The geometric mean of the recent jobs. Their time includes waits for a processor.
+  double job_bytes_per_second_;
   LocalTime last_job_time_;
 };
 

@@ -53,7 +53,7 @@ CompressedPayload PayloadCompressor::take_payload() {
 }
 
 Result<Buffer> decompress_payload(std::string_view stored, const BlockTable& blocks) {
-  const Buffer output = Buffer::allocate(blocks.get_original_size(stored.size()));
+  Buffer output = Buffer::allocate(blocks.get_original_size(stored.size()));
   for (size_t index = 0; index < blocks.get_block_count(); ++index) {
     const PayloadBlock block = blocks.get_block(index);
     const std::string_view source = stored.substr(block.stored_offset, block.stored_size);

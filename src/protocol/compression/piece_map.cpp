@@ -86,7 +86,7 @@ Status write_pieces(std::vector<Piece> pieces, char* output) {
 Result<Buffer> expand_pieces(const pb::PieceMap& map, std::string_view payload,
                              size_t original_size) {
   ASSIGN_OR_RETURN(std::vector<Piece> pieces, decode_pieces(map, payload, original_size));
-  const Buffer output = Buffer::allocate(original_size);
+  Buffer output = Buffer::allocate(original_size);
   RETURN_IF_ERROR(write_pieces(std::move(pieces), output.data()));
   return output;
 }

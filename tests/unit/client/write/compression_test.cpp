@@ -47,14 +47,17 @@ TEST_F(ClientCompressionTest, CompressionFollowsTheLatencyOfTheServers) {
 TEST_F(ClientCompressionTest, CompressionPausesWhileItsJobsAreSlowerThanTheDeliveries) {
   simulation::Node& node = simulator.add_node("starved");
   BatchCompressor compressor(node);
-  data::TestBatch batch({1, 1, 0}, 0, content_, 1);
-  BufferList payload{batch.payload};
-  TaskScope job;
-  job.spawn(compressor.compress_batch(batch.message, payload, kMiB, pb::COMPRESSION_AUTO));
-  node.set_paused(true);
-  simulator.run_for(100ms);  // So a job takes 10 MiB/s.
-  node.set_paused(false);
-  ASSERT_TRUE(simulator.run_until([&] { return batch.message.has_blocks(); }, 1s));
+  const data::TestBatch batch({1, 1, 0}, 0, content_, 1);
+  const auto run_job_of_100_ms = [&] {
+    pb::Batch descriptor = batch.message;
+    BufferList payload{batch.payload};
+    TaskScope job;
+    job.spawn(compressor.compress_batch(descriptor, payload, kMiB, pb::COMPRESSION_ALWAYS));
+    node.set_paused(true);
+    simulator.run_for(100ms);
+    node.set_paused(false);
+    ASSERT_TRUE(simulator.run_until([&] { return descriptor.has_blocks(); }, 1s));
+  };
   const auto should_compress_at = [&](Duration time_per_mib, Duration duration) {
     for (Duration time{}; time < duration; time += time_per_mib) {
       compressor.record_delivery(kMiB, kMiB, 1s);
@@ -62,10 +65,14 @@ TEST_F(ClientCompressionTest, CompressionPausesWhileItsJobsAreSlowerThanTheDeliv
     }
     return compressor.should_compress({batch.payload}, pb::COMPRESSION_AUTO);
   };
+  EXPECT_FALSE(should_compress_at(1ms, 500ms));
+  run_job_of_100_ms();
+  EXPECT_TRUE(should_compress_at(10ms, 500ms));
+  for (int count = 0; count < 30; ++count) run_job_of_100_ms();
   EXPECT_FALSE(should_compress_at(10ms, 500ms));
   EXPECT_TRUE(should_compress_at(200ms, 600ms));
   EXPECT_FALSE(should_compress_at(10ms, 500ms));
-  EXPECT_TRUE(should_compress_at(10ms, 500ms));  // The next job measures their speed again.
+  EXPECT_TRUE(should_compress_at(10ms, 500ms));  // The slow jobs are forgotten.
 }
 
 TEST_F(ClientCompressionTest, SettingOfTheFileOverridesTheLatency) {
