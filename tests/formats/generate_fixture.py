@@ -10,6 +10,7 @@ fixture of a released version.
 import base64
 import json
 import os
+import random
 import shutil
 import sys
 import tarfile
@@ -24,6 +25,17 @@ KIB = 1 << 10
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 # Above the number of log entries at which a data server persists a replica's index.
 COMMIT_COUNT = 80
+# Longer than a compressed block, so that only the archive can compress its repetitions.
+NOISE_SIZE = 40 * KIB
+
+
+def generate_noise(tag, size):
+    return (random.Random(tag).randbytes(NOISE_SIZE) * (size // NOISE_SIZE + 1))[:size]
+
+
+def has_noise_on_disk(cluster, tag):
+    return any(cluster.has_bytes_on_disk(node, generate_noise(tag, 2 * NOISE_SIZE))
+               for node in cluster.list_nodes("ds"))
 
 
 def write_range(path, offset, length, tag):
@@ -37,12 +49,13 @@ def write_range(path, offset, length, tag):
 def populate_directory(views):
     """`views` are the paths of one new directory, as two clients see it."""
     directory = views[0]
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
     for index in range(COMMIT_COUNT):
         write_range(views[index % 2] / "overlapping", index * 397, 501, f"rank{index}")
     write_range(directory / "striped", 0, 600 * KIB + 7, "striped")
     write_range(directory / "sparse", 3000 * KIB + 1, 100, "sparse")
-    write_range(directory / "truncated", 0, 5000 * KIB, "old")
+    (directory / "truncated").write_bytes(generate_noise("old", 5000 * KIB))
+    write_range(directory / "truncated", 100, 9 * KIB, "old")
     os.truncate(directory / "truncated", 1234)
     write_range(views[1] / "truncated", 5000, 100, "new")
     write_range(directory / "removed", 0, 100, "removed")
@@ -65,10 +78,8 @@ def start_uncommitted_write(cluster, path):
     file = client.open_file(path, "w")
     file.lock()
     file.acquire_exclusive_layout()
-    marker = f"uncommitted in {path}\n".encode()
-    file.write(0, marker * 40_000)
-    wait_until(lambda: any(cluster.has_bytes_on_disk(node, marker)
-                           for node in cluster.list_nodes("ds")), "a batch is stored")
+    file.write(0, f"uncommitted in {path}\n".encode() * 4000 + generate_noise(path, 900 * KIB))
+    wait_until(lambda: has_noise_on_disk(cluster, path), "a batch is stored")
     return client
 
 
@@ -88,6 +99,7 @@ def wait_for_new_snapshot(cluster):
 def record_cluster(cluster, model_directory, output_directory):
     """`settled` ends up in snapshots and compacted logs, `recent` in records and unsealed logs."""
     def populate_both(name):
+        cluster.run_command("mkdir", f"/{name}", "--compression", "always")
         mounts = [cluster.mount(), cluster.mount()]
         populate_directory([mount.path / name for mount in mounts])
         populate_directory([model_directory / name] * 2)
@@ -97,8 +109,7 @@ def record_cluster(cluster, model_directory, output_directory):
 
     cluster.start_all_nodes()
     populate_both("settled").process.kill()
-    wait_until(lambda: not any(cluster.has_bytes_on_disk(node, b"old    %8x" % (100 * KIB))
-                               for node in cluster.list_nodes("ds")), "the logs are compacted")
+    wait_until(lambda: not has_noise_on_disk(cluster, "old"), "the logs are compacted")
     wait_until(lambda: cluster.get_status()["client_count"] == 0, "the killed client has expired")
     wait_for_new_snapshot(cluster)
     cluster.reconfigure_node("mds0", snapshot_entries=1_000_000)

@@ -26,7 +26,7 @@ def restore_backup(cluster, fixture_directory):
 
 
 @pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
-@pytest.mark.parametrize("version", [1])
+@pytest.mark.parametrize("version", [1, 2])
 def test_stored_cluster_has_its_content_on_every_mirror(
         start_cluster, work_directory, version, load_metadata):
     fixture_directory = work_directory / "fixture"
