@@ -83,6 +83,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     size = server_bytes * options.servers // MIRROR_COUNT
     prepare_event(cluster, options, size)
     striping = ["--stripe-count", options.stripe_count] if options.stripe_count else []
+    if options.compression:
+        striping += ["--compression", options.compression]
     cluster.run_command("mkdir", "/measured", *striping)
     initial_bytes = cluster.get_received_bytes()
 
@@ -130,6 +132,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--mounts", type=int, default=0,
                         help="the clients share this many; by default they use the library")
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
+    parser.add_argument("--compression", choices=["auto", "always", "never"])
     parser.add_argument("--record-size", type=int)
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--pattern", default="segmented")
