@@ -18,6 +18,8 @@ struct RunKind {
   bool has_large_files;
   // Runs of equally spaced writes, which obtain stamp leases.
   bool has_regular_writes;
+  // Until the faults end, the disks are so small that writes wait for space grants or fail.
+  bool has_small_disks = false;
 };
 
 ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
@@ -98,11 +100,16 @@ class RandomRun {
         cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_)) {
+    kind_.has_small_disks = !kind_.is_tolerable && seed % 5 == 2;
     const bool are_clients_mounts = seed % 3 == 0;
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
     cluster_.get_session_options().data_cache_bytes = are_clients_mounts ? 32 * kKiB : 0;
     recorder_.marks_lost_writes = are_clients_mounts;
+    cluster_.get_monitor().observe_replies<pb::GetSpace>(
+        [this](auto&, const auto&, const pb::GetSpace::Reply& reply, auto&) {
+          if (!reply.has_grant()) cluster_.get_report().increment_counter("space grants delayed");
+        });
     cluster_.get_monitor().observe_replies<pb::LeaseStamps>(
         [this](auto&, const auto&, const pb::LeaseStamps::Reply& reply, auto&) {
           if (!reply.ends().empty())
@@ -148,6 +155,7 @@ class RandomRun {
   Status run_workload_with_faults() {
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     draw_latencies(cluster_, random_, kind_.is_tolerable);
+    if (kind_.has_small_disks) draw_disk_capacities();
     for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
       cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
     }
@@ -155,8 +163,20 @@ class RandomRun {
     simulator_.run_task(injector_->inject_faults(kFaultPhaseDuration));
     cluster_.get_network().set_options({});
     cluster_.get_store().get_options() = {};
+    for (const auto& machine : cluster_.get_data_machines()) {
+      machine->get_disk().get_options().capacity_bytes = DiskOptions().capacity_bytes;
+    }
     workload_.stop_applications();
     return {};
+  }
+
+  void draw_disk_capacities() {
+    const uint64_t max_bytes =
+        kind_.has_large_files ? 16 * kMiB : random_.draw_value({kMiB, 4 * kMiB});
+    for (const auto& machine : cluster_.get_data_machines()) {
+      machine->get_disk().get_options().capacity_bytes =
+          random_.draw_integer(max_bytes / 4, max_bytes);
+    }
   }
 
   Status check_progress() {
