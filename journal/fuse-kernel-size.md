@@ -106,6 +106,21 @@ call and no commit in `stat`. 4 data servers on tmpfs; the load average was 30 t
 | Segmented, 8 KiB, 2 writers, 1 file | 1.00 | 1.00 |
 | One writer, 4 KiB; 1 MiB | 1.00; 1.02 | |
 
+## The raise after stamp leases
+
+Stamp leases remove the ordering wait of regular patterns, so the raise might have become useless. It has not. 16 writers on 2 mounts,
+4 files, 4 data servers on tmpfs, a round trip of 2 ms; seven alternating pairs at a load average of about 110 on 32 cores, in MiB/s:
+
+| Pattern | With the raise | Without | Median ratio |
+| --- | --- | --- | --- |
+| Strided, 47,008 B, 384 MiB | 89 to 351 | 109 to 177 | 0.73 |
+| The same with `--skew 1`, 256 MiB | 123 to 293 | 98 to 291 | 0.68 |
+| Strided, 8 KiB, 128 MiB | 79 to 199 | 56 to 112 | 0.71 |
+| Grid, 96 MiB | 58 to 114 | 53 to 115 | 0.95 |
+| Segmented, 384 MiB | 148 to 333 | 126 to 302 | 0.83 |
+
+The load probably exaggerates the loss, because each handover of the inode lock waits for a core. An idle machine was not measured.
+
 ## Sizes and times in `stat`
 
 A size that included uncommitted writes vanished with the lease, and the commit at `close` moved the modification time.
