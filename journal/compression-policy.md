@@ -1,0 +1,35 @@
+# When a client compresses
+
+A thread compresses about 400 MiB/s, and sends 1,700 MiB/s over loopback. So compression halves the stall behind slow links, and
+would cost a client on fast ones much of its rate. [compression.md](compression.md) defines the measurements. Rates here are over loopback
+to 8 servers on tmpfs, with `rectilinear_grid_3D.nc` on an idle machine unless stated otherwise.
+
+| Rule | Result |
+| --- | --- |
+| Always | 4 mounts: 2,540 to 2,710 MiB/s, against 4,430 to 4,720 without compression |
+| Threads of idle priority | Not built. MPI ranks spin at barriers, so these threads would starve in the main job. |
+| While most bytes take over 50 ms to be acknowledged | On one core of a loaded machine, with WRF: 199 to 442 MiB/s, against 412 to 632 |
+| And only while the jobs can outrun the links | 4 mounts: 4,680 to 4,820 MiB/s. One core: 1,670 to 1,750, against 1,760 to 1,870 |
+| **The same with 20 ms, a geometric mean and half the bytes to detect fast servers** | See below |
+
+The wrong guess was that a client whose processor is the limit sees short latencies. Its slowest stage is the sending, so batches
+queue there just as behind a slow link, and compression then lengthens the queue. The second condition compares the delivered rate with
+the measured speed of the jobs, which includes their waits for a processor.
+
+With an arithmetic mean of the jobs' times, one preempted job can pause compression for 2 s. The loss on one core is mostly the start of
+each burst, which compresses until enough fast deliveries are known. That start is deliberate: a client that began without
+compression would send its first send window unchanged, and in a short checkpoint that is much of its data.
+
+Incompressible data costs one probe of 256 bytes per 64 KiB, and no thread switch.
+
+## Behind links on a loaded machine
+
+WRF through mounts, three runs each, alternating with incompressible data. The load was 90 to 180 on 32 cores.
+
+| Pattern | Stall, model data | Stall, incompressible | Read, model data | Read, incompressible |
+| --- | --- | --- | --- | --- |
+| segmented | 4.13, 4.17, 4.63 s | 8.32 to 8.47 s | 160 to 163 MiB/s | 87 to 88 MiB/s |
+| strided | 4.21, 4.78, 5.34 s | 8.21 to 8.32 s | 117 to 156 MiB/s | 76 to 84 MiB/s |
+| grid | 5.82, 6.30, 7.00 s | 8.18 to 8.38 s | 107 to 124 MiB/s | 72 to 83 MiB/s |
+
+In the slow runs the writers lacked processors. Three more pairs of grid runs took 4.29, 6.54 and 7.11 s, and 4.21, 5.41 and 6.93 s with `always`.
