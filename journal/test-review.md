@@ -106,3 +106,5 @@ of the tests that disappeared.
 | The fake data server waits 10 s for its registration, in place of 1 s | Accepted. It is a fixture's timeout in simulated time, and no assertion changed | |
 | Split appends of unidentified callers also use short buffers | Stricter | |
 | The tests of the preload library are deleted | Accepted, with the library. Crashes, stops, lost locks, expiry and signals are tested on mounts, and the histories have as many recorders | |
+| A pause waits until the process has stopped | Right for servers. In the histories it timed out: a recorder was in the write-back of a mapping on a mount that was already stopped | The pause of a client does not wait, as before |
+| Stamp lease scenarios use skewed clients; the space scenarios and the test of unreserved bytes are reorganized | Accepted. The expiry and recall scenarios are stricter, and the others assert the same | |

@@ -240,7 +240,8 @@ class ClientFaults(FaultGroup):
     def inject_pause(self, name):
         with contextlib.ExitStack() as stack:
             for pid in self._list_client_processes(name):
-                stack.enter_context(pause_process(pid))
+                # A recorder that waits for a write-back cannot stop while its mount is stopped.
+                stack.enter_context(pause_process(pid, waits_for_stop=False))
             self.wait_briefly()
 
     def inject_partition(self, name):

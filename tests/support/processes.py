@@ -52,10 +52,11 @@ def list_child_processes(pid):
 
 
 @contextlib.contextmanager
-def pause_process(pid):
+def pause_process(pid, waits_for_stop=True):
     os.kill(pid, signal.SIGSTOP)
     try:
-        wait_until(lambda: is_process_stopped(pid), f"process {pid} stops")
+        if waits_for_stop:
+            wait_until(lambda: is_process_stopped(pid), f"process {pid} stops")
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
