@@ -19,6 +19,8 @@ The wait is skipped by a file's only writer and in relaxed mode, and a vectored 
 commit or return always waits out the last stamp. The wait uses the clock of the stamp's own term even
 after a failover, because another client may still be stamping with that clock.
 
+Regular patterns avoid the wait; see [stamp-leases.md](stamp-leases.md).
+
 Contiguous extents are merged, taking the later stamp, only where no other write can rank between
 them: within one call, or between consecutive calls of the only writer.
 

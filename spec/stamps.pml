@@ -3,8 +3,8 @@
  *
  * Every action is one atomic step that may run whenever its guard holds. A reply takes effect with
  * its request, since a client that has not received it is one that does not use it yet. `latest`
- * is any time from `true_time` to `true_time + WIDTH`, and `earliest` may be as high as `true_time`. All terms share
- * `true_time`; a stamp of a later term outranks those of earlier ones.
+ * is `true_time` or `true_time + WIDTH`, and `earliest` may be as high as `true_time`. All terms
+ * share that time; a stamp of a later term outranks those of earlier ones.
  *
  * With HAS_OLD_CLIENT, client 1 knows neither leases nor margins. With HAS_CLOCK_STOP, the clock of
  * client 0 may fall behind, which the probe before a commit reveals. With HAS_TRUNCATE, the MDS
