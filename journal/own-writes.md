@@ -20,6 +20,19 @@ A read whose uncommitted bytes are not all cached commits as before. That happen
 sequential writes, and the bytes then come with read-ahead. Pages for the kernel's cache always commit first, because
 other processes see them.
 
+## Result
+
+MiB/s through a mount, with a round trip of 0.2 ms and 4 data servers; netCDF-Fortran writes 63 MiB of random values, which a
+second mount verifies. Three alternating runs at a load average of 37 to 160 on 32 cores, so only ratios mean anything.
+
+| Program | Before | After |
+| --- | --- | --- |
+| `pwrite` of 8 KiB | 159, 79, 226 | 185, 99, 204 |
+| netCDF without fill values | 11, 12, 10 | 81, 49, 99 |
+| netCDF with fill values | 4.2, 2.4, 3.9 | 37, 31, 55 |
+
+What remains is the kernel's requests: netCDF makes two calls per 8 KiB block, and about twice as many with fill values.
+
 ## What the view lease had to learn
 
 The earlier shortcut for an only writer relied on a data server's fence to reveal an eviction, so it excluded holes and the

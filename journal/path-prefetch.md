@@ -31,6 +31,20 @@ Two things needed more than that order:
 - Before a create or removal the kernel checks the parent a second time. That GETATTR is answered once, and only during the same
   call. Its attributes reach no program.
 
+## Result
+
+Median milliseconds, three directories deep, with a round trip of 2 ms. Three alternating runs at a load average of 37 to 160 on
+32 cores:
+
+| Call | Before | After |
+| --- | --- | --- |
+| `stat` | 16.5, 16.7, 13.5 | 3.2, 3.7, 3.2 |
+| Read-only `open` | 25.7, 26.6, 18.3 | 9.3, 11.3, 7.8 |
+| Create | 30.7, 36.7, 24.3 | 14.6, 16.5, 10.7 |
+| `unlink` | 24.7, 29.5, 21.2 | 8.8, 11.0, 7.9 |
+
+The figure for a create still includes a STAT for the kernel's permission check of the new file, which the reply to OPEN now answers.
+
 ## Not done
 
 A read-only `open` still takes a second round trip and two journal records. Its layout keeps a removed file alive and tells a new

@@ -94,6 +94,8 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   message.set_mode(mode & ALLPERMS);
   ASSIGN_OR_RETURN(const auto attributes, open_handle(request, message, *info));
   request.get_file_system().path_prefetcher.record_change(get_file_id(parent), name);
+  // A permission check of the file follows, as after a lookup.
+  request.get_file_system().lookup_cache.store_value(request.get_thread_id(), attributes);
   const fuse_entry_param entry = make_entry(attributes);
   extend_next_open_reply();
   request.get_file_system().access_proofs.add_reference(attributes);

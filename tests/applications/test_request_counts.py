@@ -27,6 +27,11 @@ def test_path_takes_one_request(cluster):
     (directory / "file").touch()
     for path in [directory, directory / "file", directory / "missing/file"]:
         assert count_requests(cluster, os.path.exists, path) == 1
+    descriptors = []  # A close would send a request in the background.
+    assert count_requests(cluster, lambda: descriptors.append(
+        os.open(directory / str(len(descriptors)), os.O_CREAT | os.O_WRONLY))) == 2
+    for descriptor in descriptors:
+        os.close(descriptor)
 
 
 def test_read_modify_write_takes_no_request(cluster):
