@@ -97,7 +97,7 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
                    bool wait) {
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
-  const Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
+  Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
   }));

@@ -134,6 +134,7 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
   }
   // A file's own servers provide the replacement.
   std::vector<uint32_t> domain_indexes;
+  domain_indexes.reserve(space.replica_counts.size());
   for (const ReplicaCount entry : space.replica_counts) {
     domain_indexes.push_back(servers_[entry.server_id].domain_index);
   }
