@@ -71,6 +71,7 @@ machines at 32 MiB/s, 120 clients.
 | 4,000 strided mounts sent 1.2 million GETSPACE in 85 s, and the links ran at 10%: on disks of 8 GiB, the base grant was smaller than a record | The client predicts periodic writes | 33.7 s for the whole checkpoint |
 | On one machine with saturated processors, strided writes took 40% longer than with the old code. Scheduling delays looked like a queue, and the window stayed at its minimum | A delay that another transfer has just avoided does not count; an allowance per connection | No measurable gain there |
 | The same | No window for clients on the server's machine | 4.2, 2.8, 2.5 s against 3.7, 2.8, 2.3 s for the old code, side by side on a loaded machine |
+| 1,000 clients per server behind 4 MiB/s and a queue of 2 s, on one machine: verified at 98% of the links, but servers were marked down 8 times | Small replies are scheduled too once they are frequent | Once; 97%. One run each, and after all runs on separate machines |
 
 Clients on other machines with saturated processors still pay for a RESERVE per small batch. Kernel receive timestamps at both
 ends would separate such delays exactly; that was not built.
@@ -112,13 +113,22 @@ for missing heartbeats, and all returned. The run was too short to find the caus
 half a minute of silence, by seconds if many machines start at once, and each server had 750 such peers. A grid run had not
 ended when the machines were released.
 
+On one loaded machine, one run each; shares of the link rate:
+
+| Case | Share | Segments resent |
+| --- | --- | --- |
+| 40 servers at 16 MiB/s, 4,000 strided clients, queues of 2 s and 50 ms (old, on an idle machine: 27 and 89%) | 86%, 81% | 0.1%, 0.2% |
+| 10 servers, 1,000 strided clients, 50 ms | 97% | 0.1% |
+| 10 servers, 200 ranks on 20 mounts: segmented with 2 s; strided with 50 ms | 98%; 98% | 0.01% |
+| 4 servers at 112 MiB/s with 4 readers, whose p99 was 39 ms | 99% | 0.01% |
+
 ## Bottlenecks that remain
 
 - **Segmented, and the fixed cost: opens.** Once the writes have begun, the links run at 96 to 100%. Before that, 16,000 opens took
   3 to 6 s. The metadata server's machine handled about 25,000 requests per second, and its tunnel's single thread was saturated when
   it was sampled under a similar load. Nothing here addressed that.
 - **Strided and grid: processors.** Data servers were 98% busy at 35 to 40 MB/s, of which the tunnel takes more than leasefs; for the
-  grid, the client machines were saturated too. No run with plain TCP separated the two. On one machine, strided reaches 86 to 97%.
+  grid, the client machines were saturated too. No run with plain TCP separated the two. On one machine, strided reaches 81 to 98%.
 - **Small reads.** Their median is 23 ms: the target of 15 ms and a round trip. Borrowing an idle write channel in place of a new
   connection left the p99 at 300 ms. It is probably set by the first two seconds, when the clients' processors are saturated.
 - **A late failure with one file** waits for copies of whole replicas over single links. On 50 servers it added 6.5 s. With eight stripes

@@ -150,12 +150,13 @@ rpc::ChannelPointer& DataServerLink::select_channel(const pb::Read::Request& req
 
 Task<> DataServerLink::run_read(const pb::Read::Request& request,
                                 Promise<Result<rpc::Response<pb::Read>>> promise) {
-  auto response = co_await call<pb::Read>(select_channel(request), request, kCallTimeout);
+  rpc::ChannelPointer& channel = select_channel(request);
+  auto response = co_await call<pb::Read>(channel, request, kCallTimeout);
   if (response && response->reply.transfer_id() != 0) {
     pb::FinishRead::Request receipt;
     receipt.set_transfer_id(response->reply.transfer_id());
     receipt.set_byte_count(get_total_size(response->payload));
-    if (read_channel_) read_channel_->send_notification<pb::FinishRead>(receipt);
+    channel->send_notification<pb::FinishRead>(receipt);
   }
   promise.set_value(std::move(response));
 }

@@ -5,7 +5,6 @@
 #include "data/index/index_limits.h"
 #include "data/replica/reclaimer.h"
 #include "data/service/lost_holes.h"
-#include "protocol/flow_control.h"
 #include "protocol/placement.h"
 
 namespace leasefs::data {
@@ -301,8 +300,8 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
-  if (request.confirms_receipt() && payload_size > kMaxUnscheduledReplyBytes &&
-      !call.channel->get_peer().is_local) {
+  if (request.confirms_receipt() && !call.channel->get_peer().is_local &&
+      !reply_scheduler_.admit_unscheduled_reply(payload_size)) {
     pb::Reserve::Request reservation;
     reservation.set_reservation_id(server_.runtime.generate_random() | 1);
     reservation.set_byte_count(payload_size);

@@ -81,6 +81,17 @@ void TransferScheduler::record_completion() {
   issue_grants();
 }
 
+bool TransferScheduler::admit_unscheduled_reply(uint64_t byte_count) {
+  if (byte_count < kMinBatchCost) return true;
+  const LocalTime now = runtime_.get_time();
+  if (byte_count > kMaxUnscheduledReplyBytes ||
+      unscheduled_bytes_.get_sum(now) + byte_count > get_window_size() / 2.0) {
+    return false;
+  }
+  unscheduled_bytes_.add_value(byte_count, now);
+  return true;
+}
+
 void TransferScheduler::record_read(uint64_t byte_count) {
   if (byte_count <= kMaxSmallReadBytes) small_reads_until_ = runtime_.get_time() + kSmallReadMemory;
 }

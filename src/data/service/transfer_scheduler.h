@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/async.h"
+#include "common/decaying_sum.h"
 #include "data/service/transfer_window.h"
 #include "data/service/write_load.h"
 #include "protocol/data.pb.h"
@@ -36,6 +37,9 @@ class TransferScheduler {
   void record_arrival(uint64_t id, uint64_t payload_size, LocalTime first_byte_time);
   // Call it after WriteLoad::finish_write().
   void record_completion();
+  // Returns true if a small reply may be sent without a reservation. Such replies use at most about
+  // half of the rate that the window allows.
+  bool admit_unscheduled_reply(uint64_t byte_count);
   // Small READs make the server keep the queue in front of its link shorter.
   void record_read(uint64_t byte_count);
 
@@ -83,6 +87,7 @@ class TransferScheduler {
   LocalTime window_limited_time_ = LocalTime::min();
   LocalTime congested_until_ = LocalTime::min();
   LocalTime small_reads_until_ = LocalTime::min();
+  DecayingSum unscheduled_bytes_{100ms};
   LocalTime progress_time_;
   TaskScope scope_;
 };

@@ -138,6 +138,17 @@ TEST_F(TransferSchedulerTest, OnlyTheBacklogLimitsClientsOnTheServersMachine) {
   EXPECT_EQ(local_scheduler.get_unreserved_bytes(), 0);
 }
 
+TEST_F(TransferSchedulerTest, BurstOfSmallRepliesIsScheduledBeyondHalfOfTheWindow) {
+  constexpr uint64_t kReplyBytes = 64 * kKiB;
+  uint64_t unscheduled_bytes = 0;
+  for (int index = 0; index < 4000; ++index) {
+    if (scheduler.admit_unscheduled_reply(kReplyBytes)) unscheduled_bytes += kReplyBytes;
+  }
+  EXPECT_EQ(unscheduled_bytes, scheduler.get_window().get_size() / 2);
+  simulator.run_for(1s);
+  EXPECT_TRUE(scheduler.admit_unscheduled_reply(kReplyBytes));
+}
+
 TEST_F(TransferSchedulerTest, WindowFollowsARoundTripThatBecomesLonger) {
   start_clients(100);
   simulator.run_for(2s);
