@@ -27,7 +27,7 @@ std::vector<char*> build_argument_vector(const std::vector<std::string>& command
 }  // namespace
 
 // posix_spawn cannot set the parent-death signal. A failed exec is reported through a pipe.
-Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command) {
+Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command, int output) {
   std::vector<char*> arguments = build_argument_vector(command);
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
@@ -37,6 +37,7 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command
   int error_number = errno;
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    dup2(output, STDOUT_FILENO);
     if (getppid() == parent_pid) execvp(arguments[0], arguments.data());
     std::ignore = write(ends[1], &errno, sizeof(errno));
     _exit(EXIT_FAILURE);
@@ -61,6 +62,22 @@ bool ChildProcess::has_exited() {
 
 void ChildProcess::send_signal(int signal_number) const {
   if (pid_ != 0) kill(pid_, signal_number);
+}
+
+Result<std::string> read_command_output(const std::vector<std::string>& command) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
+  const FileDescriptor read_end(ends[0]);
+  const Result<ChildProcess> child = ChildProcess::start(command, ends[1]);
+  close(ends[1]);
+  if (!child) return tl::unexpected(child.error());
+  std::string output;
+  for (std::array<char, 4096> chunk{};;) {
+    const ssize_t size = TEMP_FAILURE_RETRY(read(ends[0], chunk.data(), chunk.size()));
+    if (size < 0) return make_system_error(errno, "read the output of " + command[0]);
+    if (size == 0) return output;
+    output.append(chunk.data(), size);
+  }
 }
 
 Result<pid_t> start_daemon(const std::vector<std::string>& command,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <vector>
 
@@ -12,7 +13,9 @@ namespace leasefs::system {
 // Killed when this object is destroyed, or when the thread that started it exits.
 class ChildProcess {
  public:
-  static Result<ChildProcess> start(const std::vector<std::string>& command);
+  // The descriptor `output` becomes its standard output.
+  static Result<ChildProcess> start(const std::vector<std::string>& command,
+                                    int output = STDOUT_FILENO);
   ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
   ~ChildProcess();
 
@@ -28,6 +31,9 @@ class ChildProcess {
   pid_t pid_;  // 0 once reaped.
   int wait_status_ = 0;
 };
+
+// Runs `command` and returns its standard output.
+Result<std::string> read_command_output(const std::vector<std::string>& command);
 
 // Starts `command` in its own session, with its output appended to `log_path`.
 Result<pid_t> start_daemon(const std::vector<std::string>& command,

@@ -85,3 +85,18 @@ def test_links_of_the_manual_stay_within_the_packaged_files():
         if path not in packaged_paths or (anchor and anchor not in list_anchors(path)):
             dead_links.append(f"{page.name}: {target}#{anchor}")
     assert links and not dead_links
+
+
+@pytest.mark.parametrize("version, prefix", [("3.5.30", "--experimental-"), ("3.6.0", "--"),
+                                             ("3.10.1", "--")])
+def test_etcd_flag_follows_the_version(cluster, work_directory, version, prefix):
+    program = work_directory / "etcd-mock"
+    program.write_text(f'#!/bin/sh\necho "etcd Version: {version}"\nprintf "%s\\n" "$@"\n')
+    program.chmod(0o755)
+    directory_option = f"--data-dir={work_directory / 'member'}"
+    cluster.run_command("etcd", "init", directory_option)
+    result = cluster.run_command("etcd", "run", directory_option, "--program", program,
+                                 "--name=a", "--members=a=127.0.0.1:1:2",
+                                 "--key-file", cluster.directory / "server.key")
+    flags = [flag for flag in result.stdout.split() if "san-verification" in flag]
+    assert flags == [prefix + "peer-skip-client-san-verification"]

@@ -46,11 +46,27 @@ std::string format_position(const pb::LogPosition& position) {
   return fmt::format("{} {}\n", position.term(), position.index());
 }
 
+// Returns the flag that lets a peer connect from an address that its certificate does not list.
+// etcd 3.6 has renamed it, and 3.7 rejects the old name.
+Result<std::string> select_peer_address_flag(const std::string& program) {
+  static const std::regex kPattern(R"(etcd Version: (\d{1,4})\.(\d{1,4}))");
+  ASSIGN_OR_RETURN(const std::string output, system::read_command_output({program, "--version"}));
+  std::smatch match;
+  if (!std::regex_search(output, match, kPattern)) {
+    return make_error(ErrorCode::kInvalidArgument, "`{} --version` prints no etcd version",
+                      program);
+  }
+  const bool has_old_name = std::pair(std::stoi(match[1]), std::stoi(match[2])) < std::pair(3, 6);
+  return fmt::format("--{}peer-skip-client-san-verification", has_old_name ? "experimental-" : "");
+}
+
 // Brings the directory to a state in which the member may vote.
 class MemberStarter {
  public:
-  MemberStarter(const MemberOptions& options, MemberAddress self, const TlsCredentials& credentials)
+  MemberStarter(const MemberOptions& options, MemberAddress self, const TlsCredentials& credentials,
+                std::string peer_address_flag)
       : options_(options),
+        peer_address_flag_(std::move(peer_address_flag)),
         self_(std::move(self)),
         own_client_(runtime_, {self_.get_client_address()}, credentials) {
     std::vector<std::string> addresses;
@@ -110,7 +126,7 @@ class MemberStarter {
         "--initial-advertise-peer-urls=" + self_.get_peer_url(),
         "--initial-cluster=" + format_initial_cluster(joined_members),
         std::string("--initial-cluster-state=") + (joined_members != nullptr ? "existing" : "new"),
-        "--experimental-peer-skip-client-san-verification",  // The certificate proves membership.
+        peer_address_flag_,  // The certificate proves membership.
         "--enable-grpc-gateway=false",
         "--pre-vote",
         "--strict-reconfig-check=false",  // It refuses changes for 5 s after a peer connects.
@@ -263,6 +279,7 @@ class MemberStarter {
   }
 
   const MemberOptions& options_;
+  std::string peer_address_flag_;
   MemberAddress self_;
   RealRuntime runtime_{1};
   EtcdClient own_client_;
@@ -336,9 +353,10 @@ Status run_member(const MemberOptions& options) {
   RETURN_IF_ERROR(save_credentials(credentials, options.directory / "tls"));
   setenv("NO_PROXY", "*", 1);  // Raft traffic must not follow HTTPS_PROXY.
 
+  ASSIGN_OR_RETURN(const std::string peer_address_flag, select_peer_address_flag(options.program));
   std::vector<std::string> command;
   {
-    MemberStarter starter(options, *self, credentials);
+    MemberStarter starter(options, *self, credentials, peer_address_flag);
     RETURN_IF_ERROR(starter.prepare_directory());
     command = starter.build_command();
   }
