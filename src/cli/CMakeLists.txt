@@ -15,3 +15,6 @@ if(NOT LEASEFS_SANITIZERS)
   target_link_libraries(leasefs_program PRIVATE PkgConfig::jemalloc)
 endif()
 install(TARGETS leasefs_program)
+# The program acts as the helper of mount(8) under this name.
+file(CREATE_LINK ../bin/leasefs ${CMAKE_CURRENT_BINARY_DIR}/mount.leasefs SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/mount.leasefs DESTINATION sbin)

@@ -29,5 +29,7 @@ void add_inspection_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
+// Makes `app` the program `mount.leasefs`.
+void configure_mount_helper(CLI::App& app);
 
 }  // namespace leasefs::cli

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <cerrno>
 #include <csignal>
 
 #include "cli/commands.h"
@@ -32,16 +33,7 @@ std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
   return CLI::FailureMessage::simple(app, CLI::ExtrasError(unknown_arguments));
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  raise_open_file_limit();
-  std::signal(SIGPIPE, SIG_IGN);
-  configure_logging();
-
-  CLI::App app("A parallel file system for shared-file checkpoints", "leasefs");
-  app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
-  app.failure_message(describe_usage_error);
+void add_subcommands(CLI::App& app) {
   app.require_subcommand(1);
   leasefs::cli::add_cluster_commands(app);
   leasefs::cli::add_file_commands(app);
@@ -54,6 +46,25 @@ int main(int argc, char** argv) {
   leasefs::cli::add_metadata_server_command(app);
   leasefs::cli::add_data_server_command(app);
   leasefs::cli::add_backup_commands(app);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  raise_open_file_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  configure_logging();
+
+  const bool is_mount_helper = std::string_view(program_invocation_short_name) == "mount.leasefs";
+  CLI::App app("A parallel file system for shared-file checkpoints",
+               is_mount_helper ? "mount.leasefs" : "leasefs");
+  app.set_version_flag("--version", "leasefs " LEASEFS_VERSION);
+  app.failure_message(describe_usage_error);
+  if (is_mount_helper) {
+    leasefs::cli::configure_mount_helper(app);
+  } else {
+    add_subcommands(app);
+  }
 
   CLI11_PARSE(app, argc, argv);
   return 0;

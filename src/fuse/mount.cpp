@@ -1,8 +1,13 @@
 #include "fuse/mount.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
 
 #include "fuse/kernel_flags.h"
+#include "fuse/mount_point.h"
 #include "fuse/operations.h"
 
 namespace leasefs::fuse {
@@ -10,6 +15,7 @@ namespace {
 
 // Read-ahead, write-back and releases in progress.
 constexpr unsigned kMaxBackgroundRequestCount = 256;
+constexpr Duration kConnectRetryDelay = 1s;
 
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequestCount;
@@ -29,7 +35,10 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   add_lock_operations(operations);
 
   // The metadata server checks permissions too, but never sees the open of a FIFO or socket.
-  std::string option_text = "-ofsname=leasefs,subtype=leasefs,noatime,default_permissions";
+  std::string option_text =
+      "-osubtype=leasefs,noatime,default_permissions,fsname=" +
+      absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}});
+  for (const std::string& flag : options.kernel_flags) option_text += "," + flag;
   if (options.allow_other_users) option_text += ",allow_other";
   std::string program_name = "leasefs";
   std::array words = {program_name.data(), option_text.data()};
@@ -42,6 +51,8 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
 
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     Duration operation_timeout, const std::function<void()>& on_mounted) {
+  // Not before the cluster has replied, or programs would write to the directory below the mount.
+  RETURN_IF_ERROR(detach_dead_mounts(options.mount_point));
   fuse_session* session = create_kernel_session(file_system, options);
   if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
   file_system.kernel_session = session;
@@ -75,34 +86,55 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   return request_loop.run();
 }
 
-// The daemon leaves its working directory.
-Result<MountOptions> resolve_mount_point(MountOptions options) {
-  std::error_code error;
-  std::filesystem::path path = std::filesystem::canonical(options.mount_point, error);
-  if (error) return make_system_error(error.value(), options.mount_point.native());
-  options.mount_point = std::move(path);
-  if (!std::filesystem::is_directory(options.mount_point)) {
-    return make_system_error(ENOTDIR, options.mount_point.native());
+Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,
+                                                          Duration wait_duration) {
+  const LocalTime start_time = context.get_runtime().get_time();
+  while (true) {
+    auto session = context.connect_session();
+    if (session || has_error(session, ErrorCode::kUnauthenticated) ||
+        context.get_runtime().get_time() - start_time >= wait_duration) {
+      return session;
+    }
+    spdlog::warn("waiting for the cluster: {}", session.error().message);
+    std::this_thread::sleep_for(kConnectRetryDelay);
   }
-  return options;
+}
+
+// Makes the directory at `path` the root of the mount.
+Status select_subdirectory(FileSystem& file_system, const std::string& path) {
+  if (path.empty()) return {};
+  pb::Stat::Request message;
+  *message.mutable_location() = client::make_location(path);
+  const auto reply = file_system.context.run_task(file_system.session.call(std::move(message)));
+  if (!reply) {
+    return make_error(reply.error().code, "subdirectory {}: {}", path, reply.error().message);
+  }
+  if (!S_ISDIR(reply->attributes().mode())) {
+    return make_system_error(ENOTDIR, "subdirectory " + path);
+  }
+  file_system.access_proofs.add_reference(reply->attributes());
+  mounted_directory_id = reply->attributes().file_id();
+  return {};
 }
 
 }  // namespace
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
-  ASSIGN_OR_RETURN(const MountOptions resolved_options, resolve_mount_point(options));
+  MountOptions resolved_options = options;  // The daemon leaves its working directory.
+  ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.data_cache_bytes = config.mount_cache_bytes;
   const Duration operation_timeout = config.session.operation_timeout;
   client::Context context(std::move(config));
-  ASSIGN_OR_RETURN(auto session, context.connect_session());
+  ASSIGN_OR_RETURN(auto session, wait_for_session(context, options.wait_duration));
   context.run_task(session->connect_to_data_servers());
 
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point)};
-  const Status status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
+  Status status = select_subdirectory(file_system, options.subdirectory);
+  if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     close_handle(file_system, *handle);
   }

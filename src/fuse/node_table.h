@@ -9,6 +9,7 @@
 
 #include "common/mutex.h"
 #include "fuse/process_state.h"
+#include "protocol/limits.h"
 #include "protocol/namespace.pb.h"
 
 namespace leasefs::fuse {
@@ -18,7 +19,12 @@ using NodeId = uint64_t;
 
 inline constexpr int kAliasShift = 56;
 
+// The file id of the kernel's root node. A process serves one mount, and sets this before it
+// mounts.
+inline uint64_t mounted_directory_id = kRootId;
+
 inline uint64_t get_file_id(NodeId node_id) {
+  if (node_id == kRootId) return mounted_directory_id;
   return node_id & ((uint64_t{1} << kAliasShift) - 1);
 }
 

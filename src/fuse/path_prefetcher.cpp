@@ -62,7 +62,8 @@ std::optional<pb::Attributes> PathPrefetcher::get_directory(const Request& reque
   if (!call) return std::nullopt;
   std::string_view relative_path = call->path;
   if (relative_path.starts_with('/')) {
-    if (directory_id != kRootId || !relative_path.starts_with(mount_prefix_)) return std::nullopt;
+    if (directory_id != mounted_directory_id || !relative_path.starts_with(mount_prefix_))
+      return std::nullopt;
     relative_path.remove_prefix(mount_prefix_.size());
   }
   std::vector<std::string> names = split_path(relative_path);
