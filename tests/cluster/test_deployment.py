@@ -60,8 +60,7 @@ def test_data_servers_run_without_io_uring(cluster, work_directory):
     for arguments in (["put", work_directory / "source", "/file"],
                       ["get", "/file", work_directory / "copy"]):
         cluster.kill_nodes(*nodes)
-        cluster.run_command("cluster", "up", "--dir", cluster.directory,
-                            preexec_fn=disable_io_uring)
+        cluster.start_all_nodes(preexec_fn=disable_io_uring)
         cluster.run_command(*arguments)
     assert (work_directory / "copy").read_bytes() == content
     assert all("disk I/O runs on threads" in cluster.read_log(node) for node in nodes)

@@ -179,7 +179,7 @@ class Cluster:
     def read_log(self, node):
         return (self.directory / node / "log").read_text(errors="replace")
 
-    def start_all_nodes(self):
+    def start_all_nodes(self, **process_options):
         """Starts the nodes that are not running, and waits until the cluster is ready."""
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in self._options.items()]
         started_nodes = [node for node in self.list_nodes() if not self.get_pid(node)]
@@ -187,7 +187,7 @@ class Cluster:
         if self.firewall and started_nodes:
             self.start_nodes(started_nodes)
         is_new = not self.config_path.exists()
-        self.run_command("cluster", "up", "--dir", self.directory, *flags)
+        self.run_command("cluster", "up", "--dir", self.directory, *flags, **process_options)
         if self.firewall and is_new:
             # `cluster up` has given every node the same group id.
             self.kill_nodes(*self.list_nodes())
