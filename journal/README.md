@@ -10,6 +10,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | Entry | Chosen | Gain |
 | --- | --- | --- |
 | [write-ordering](write-ordering.md) | Stamp each write from a bounded clock, and wait out the uncertainty | Overwrites are ordered with no message; an interval of 40 to 100 us on loopback, from 300 |
+| [stamp-leases](stamp-leases.md) | A client leases the pattern that it predicts, and its writes there skip the wait | Behind 2 ms, a grid at 440 to 526 MiB/s, from 27; a random write beside such a writer takes 6.3 ms, from 2.3 |
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
 | [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
 | [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
@@ -70,7 +71,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
-| [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 strided clients on separate machines stall for 26.9 s, from 65.1; one run each |
+| [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 strided clients on 200 separate servers finish in 29.3 s, where they had failed; one run |
 | [send-window](send-window.md) | CUBIC in place of BBR, and a window per client | A stall of 5.5 s, from 9 to 35 |
 | [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |
 | [receive-window](receive-window.md) | Reverted | It cost 4 to 14% of the stall on separate machines |
@@ -82,20 +83,21 @@ Some decisions have been [superseded](#superseded-decisions).
 | [zero-copy-sends](zero-copy-sends.md) | Batches are spliced into sockets | 14% less CPU time on mounts, at the same rate |
 | [runtime](runtime.md) | One lock per process, system calls outside it | The simulator runs the production logic |
 | [combining-lock](combining-lock.md) | The holder of the lock runs the others' work | A stall of 1.5 s, from 2.1 |
-| [own-writes](own-writes.md) | The only writer keeps copies of its recent writes | Read-before-write, as in classic netCDF, needs no commit or request per block |
+| [own-writes](own-writes.md) | The only writer keeps copies of its recent writes | Classic netCDF writes 49 to 99 MiB/s, from 10 to 12 |
 
 ## Mount
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
 | [fuse-mount](fuse-mount.md) | libfuse, uncached attributes, STAT without a journal wait | 1,200 creates per second, from 700 |
+| [mount-helper](mount-helper.md) | `mount.leasefs` is the program itself, and a subdirectory is the kernel's root node | Mounts from fstab, and no manual cleanup after a crash of the daemon |
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
 | [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised while writers contend | Strided at 1,030 MiB/s, from 600 |
 | [fuse-appends](fuse-appends.md) | The layout is kept until the mount has taken the inode lock, which shows that the call has ended | A split append stays contiguous |
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
-| [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | One round trip per path, in place of one per component and one more |
-| [data-cache](data-cache.md) | Bytes are cached under their file's change count | The processes of a machine share one fetch, with no invalidation |
+| [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
+| [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
 | [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
@@ -122,6 +124,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [receive-window](receive-window.md) | The rejection of a receive window; one with a longer target delay is in use | [flow-control](flow-control.md) |
 | [preload-delegations](preload-delegations.md) | All of it; the library is removed | [write-ring](write-ring.md) |
 | [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
+| [write-ordering](write-ordering.md) | The wait on every call, for regular patterns | [stamp-leases](stamp-leases.md) |
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |
 | [fuse-mount](fuse-mount.md) | The copies of mapped pages, and the cached attributes of directories | [fuse-mappings](fuse-mappings.md), [fuse-names](fuse-names.md) |
 | [fuse-names](fuse-names.md) | The added round trip for current directory attributes | [path-prefetch](path-prefetch.md) |
