@@ -10,7 +10,7 @@ to 8 servers on tmpfs, with `rectilinear_grid_3D.nc` on an idle machine unless s
 | Threads of idle priority | Not built. MPI ranks spin at barriers, so these threads would starve in the main job. |
 | While most bytes take over 50 ms to be acknowledged | On one core of a loaded machine, with WRF: 199 to 442 MiB/s, against 412 to 632 |
 | And only while the jobs can outrun the links | 4 mounts: 4,680 to 4,820 MiB/s. One core: 1,670 to 1,750, against 1,760 to 1,870 |
-| **The same with 20 ms, a geometric mean and half the bytes to detect fast servers** | See below |
+| **The same with 20 ms, a geometric mean and half the bytes to detect fast servers** | Medians: 4 mounts 4,674 MiB/s against 4,502; one core 1,817 against 1,848 |
 
 The wrong guess was that a client whose processor is the limit sees short latencies. Its slowest stage is the sending, so batches
 queue there just as behind a slow link, and compression then lengthens the queue. The second condition compares the delivered rate with
@@ -20,7 +20,18 @@ With an arithmetic mean of the jobs' times, one preempted job can pause compress
 each burst, which compresses until enough fast deliveries are known. That start is deliberate: a client that began without
 compression would send its first send window unchanged, and in a short checkpoint that is much of its data.
 
-Incompressible data costs one probe of 256 bytes per 64 KiB, and no thread switch.
+Incompressible data costs one probe of 256 bytes per 64 KiB, and no thread switch. Medians of nine runs, before and after the whole change:
+4,582 and 4,623 MiB/s through 4 mounts, and 1,762 and 1,887 MiB/s on one core. An earlier series, partly on a disturbed host, lost 3 to 7%.
+
+## Behind links on an idle machine
+
+`rectilinear_grid_3D.nc` through mounts, three runs each, at the same time as the incompressible ones.
+
+| Pattern | Stall, model data | Stall, incompressible | Read, model data | Read, incompressible |
+| --- | --- | --- | --- | --- |
+| segmented | 3.83 to 3.88 s | 8.15 to 8.27 s | 186 to 195 MiB/s | 85 to 86 MiB/s |
+| strided | 3.85 to 3.91 s | 8.14 to 8.16 s | 164 to 171 MiB/s | 78 to 84 MiB/s |
+| grid | 3.97 to 4.08 s | 8.19 to 8.21 s | 150 to 178 MiB/s | 77 to 83 MiB/s |
 
 ## Behind links on a loaded machine
 
@@ -32,4 +43,5 @@ WRF through mounts, three runs each, alternating with incompressible data. The l
 | strided | 4.21, 4.78, 5.34 s | 8.21 to 8.32 s | 117 to 156 MiB/s | 76 to 84 MiB/s |
 | grid | 5.82, 6.30, 7.00 s | 8.18 to 8.38 s | 107 to 124 MiB/s | 72 to 83 MiB/s |
 
-In the slow runs the writers lacked processors. Three more pairs of grid runs took 4.29, 6.54 and 7.11 s, and 4.21, 5.41 and 6.93 s with `always`.
+The slow runs are probably short of processors, since `always` has them too: three more pairs of grid runs took 4.29, 6.54 and 7.11 s, and 4.21, 5.41 and 6.93 s with `always`.
+With six such clusters at once on the loaded machine, the worst stalls were 5.65, 6.04 and 8.03 s.

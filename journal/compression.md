@@ -56,6 +56,8 @@ blocks do. On an idle machine, over loopback, 16 library clients wrote a grid of
 | 64 KiB | 2,148 to 2,357 | 1,142 to 1,309 |
 
 32 KiB writes as fast as 64 KiB and reads 27% faster. Where the processors limit such a read, compression halves its rate.
+Random reads of WRF through a mount, over loopback at a load of 22, had medians of 466 to 689 µs for 4 KiB and 759 to 1,057 µs for 64 KiB,
+against 343 to 537 and 611 to 798 µs without compression.
 Blocks have variable sizes, so that one can end with its stripe unit, and a copy can keep whole blocks between recompressed parts.
 
 ## Who decompresses
