@@ -79,7 +79,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [small-batches](small-batches.md) | Tiny batches wait for the commit, and leave in groups | 262 B records in 28 s, from 93 s or a lost lease |
 | [write-batching](write-batching.md) | Batches are lists of blocks, sealed by age | 40% less server CPU time for grids |
 | [compression](compression.md) | Blocks of 32 KiB, split into byte planes, with zstd 1; the server decides who decompresses | WRF output behind links stalls for 4.1 to 4.2 s, where incompressible data takes 8.2 to 8.5; halves the rate of a processor-bound strided read |
-| [compression-policy](compression-policy.md) | Compress only while deliveries are slow and the compression jobs outrun the links | On loopback 4,680 to 4,820 MiB/s, where compressing always gives 2,540 to 2,710 |
+| [compression-policy](compression-policy.md) | Compress only while deliveries are slow and the compression jobs outrun the links | On loopback a median of 4,674 MiB/s, where compressing always gives 2,540 to 2,710 |
 | [zero-copy-sends](zero-copy-sends.md) | Batches are spliced into sockets | 14% less CPU time on mounts, at the same rate |
 | [runtime](runtime.md) | One lock per process, system calls outside it | The simulator runs the production logic |
 | [combining-lock](combining-lock.md) | The holder of the lock runs the others' work | A stall of 1.5 s, from 2.1 |
