@@ -71,7 +71,7 @@ machines at 32 MiB/s, 120 clients.
 | 4,000 strided mounts sent 1.2 million GETSPACE in 85 s, and the links ran at 10%: on disks of 8 GiB, the base grant was smaller than a record | The client predicts periodic writes | 33.7 s for the whole checkpoint |
 | On one machine with saturated processors, strided writes took 40% longer than with the old code. Scheduling delays looked like a queue, and the window stayed at its minimum | A delay that another transfer has just avoided does not count; an allowance per connection | No measurable gain there |
 | The same | No window for clients on the server's machine | 4.2, 2.8, 2.5 s against 3.7, 2.8, 2.3 s for the old code, side by side on a loaded machine |
-| 1,000 clients per server behind 4 MiB/s and a queue of 2 s, on one machine: verified at 98% of the links, but servers were marked down 8 times | Small replies are scheduled too once they are frequent | Once; 97%. One run each, and after all runs on separate machines |
+| 1,000 clients per server behind 4 MiB/s and a queue of 2 s, on one machine: verified at 98% of the links, but servers were marked down 8 times | Small replies are scheduled too once they are frequent | Once; 97%. One run each |
 
 Clients on other machines with saturated processors still pay for a RESERVE per small batch. Kernel receive timestamps at both
 ends would separate such delays exactly; that was not built.
@@ -92,12 +92,12 @@ figures for 200 servers come from an earlier run on other machines. The new ones
 
 | 200 servers, 4,000 mounts | Old | New |
 | --- | --- | --- |
-| Segmented | 29.7, 20.8 | 17.5, 17.6; 16.4 with the last commit |
+| Segmented | 29.7, 20.8 | 17.5, 17.6; 16.4 with a later commit |
 | The same with 25 readers; their p99 | | 20.0; 309 ms. 19.6; 300 ms |
 | Three in a row with readers, after the start of a drain; p99 | | 17.6, 17.1, 18.7; 154 ms |
 | Segmented, library | 16.8 | 19.5 |
 | Strided, library | Failed twice | 29.3 |
-| Strided | | 33.7; 29.0 with the last commit |
+| Strided | | 33.7; 29.0 with a later commit |
 | Grid | 89 | 42.3; 29.8 with stamp leases |
 | 1 GiB in records of 262 B, library | | 27.1 |
 | Four files; a server hangs at 85%; one is killed at 50% | | 20.9; 21.1. Without a fault 20.0 |
@@ -106,6 +106,18 @@ figures for 200 servers come from an earlier run on other machines. The new ones
 | 4 KiB to each of 4 files | 4.4, 4.6 | 4.8, 4.6, 4.8 |
 
 No lease was lost, and the logs that were read show no healthy server as down, slow or unreachable.
+
+A last run of commit 29368f3 on 303 other machines of the same kinds, through mounts, also had path prefetching and compression:
+
+| Workload | Stall, s | The slowest rank's opens, s |
+| --- | --- | --- |
+| Segmented, three in a row | 17.9, 18.6, 18.3 | 6.9, 7.5, 5.2 |
+| The same with model data (WRF output) | 14.8, 17.2, 12.2 | 8.5, 9.6, 5.5 |
+| Strided | 26.4 | 3.8 |
+| Grid | 35.4 | 6.0 |
+| 4 KiB to each of 4 files | 5.0, 5.0, 4.4 | 4.4, 4.0, 4.0 |
+
+It had no false alarm either. Fewer requests per open did not shorten the opens, so the request count alone does not explain them.
 
 On 951 machines, 3,750 mounts wrote 64 GiB to 200 servers at 200 Mbit/s, for which the links need 27.5 s. Segmented took
 35.7 s, with a p99 of 234 ms for the readers, and strided 47.8 s. Both were verified. **Healthy servers were marked down 24 times**
@@ -125,7 +137,7 @@ On one loaded machine, one run each; shares of the link rate:
 ## Bottlenecks that remain
 
 - **Segmented, and the fixed cost: opens.** Once the writes have begun, the links run at 96 to 100%. Before that, 16,000 opens took
-  3 to 6 s. The metadata server's machine handled about 25,000 requests per second, and its tunnel's single thread was saturated when
+  3 to 7 s. The metadata server's machine handled about 25,000 requests per second, and its tunnel's single thread was saturated when
   it was sampled under a similar load. Nothing here addressed that.
 - **Strided and grid: processors.** Data servers were 98% busy at 35 to 40 MB/s, of which the tunnel takes more than leasefs; for the
   grid, the client machines were saturated too. No run with plain TCP separated the two. On one machine, strided reaches 81 to 98%.
