@@ -1,0 +1,38 @@
+# What the stricter promises cost a checkpoint
+
+## Problem
+
+Space grants, view leases, the clock check before a commit and the new flow control all touch the path of a checkpoint. The aim was
+at most 3% with 4,000 clients. Each change was timed on a machine with a load of 100 or more, where single pairs differ by 15%, so
+none of those runs could show it.
+
+## Measurements
+
+An idle machine with 32 cores, 4,000 library clients, 200 data servers on tmpfs, three alternating runs against abdb37c, all
+verified. The processors are the limit. Stalls are in seconds.
+
+| Workload | abdb37c | 8f8f8a6 |
+| --- | --- | --- |
+| 4 KiB to each of 4 files | 0.61 to 0.78 | 0.65 to 1.34 |
+| Segmented, 12 GiB | 10.95, 4.70; 4.51, 3.62; 4.07, 3.61 | 4.75, 4.83; 3.85, 4.12; 5.66, 4.62 |
+| Strided, 8 GiB | 4.51, 4.53, 4.34 | 6.43, 6.22, 6.28 |
+
+That host was contended. Most of the strided loss was the receive window, which took scheduling delays for a queue
+([flow-control.md](flow-control.md)). After that fix, on a quieter host, and with stamp leases and compression:
+
+| Workload | abdb37c | 9a86e5a | Medians |
+| --- | --- | --- | --- |
+| 4 KiB to each of 4 files | 0.39 to 0.47 | 0.57 to 0.70 | +43% |
+| Segmented, 12 GiB | 9.10, 3.61; 2.77, 2.60; 2.76, 2.66 | 3.15, 3.07; 3.10, 2.92; 2.80, 2.48 | +8% |
+| Strided, 8 GiB | 3.52, 3.42, 3.54 | 4.32, 4.02, 3.93 | +14% |
+| Recall | 0.17, 0.20, 0.20 | 0.21, 0.26, 0.20 | |
+| Reclaim of 50,000 layouts | 0.16, 0.16, 0.14 | 0.23, 0.21, 0.23 | |
+| Strided behind links of 16 MiB/s with a queue of 2 s | Stopped after 80 s, three times | 12.5, 12.7, 12.6 | |
+
+The 80 s include the cluster's start and the verification. The first segmented run on each machine touches its memory for the first time.
+
+## Result
+
+The 3% are missed where processors are the limit. The fixed cost rose by 0.19 s, which is most of the segmented difference. It was not
+divided among the changes: the one attempt chose a commit that does not build. The suspects are the probe before each commit
+and the space grant in each OPEN. Behind links, where the real job runs, the new code is faster.
