@@ -190,3 +190,52 @@ That power loss is emulated: it keeps `O_DIRECT` writes and tears no block. The 
 no damaged disk, and its disks were too small for the reuse of logs. Histories have no stdio writes and no append
 that the kernel splits; `tests/applications` covers those, without server faults. No part of the check used
 AddressSanitizer or pages larger than 4 KiB.
+
+## The check at `3e88edb`
+
+Run by a model that wrote none of the product's code. The checker and the workloads were unchanged, and each check ran once.
+
+| Run | Result |
+| --- | --- |
+| 2,000 simulator seeds from 8810000000 | Passed |
+| The upgrade test from `abdb37c`, with 59 checkpoints | No violation and no failed call |
+| A history of 389 s on thirteen machines | No violation. One killed mount [could not exit](#a-killed-mount-that-cannot-exit) |
+| A history of 99 s on the same machines, with 400 MiB free per data server | The same |
+
+The first two ran at `9a86e5a`, which differs only in `journal`. The virtual machines had default settings: 3 with a metadata
+server and etcd and 6 data servers, with 2 cores each, and 4 client machines with 4 cores and 3 mounts each. Ten library
+recorders and 14 on mounts ran all four workloads, while each client machine wrote checkpoints of 16 MiB. Each history ended
+with a period without faults, in which the commit by age was due, and then a power loss on all thirteen machines under load.
+
+| | First history | Small disks |
+| --- | --- | --- |
+| Operations | 477,000: 257,000 writes, 6,700 vectored writes, 9,000 appends, 78,000 reads, 908 renames, 257 replayed tickets | 58,000: 23,000 writes, 1,400 appends, 12,000 reads |
+| Data servers | Kill, pause, partition (full, from clients), 2 empty disks, an old disk, packet loss and reordering; power loss on 2 single servers and on all | Power loss, partition, an empty disk |
+| Metadata machines | 3 kills and a pause of the active server; partition of each; power loss on each and on all; an empty and an old etcd disk | A kill of the active server |
+| Clients | A pause and 3 partitions of 13 to 15 s, 7 evictions | A pause of 14 s, 2 evictions |
+| Failed calls | 24, all `EIO` on clients that had lost their lease. None from the single server faults of the first 175 s | `ENOSPC` and short writes; `EIO` on the paused machine; errors on mapped files, whose stores found no space |
+| Checkpoints | 425 verified, and 88 of them again at the end | 46 verified, and 12 again; 33 ended with `ENOSPC` |
+| Final reads | 2,013 files, after `accept-loss` on 7 | 495 files, after `accept-loss` on 5 |
+| `fsck` | No problem | No problem, nor in `scrub` |
+| Longest call | 16 s | 20 s, on the paused machine |
+| Mechanisms | 1,917 LEASESTAMPS in the last term; compression saved 4 to 5% of all bytes, most of which were random | Over 34,000 GETSPACE; 230 files that filled the cluster kept every accepted byte |
+
+No client asked for a space grant in the last term of the first history, which is why the second has small disks. The
+caches were on, but their hits were not counted. The power loss is emulated: it keeps `O_DIRECT` writes and tears no block. These
+histories had no drain, no flipped bits, no stopped clock and no crash of a mount before the end, and did not test access control.
+
+## A killed mount that cannot exit
+
+At each of the two final power losses, one of the twelve mounts did not exit. The defect is **not fixed**.
+
+A lock or unlock on a file with cached pages calls `fuse_lowlevel_notify_inval_inode` in `sync_mapped_pages`. The kernel then
+writes back the dirty pages and waits for the replies uninterruptibly, in `fuse_launder_folio`. SIGKILL ends the threads that
+would reply. The waiting thread keeps `/dev/fuse` open, so the kernel does not abort the connection, and the caller of `flock`
+hangs too. The thread also keeps the watchdog's pipe open, so the watchdog does not wake and kills no MPI rank.
+
+To reproduce it, let a process repeat `flock`, a store to 16 MiB of a shared mapping and an unlock, and kill the daemon while the
+`wchan` of one of its threads starts with `folio_wait`. That hung 3 of 3 times, and as often with `abdb37c`. A forced unmount
+(`MNT_FORCE`, as in `umount -f`) ended the daemon and failed the call each time. No call returned a wrong result.
+
+The barrier threads avoid such a deadlock by closing their copy of `/dev/fuse`, but a notification needs that descriptor. An
+untested option is a watchdog that detects the exit of the daemon's main thread, and aborts the connection after its signals.

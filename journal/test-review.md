@@ -108,3 +108,19 @@ of the tests that disappeared.
 | The tests of the preload library are deleted | Accepted, with the library. Crashes, stops, lost locks, expiry and signals are tested on mounts, and the histories have as many recorders | |
 | A pause waits until the process has stopped | Right for servers. In the histories it timed out: a recorder was in the write-back of a mapping on a mount that was already stopped | The pause of a client does not wait, as before |
 | Stamp lease scenarios use skewed clients; the space scenarios and the test of unreserved bytes are reorganized | Accepted. The expiry and recall scenarios are stricter, and the others assert the same | |
+
+## Changes from `8cf38de` to `3e88edb`
+
+Reviewed by another model, which wrote none of the product's code and none of these tests. It also reviewed the two changes
+to the pause, which the previous reviewer had made. No change is looser than what it replaces.
+
+| Change | Verdict |
+| --- | --- |
+| A pause waits until the process has stopped (`09332d9`) | Accepted. The pause starts before the test's next call, and no assertion changed. A thread in state D counts as stopped, and cannot return to user space before it stops |
+| The histories pause a client without that wait (`c39aff9`) | Accepted. It restores the fault from before `09332d9`, with the same signals, duration and rules. No rule uses the logged time of a pause. Every other pause still waits |
+| Compression continues after one slow job, and pauses after 31 | Accepted. The old test required the defect. Its four expectations remain, and two are new: no compression on a fast link before any job, and compression after one slow job |
+| The fixture generator searches the logs for incompressible bytes, in place of text | Accepted. Compression hid the text. The wait for their absence would pass if the search could never match, but the same search must match for the uncommitted write. The version 1 fixture is unchanged, and version 2 has the same test |
+| A fifth of the simulated runs with arbitrary faults get small disks | Accepted. No check changed, and the choice draws no random number, so the other seeds are the same. The disks grow before the final checks, so recovery on a full cluster is left to the scenarios and the history with full disks |
+| The io_uring test restarts its servers through the fixture | Accepted. The command, the filter and the assertions are the same |
+| New tests of `mount.leasefs`, etcd's flag, the requests of a create and small READ replies | Additions. The flag test uses a mock, so it does not show that etcd 3.6 accepts the flag |
+| `spec/stamps.pml` | Only a comment changed |
