@@ -202,7 +202,10 @@ Run by a model that wrote none of the product's code. The checker and the worklo
 | A history of 389 s on thirteen machines | No violation. One killed mount [could not exit](#a-killed-mount-that-cannot-exit) |
 | A history of 99 s on the same machines, with 400 MiB free per data server | The same |
 
-The first two ran at `9a86e5a`, which differs only in `journal`. The virtual machines had default settings: 3 with a metadata
+The first two ran at `9a86e5a`, which differs only in `journal`. `89374e0` then changed Asio's allocator: with it, the upgrade
+test and 2,000 seeds from 8820000000 passed, but nothing ran on separate machines.
+
+The virtual machines had default settings: 3 with a metadata
 server and etcd and 6 data servers, with 2 cores each, and 4 client machines with 4 cores and 3 mounts each. Ten library
 recorders and 14 on mounts ran all four workloads, while each client machine wrote checkpoints of 16 MiB. Each history ended
 with a period without faults, in which the commit by age was due, and then a power loss on all thirteen machines under load.
