@@ -115,6 +115,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [simulator](simulator.md) | Checkers of both calls and frames | 18 kinds of bug that no scripted scenario had found |
 | [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
 | [test-review](test-review.md) | Changed tests are reviewed by a model that wrote none of them | Loosened checks were restored, and found a breach of P2 |
+| [source-tree](source-tree.md) | Subdirectories, one backoff and task group, an annotated mutex | Lock errors fail the build; one allocator mismatch was introduced and fixed |
+| [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | MPICH at 77% or more of `pwrite`, from 4 to 10%; the default is unchanged |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
 
 ## Superseded decisions
