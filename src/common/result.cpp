@@ -23,7 +23,9 @@ constexpr std::pair<ErrorCode, int> kErrnoValues[] = {
     {ErrorCode::kAccessDenied, EACCES},
     {ErrorCode::kNotPermitted, EPERM},
     {ErrorCode::kNoSpace, ENOSPC},
-    {ErrorCode::kNoSpace, EDQUOT},
+    {ErrorCode::kNoSpace, EDQUOT},  // That of a local disk.
+    {ErrorCode::kQuotaExceeded, EDQUOT},
+    {ErrorCode::kCrossDevice, EXDEV},
     {ErrorCode::kFileTooLarge, EFBIG},
     {ErrorCode::kNoAttribute, ENODATA},
     {ErrorCode::kWouldBlock, EAGAIN},

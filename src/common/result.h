@@ -38,6 +38,8 @@ enum class ErrorCode : uint32_t {
   kDataLost = 22,
   kCorrupt = 23,
   kTextBusy = 30,
+  kQuotaExceeded = 33,
+  kCrossDevice = 34,
   // Transport errors. The peer may or may not have executed the request.
   kDisconnected = 40,
   kTimeout = 41,

@@ -27,7 +27,8 @@ struct Peer {
   Role role = Role::kClient;
   std::optional<uint32_t> user_id;  // Set if the peer's key may act only as this user.
   std::string address;
-  bool is_local = false;  // Of an accepted connection: it comes from this machine.
+  bool is_local = false;    // Of an accepted connection: it comes from this machine.
+  uint16_t key_serial = 0;  // As in Key.
 };
 
 enum class FrameKind : uint8_t { kRequest = 1, kReply = 2, kError = 3 };

@@ -85,6 +85,17 @@ class RecordApplier {
   // Call it before the size changes.
   void truncate_lost_ranges(File& file, const stored::SetSize& change);
 
+  // state_policies.cpp: quotas, the trash and key policies.
+  Status set_quota(const stored::Quota& quota);
+  // A `directory_id` of 0 ends the charge.
+  void charge_unlinked_file(FileId file_id, FileId directory_id);
+  Status set_unlinked_file_directory(const stored::Entry& entry);
+  Status set_trash_retention(const stored::TrashRetention& change);
+  Status add_trash_entry(const stored::TrashEntry& entry);
+  Status remove_trash_entry(uint64_t entry_id);
+  void remove_inode_policies(const Inode& inode);
+  void set_key_policy(const stored::KeyPolicy& policy);
+
   State& state_;
   const stored::Record& record_;
   Effects effects_;

@@ -143,6 +143,32 @@ void write_locks(const State& state, SnapshotWriter& writer) {
   }
 }
 
+void write_policies(const State& state, SnapshotWriter& writer) {
+  for (const auto& [key, limits] : state.usage.get_limits()) {
+    stored::Quota& quota = *writer.add_mutation().mutable_set_quota();
+    quota.set_kind(key.kind);
+    quota.set_id(key.id);
+    quota.set_max_bytes(limits.max_bytes);
+    quota.set_max_file_count(limits.max_file_count);
+  }
+  for (const auto& [file_id, directory_id] : state.usage.unlinked_file_directories) {
+    stored::Entry& entry = *writer.add_mutation().mutable_set_unlinked_file_directory();
+    entry.set_directory_id(directory_id);
+    entry.set_file_id(file_id);
+  }
+  for (const auto& [directory_id, retention_ns] : state.trash.retention_times) {
+    stored::TrashRetention& retention = *writer.add_mutation().mutable_set_trash_retention();
+    retention.set_directory_id(directory_id);
+    retention.set_retention_ns(retention_ns);
+  }
+  for (const auto& [entry_id, entry] : state.trash.get_entries()) {
+    *writer.add_mutation().mutable_add_trash_entry() = *entry;
+  }
+  for (const auto& [name, policy] : state.key_policies) {
+    *writer.add_mutation().mutable_set_key_policy() = policy;
+  }
+}
+
 }  // namespace
 
 std::string serialize_snapshot(const State& state) {
@@ -157,6 +183,7 @@ std::string serialize_snapshot(const State& state) {
   }
   write_inodes(state, writer);
   write_entries(state, writer);
+  write_policies(state, writer);
   write_clients(state, writer);
   write_locks(state, writer);
   return writer.finish_snapshot();

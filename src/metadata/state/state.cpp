@@ -12,6 +12,8 @@ State::State() {
   root.attributes.set_mode(S_IFDIR | 01777);
   root.link_count = 2;
   root.parent_id = kRootId;
+  usage.add_directory(kRootId);
+  usage.add_charge(compute_charge(*this, kRootId));
 }
 
 // A layout is three dependent cache misses away: its slot, its node and its segments. One pass per
@@ -172,6 +174,19 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return {};
     case Kind::kSetLock:
       return set_lock(mutation.set_lock());
+    case Kind::kSetQuota:
+      return set_quota(mutation.set_quota());
+    case Kind::kSetUnlinkedFileDirectory:
+      return set_unlinked_file_directory(mutation.set_unlinked_file_directory());
+    case Kind::kSetTrashRetention:
+      return set_trash_retention(mutation.set_trash_retention());
+    case Kind::kAddTrashEntry:
+      return add_trash_entry(mutation.add_trash_entry());
+    case Kind::kRemoveTrashEntry:
+      return remove_trash_entry(mutation.remove_trash_entry());
+    case Kind::kSetKeyPolicy:
+      set_key_policy(mutation.set_key_policy());
+      return {};
     case Kind::KIND_NOT_SET:
       break;
   }

@@ -15,6 +15,8 @@
 #include "metadata/layout/lock_table.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
+#include "metadata/state/trash_table.h"
+#include "metadata/state/usage.h"
 #include "protocol/placement.h"
 #include "protocol/range_set.h"
 #include "protocol/segments.h"
@@ -186,6 +188,9 @@ struct State {
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;
   std::map<FileId, LockTable> locks;
   std::deque<stored::Fence> fences;  // In ascending order of fence_id.
+  UsageTable usage;
+  TrashTable trash;
+  absl::btree_map<std::string, stored::KeyPolicy> key_policies;  // By name.
 };
 
 // What a record changed, for the parts of the active server that keep derived state.

@@ -110,6 +110,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
                    .second_operand = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
+  const UsageUpdate update(state_, file.id);
   state_.replicas.resize_file(file, std::max(file.size, commit.end_offset()));
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
@@ -150,6 +151,7 @@ Status RecordApplier::flush_aborts(FileId file_id) {
 
 Status RecordApplier::set_size(const stored::SetSize& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  const UsageUpdate update(state_, file->id);
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
     for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {

@@ -32,7 +32,9 @@ Status RecordApplier::create_inode(const stored::CreateInode& change) {
   if (inode.is_directory()) inode.link_count = 1;  // The entry ".".
   if (inode.is_regular()) RETURN_IF_ERROR(create_file(file_id, change.file()));
   state_.namespace_bytes += estimate_inode_bytes(state_, inode);
+  if (inode.is_directory()) state_.usage.add_directory(file_id);
   state_.inodes.emplace(file_id, std::move(inode));
+  state_.usage.add_charge(compute_charge(state_, file_id));
   return {};
 }
 
@@ -41,6 +43,7 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
   if ((attributes.mode() & S_IFMT) != (inode->attributes.mode() & S_IFMT)) {
     return make_error(ErrorCode::kCorrupt, "the type of inode {} changes", attributes.file_id());
   }
+  const UsageUpdate update(state_, attributes.file_id());
   inode->attributes = attributes;
   update_change_time(*inode);
   return {};
@@ -54,12 +57,16 @@ Status RecordApplier::add_entry(const stored::Entry& entry) {
     return make_error(ErrorCode::kCorrupt, "inode {} cannot be linked into inode {}",
                       entry.file_id(), entry.directory_id());
   }
+  const UsageUpdate update(state_, entry.file_id());
   ++inode->link_count;
   if (inode->is_directory()) {
+    RETURN_IF_ERROR(
+        state_.usage.attach_directory(entry.file_id(), entry.directory_id(), entry.name()));
     inode->parent_id = entry.directory_id();
     ++directory->link_count;
   } else {
     ++state_.file_links[{entry.file_id(), entry.directory_id()}];
+    charge_unlinked_file(entry.file_id(), 0);
   }
   state_.namespace_bytes += estimate_name_bytes(entry.name());
   update_change_time(*inode);
@@ -75,8 +82,12 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
                       entry.directory_id());
   }
   ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
-  --inode->link_count;
+  const UsageUpdate update(state_, inode->get_id());
+  if (--inode->link_count == 0) {
+    charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
+  }
   if (inode->is_directory()) {
+    state_.usage.detach_directory(inode->get_id());
     inode->parent_id = 0;
     --directory->link_count;
   } else if (const FileLink link{inode->get_id(), entry.directory_id()};
@@ -120,7 +131,9 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
   }
   File* file = find_value(state_.files, file_id);
-  if (file != nullptr && !file->layout_ids.empty()) return {};
+  if ((file != nullptr && !file->layout_ids.empty()) || state_.trash.has_inode(file_id)) return {};
+  state_.usage.remove_charge(compute_charge(state_, file_id));
+  remove_inode_policies(*inode);
   state_.namespace_bytes -= estimate_inode_bytes(state_, *inode);
   for (const auto& [name, value] : inode->extended_attributes) {
     state_.namespace_bytes -= estimate_name_bytes(name, value);

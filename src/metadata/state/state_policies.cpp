@@ -1,0 +1,94 @@
+// The mutations of quotas, the trash and key policies.
+#include "metadata/state/record_applier.h"
+
+namespace leasefs::metadata {
+namespace {
+
+uint64_t estimate_entry_bytes(const stored::TrashEntry& entry) {
+  constexpr uint64_t kBytesPerTrashEntry = 56;
+  return kBytesPerTrashEntry + entry.path().size();
+}
+
+Status check_directory(const State& state, FileId directory_id) {
+  const Inode* inode = state.find_inode(directory_id);
+  if (inode != nullptr && inode->is_directory()) return {};
+  return make_error(ErrorCode::kCorrupt, "the record names the unknown directory {}", directory_id);
+}
+
+}  // namespace
+
+Status RecordApplier::set_quota(const stored::Quota& quota) {
+  if (!pb::QuotaKind_IsValid(quota.kind())) {
+    return make_error(ErrorCode::kCorrupt, "the quota of id {} has an unknown kind", quota.id());
+  }
+  if (quota.kind() == pb::QUOTA_KIND_DIRECTORY)
+    RETURN_IF_ERROR(check_directory(state_, quota.id()));
+  state_.usage.set_limits({quota.kind(), quota.id()}, {quota.max_bytes(), quota.max_file_count()});
+  return {};
+}
+
+void RecordApplier::charge_unlinked_file(FileId file_id, FileId directory_id) {
+  if (directory_id == 0) {
+    state_.usage.unlinked_file_directories.erase(file_id);
+  } else {
+    state_.usage.unlinked_file_directories[file_id] = directory_id;
+  }
+}
+
+Status RecordApplier::set_unlinked_file_directory(const stored::Entry& entry) {
+  RETURN_IF_ERROR(get_inode(entry.file_id()));
+  const UsageUpdate update(state_, entry.file_id());
+  charge_unlinked_file(entry.file_id(), entry.directory_id());
+  return {};
+}
+
+Status RecordApplier::set_trash_retention(const stored::TrashRetention& change) {
+  RETURN_IF_ERROR(check_directory(state_, change.directory_id()));
+  if (change.has_retention_ns()) {
+    state_.trash.retention_times[change.directory_id()] = change.retention_ns();
+  } else {
+    state_.trash.retention_times.erase(change.directory_id());
+  }
+  return {};
+}
+
+Status RecordApplier::add_trash_entry(const stored::TrashEntry& entry) {
+  RETURN_IF_ERROR(get_inode(entry.file_id()));
+  const UsageUpdate update(state_, entry.file_id());
+  if (!state_.trash.add_entry(entry)) {
+    return make_error(ErrorCode::kCorrupt, "trash entry {} exists", entry.entry_id());
+  }
+  state_.namespace_bytes += estimate_entry_bytes(entry);
+  return {};
+}
+
+Status RecordApplier::remove_trash_entry(uint64_t entry_id) {
+  const stored::TrashEntry* entry = state_.trash.find_entry(entry_id);
+  if (entry == nullptr) {
+    return make_error(ErrorCode::kCorrupt, "the record names the unknown trash entry {}", entry_id);
+  }
+  const UsageUpdate update(state_, entry->file_id());
+  state_.namespace_bytes -= estimate_entry_bytes(*entry);
+  deletion_candidates_.push_back(entry->file_id());
+  state_.trash.remove_entry(entry_id);
+  return {};
+}
+
+void RecordApplier::remove_inode_policies(const Inode& inode) {
+  if (inode.is_directory()) {
+    state_.usage.remove_directory(inode.get_id());
+    state_.trash.retention_times.erase(inode.get_id());
+  } else {
+    charge_unlinked_file(inode.get_id(), 0);
+  }
+}
+
+void RecordApplier::set_key_policy(const stored::KeyPolicy& policy) {
+  if (policy.is_revoked() || policy.squashes_root()) {
+    state_.key_policies[policy.name()] = policy;
+  } else {
+    state_.key_policies.erase(policy.name());
+  }
+}
+
+}  // namespace leasefs::metadata

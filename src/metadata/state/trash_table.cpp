@@ -1,0 +1,26 @@
+#include "metadata/state/trash_table.h"
+
+namespace leasefs::metadata {
+
+bool TrashTable::add_entry(const stored::TrashEntry& entry) {
+  const auto copy = std::make_shared<const stored::TrashEntry>(entry);
+  if (!entries_.try_emplace(entry.entry_id(), copy).second) return false;
+  path_index_.emplace(copy->path(), entry.entry_id());
+  expiry_index_.emplace(entry.expiry_time_ns(), entry.entry_id());
+  ++entry_counts_[entry.file_id()];
+  return true;
+}
+
+void TrashTable::remove_entry(uint64_t entry_id) {
+  const auto entry = std::move(entries_.extract(entry_id).mapped());
+  path_index_.erase({entry->path(), entry_id});
+  expiry_index_.erase({entry->expiry_time_ns(), entry_id});
+  if (--entry_counts_[entry->file_id()] == 0) entry_counts_.erase(entry->file_id());
+}
+
+const stored::TrashEntry* TrashTable::find_entry(uint64_t entry_id) const {
+  const auto position = entries_.find(entry_id);
+  return position == entries_.end() ? nullptr : position->second.get();
+}
+
+}  // namespace leasefs::metadata

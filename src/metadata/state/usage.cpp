@@ -1,0 +1,170 @@
+#include "metadata/state/usage.h"
+
+#include <ranges>
+
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+namespace {
+
+uint64_t get_charged_bytes(const File& file) {
+  return file.size;
+}
+
+FileId find_charged_directory(const State& state, const Inode& inode) {
+  if (inode.is_directory()) return inode.get_id() == kRootId ? 0 : inode.parent_id;
+  if (inode.link_count > 0)
+    return state.file_links.lower_bound({inode.get_id(), 0})->first.directory_id;
+  const FileId* directory_id = find_value(state.usage.unlinked_file_directories, inode.get_id());
+  return directory_id != nullptr ? *directory_id : 0;
+}
+
+}  // namespace
+
+Usage& Usage::operator+=(const Usage& other) {
+  byte_count += other.byte_count;
+  file_count += other.file_count;
+  trash_byte_count += other.trash_byte_count;
+  return *this;
+}
+
+void UsageTable::add_charge(const Charge& charge) {
+  if (charge.usage == Usage()) return;
+  total_ += charge.usage;
+  for (const QuotaKey key : {QuotaKey{pb::QUOTA_KIND_USER, charge.user_id},
+                             QuotaKey{pb::QUOTA_KIND_GROUP, charge.group_id}}) {
+    if ((owners_[key] += charge.usage).file_count == 0) owners_.erase(key);
+  }
+  add_to_ancestors(charge.directory_id, charge.usage);
+}
+
+void UsageTable::remove_charge(Charge charge) {
+  charge.usage = -charge.usage;
+  add_charge(charge);
+}
+
+void UsageTable::add_to_ancestors(FileId directory_id, const Usage& usage) {
+  while (Directory* directory = find_value(directories_, directory_id)) {
+    directory->usage += usage;
+    directory_id = directory->parent_id;
+  }
+}
+
+void UsageTable::remove_directory(FileId id) {
+  directories_.erase(id);
+  set_limits({pb::QUOTA_KIND_DIRECTORY, id}, {});
+}
+
+Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_view name) {
+  for (FileId ancestor_id = parent_id; ancestor_id != 0; ancestor_id = get_parent_id(ancestor_id)) {
+    if (ancestor_id != id) continue;
+    return make_error(ErrorCode::kCorrupt, "directory {} would be below itself", id);
+  }
+  Directory& directory = directories_.at(id);
+  const FileId previous_parent_id = std::exchange(directory.previous_parent_id, 0);
+  if (previous_parent_id != 0 &&
+      find_quota_directory(previous_parent_id) != find_quota_directory(parent_id)) {
+    ++scope_version_;
+  }
+  directory.parent_id = parent_id;
+  directory.name = name;
+  add_to_ancestors(parent_id, directory.usage);
+  return {};
+}
+
+void UsageTable::detach_directory(FileId id) {
+  Directory& directory = directories_.at(id);
+  add_to_ancestors(directory.parent_id, -directory.usage);
+  directory.previous_parent_id = std::exchange(directory.parent_id, 0);
+}
+
+void UsageTable::set_limits(QuotaKey key, QuotaLimits limits) {
+  if (limits.max_bytes != 0 || limits.max_file_count != 0) {
+    limits_[key] = limits;
+  } else if (limits_.erase(key) == 0) {
+    return;
+  }
+  ++scope_version_;
+}
+
+Usage UsageTable::get_usage(QuotaKey key) const {
+  if (key.kind == pb::QUOTA_KIND_DIRECTORY) {
+    const Directory* directory = find_value(directories_, key.id);
+    return directory != nullptr ? directory->usage : Usage();
+  }
+  const Usage* usage = find_value(owners_, key);
+  return usage != nullptr ? *usage : Usage();
+}
+
+bool UsageTable::has_directory_quotas() const {
+  return !limits_.empty() && limits_.rbegin()->first.kind == pb::QUOTA_KIND_DIRECTORY;
+}
+
+FileId UsageTable::find_quota_directory(FileId directory_id) const {
+  if (!has_directory_quotas()) return 0;
+  while (directory_id != 0 && !limits_.contains({pb::QUOTA_KIND_DIRECTORY, directory_id})) {
+    directory_id = get_parent_id(directory_id);
+  }
+  return directory_id;
+}
+
+QuotaKeys UsageTable::list_directory_quotas(FileId directory_id) const {
+  QuotaKeys keys;
+  for (FileId id = find_quota_directory(directory_id); id != 0;
+       id = find_quota_directory(get_parent_id(id))) {
+    keys.push_back({pb::QUOTA_KIND_DIRECTORY, id});
+  }
+  return keys;
+}
+
+QuotaKeys UsageTable::list_quotas(const Charge& charge) const {
+  QuotaKeys keys = list_directory_quotas(charge.directory_id);
+  for (const QuotaKey key : {QuotaKey{pb::QUOTA_KIND_GROUP, charge.group_id},
+                             QuotaKey{pb::QUOTA_KIND_USER, charge.user_id}}) {
+    if (limits_.contains(key)) keys.insert(keys.begin(), key);
+  }
+  return keys;
+}
+
+FileId UsageTable::get_parent_id(FileId directory_id) const {
+  const Directory* directory = find_value(directories_, directory_id);
+  return directory != nullptr ? directory->parent_id : 0;
+}
+
+std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
+  std::vector<std::string_view> names;
+  while (directory_id != kRootId) {
+    const Directory* directory = find_value(directories_, directory_id);
+    if (directory == nullptr) return std::nullopt;
+    names.push_back(directory->name);
+    directory_id = directory->parent_id;
+  }
+  std::string path;
+  for (const std::string_view name : std::views::reverse(names)) path.append("/").append(name);
+  return path.empty() ? "/" : path;
+}
+
+Charge compute_charge(const State& state, FileId file_id) {
+  const Inode* inode = state.find_inode(file_id);
+  if (inode == nullptr) return {};
+  Charge charge{.user_id = inode->attributes.user_id(),
+                .group_id = inode->attributes.group_id(),
+                .directory_id = find_charged_directory(state, *inode),
+                .usage = {.file_count = 1}};
+  if (const File* file = state.find_file(file_id)) {
+    charge.usage.byte_count = get_charged_bytes(*file);
+    if (inode->link_count == 0 && state.trash.has_inode(file_id)) {
+      charge.usage.trash_byte_count = charge.usage.byte_count;
+    }
+  }
+  return charge;
+}
+
+UsageUpdate::~UsageUpdate() {
+  const Charge current = compute_charge(state_, file_id_);
+  if (current == previous_) return;
+  state_.usage.add_charge(current);
+  state_.usage.remove_charge(previous_);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,127 @@
+// The bytes and inodes of each user, group and directory tree, and their limits. The usage is
+// derived from the inodes as records are applied; only the limits are stored. See
+// journal/quotas.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "protocol/limits.h"
+#include "protocol/quota.pb.h"
+
+namespace leasefs::metadata {
+
+struct State;
+
+struct Usage {
+  uint64_t byte_count = 0;
+  uint64_t file_count = 0;        // Inodes of any type.
+  uint64_t trash_byte_count = 0;  // Part of byte_count.
+
+  Usage& operator+=(const Usage& other);
+  // Modulo 2^64, so that adding the result subtracts this usage.
+  Usage operator-() const { return {-byte_count, -file_count, -trash_byte_count}; }
+  bool operator==(const Usage&) const = default;
+};
+
+struct QuotaKey {
+  pb::QuotaKind kind = pb::QUOTA_KIND_USER;
+  uint64_t id = 0;  // A user, group or file id.
+
+  auto operator<=>(const QuotaKey&) const = default;
+};
+using QuotaKeys = absl::InlinedVector<QuotaKey, 4>;
+
+struct QuotaLimits {
+  uint64_t max_bytes = 0;  // 0: no limit.
+  uint64_t max_file_count = 0;
+};
+
+// What one inode adds to the usage of its user, its group, and a directory with its ancestors.
+struct Charge {
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  FileId directory_id = 0;  // 0 for none.
+  Usage usage;
+
+  bool operator==(const Charge&) const = default;
+};
+
+class UsageTable {
+ public:
+  void add_charge(const Charge& charge);
+  void remove_charge(Charge charge);
+
+  // A new directory is detached. Removing one also removes its limits.
+  void add_directory(FileId id) { directories_.try_emplace(id); }
+  void remove_directory(FileId id);
+  // Moves the usage below the directory with it. Fails with kCorrupt if that would form a cycle.
+  Status attach_directory(FileId id, FileId parent_id, std::string_view name);
+  void detach_directory(FileId id);
+  // Limits that are all 0 remove the quota.
+  void set_limits(QuotaKey key, QuotaLimits limits);
+
+  [[nodiscard]] Usage get_usage(QuotaKey key) const;
+  [[nodiscard]] const Usage& get_total() const { return total_; }
+  // The users and groups that own inodes.
+  [[nodiscard]] const absl::btree_map<QuotaKey, Usage>& get_owners() const { return owners_; }
+  [[nodiscard]] const absl::btree_map<QuotaKey, QuotaLimits>& get_limits() const { return limits_; }
+  // The quotas that `charge` counts toward: user, group, then directories from the deepest.
+  [[nodiscard]] QuotaKeys list_quotas(const Charge& charge) const;
+  [[nodiscard]] QuotaKeys list_directory_quotas(FileId directory_id) const;
+  // The deepest directory with a quota from `directory_id` upward; 0 for none.
+  [[nodiscard]] FileId find_quota_directory(FileId directory_id) const;
+  // Increases when list_quotas() may have changed for a Charge that has not.
+  [[nodiscard]] uint64_t get_scope_version() const { return scope_version_; }
+
+  // 0 for the root and for a detached directory.
+  [[nodiscard]] FileId get_parent_id(FileId directory_id) const;
+  // From the root, which is "/". Returns nothing for a directory that is not below the root.
+  [[nodiscard]] std::optional<std::string> get_path(FileId directory_id) const;
+
+  // For files without a name: find_quota_directory() of their last one, unless that was 0.
+  absl::btree_map<FileId, FileId> unlinked_file_directories;
+
+ private:
+  struct Directory {
+    FileId parent_id = 0;
+    FileId previous_parent_id = 0;  // Set while it is detached.
+    Usage usage;                    // Of all inodes below it.
+    std::string name;
+  };
+
+  void add_to_ancestors(FileId directory_id, const Usage& usage);
+  [[nodiscard]] bool has_directory_quotas() const;
+
+  Usage total_;
+  absl::btree_map<QuotaKey, Usage> owners_;
+  absl::flat_hash_map<FileId, Directory> directories_;
+  absl::btree_map<QuotaKey, QuotaLimits> limits_;
+  uint64_t scope_version_ = 0;
+};
+
+// A file with names in several directories is charged once, to the one with the lowest id.
+Charge compute_charge(const State& state, FileId file_id);
+
+// Updates `state.usage` with the changes to an inode during its lifetime. It must not overlap with
+// another one for that inode.
+class [[nodiscard]] UsageUpdate {
+ public:
+  UsageUpdate(State& state, FileId file_id)
+      : state_(state), file_id_(file_id), previous_(compute_charge(state, file_id)) {}
+  UsageUpdate(const UsageUpdate&) = delete;
+  UsageUpdate& operator=(const UsageUpdate&) = delete;
+  ~UsageUpdate();
+
+ private:
+  State& state_;
+  FileId file_id_;
+  Charge previous_;
+};
+
+}  // namespace leasefs::metadata
