@@ -1,9 +1,8 @@
 // `leasefs keygen`.
-#include <absl/strings/numbers.h>
-#include <pwd.h>
-
 #include "cli/commands.h"
 #include "cluster/key_directory.h"
+#include "rpc/key_name.h"
+#include "system/users.h"
 
 namespace leasefs::cli {
 namespace {
@@ -11,20 +10,16 @@ namespace {
 struct KeygenOptions {
   std::string directory;
   std::vector<std::string> users;
+  uint16_t serial = 0;
 };
-
-Result<uint32_t> resolve_user(const std::string& user) {
-  if (uint32_t user_id = 0; absl::SimpleAtoi(user, &user_id)) return user_id;
-  if (const passwd* entry = getpwnam(user.c_str())) return entry->pw_uid;
-  return make_error(ErrorCode::kNotFound, "user \"{}\" does not exist", user);
-}
 
 Status generate_keys(const KeygenOptions& options) {
   std::vector<uint32_t> user_ids;
   for (const std::string& user : options.users) {
-    ASSIGN_OR_RETURN(user_ids.emplace_back(), resolve_user(user));
+    ASSIGN_OR_RETURN(user_ids.emplace_back(), system::resolve_user(user));
   }
-  ASSIGN_OR_RETURN(auto paths, cluster::create_missing_keys(options.directory, user_ids));
+  ASSIGN_OR_RETURN(auto paths,
+                   cluster::create_missing_keys(options.directory, user_ids, options.serial));
   for (const std::filesystem::path& path : paths) fmt::print("created {}\n", path.string());
   if (paths.empty()) fmt::print("{} already has every key\n", options.directory);
   return {};
@@ -38,6 +33,10 @@ void add_keygen_command(CLI::App& app) {
   command.add_option("--dir", options->directory, "Directory of the keys")->required();
   command.add_option("--user", options->users,
                      "Also create user-UID.key, a client key that acts only as this user or UID");
+  command
+      .add_option("--serial", options->serial,
+                  "Create further keys, NAME-SERIAL.key, each of which can be revoked by itself")
+      ->check(CLI::Range(1, int{rpc::kMaxKeySerial}));
   set_action(command, [options] { return generate_keys(*options); });
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/key_directory.h"
 
 #include "etcd/store/certificates.h"
+#include "rpc/key_name.h"
 #include "system/files.h"
 
 namespace leasefs::cluster {
@@ -29,20 +30,23 @@ Result<rpc::Key> load_server_key(const fs::path& path) {
 }
 
 Result<std::vector<fs::path>> create_missing_keys(const fs::path& directory,
-                                                  const std::vector<uint32_t>& user_ids) {
+                                                  const std::vector<uint32_t>& user_ids,
+                                                  uint16_t serial) {
   RETURN_IF_ERROR(system::create_private_directory(directory));
   ASSIGN_OR_RETURN(rpc::Key server_key, load_or_generate_server_key(directory));
-  std::vector<std::pair<std::string, rpc::Key>> keys = {
-      {"server.key", server_key},
-      {"operator.key", rpc::derive_key(server_key, rpc::Role::kOperator)},
-      {"client.key", rpc::derive_key(server_key, rpc::Role::kClient)}};
+  std::vector<rpc::Key> keys = {server_key};
+  if (serial == 0 || user_ids.empty()) {
+    for (const rpc::Role role : {rpc::Role::kOperator, rpc::Role::kClient}) {
+      keys.push_back(rpc::derive_key(server_key, role, std::nullopt, serial));
+    }
+  }
   for (uint32_t user_id : user_ids) {
-    keys.emplace_back(fmt::format("user-{}.key", user_id),
-                      rpc::derive_key(server_key, rpc::Role::kClient, user_id));
+    keys.push_back(rpc::derive_key(server_key, rpc::Role::kClient, user_id, serial));
   }
 
   std::vector<fs::path> created_paths;
-  for (const auto& [name, key] : keys) {
+  for (const rpc::Key& key : keys) {
+    const std::string name = rpc::format_key_name(key.role, key.user_id, key.serial) + ".key";
     if (fs::exists(directory / name)) continue;
     RETURN_IF_ERROR(rpc::save_key(key, created_paths.emplace_back(directory / name)));
   }

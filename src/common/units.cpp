@@ -49,11 +49,16 @@ Result<uint64_t> parse_size(std::string_view text) {
 
 Result<Duration> parse_duration(std::string_view text) {
   absl::Duration duration;
-  if (!absl::ParseDuration(normalize_quantity(text), &duration) ||
-      duration < absl::ZeroDuration() || duration > absl::Hours(24 * 365)) {
+  std::string normalized = normalize_quantity(text);
+  const bool is_in_days = normalized.ends_with('d') &&
+                          normalized.find_first_not_of("0123456789.") + 1 == normalized.size();
+  if (is_in_days) normalized.back() = 'h';
+  const bool is_parsed = absl::ParseDuration(normalized, &duration);
+  if (is_in_days) duration *= 24;
+  if (!is_parsed || duration < absl::ZeroDuration() || duration > absl::Hours(24 * 365)) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "invalid duration '{}': expected a value such as 500ms, 10s or 2m, up to a year", text);
+        "invalid duration '{}': expected a value such as 500ms, 10s, 2m or 7d, up to a year", text);
   }
   return absl::ToChronoNanoseconds(duration);
 }

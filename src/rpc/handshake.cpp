@@ -34,7 +34,8 @@ bool compare_secrets(const Secret& left, const Secret& right) {
 }  // namespace
 
 Hello create_hello(const Key& key) {
-  Hello hello{kMagic, static_cast<uint16_t>(key.role), key.user_id.has_value(),
+  Hello hello{kMagic, static_cast<uint16_t>(key.role),
+              static_cast<uint16_t>(key.serial * 2 + (key.user_id ? 1 : 0)),
               key.user_id.value_or(0)};
   randombytes_buf(hello.nonce.data(), hello.nonce.size());
   hello.mac = compute_hello_mac(key, hello);
@@ -60,7 +61,8 @@ Authenticator::Authenticator(const Key& server_key)
 
 Key Authenticator::derive_claimed_key(const Hello& hello) const {
   return derive_key(server_key_, static_cast<Role>(hello.role),
-                    hello.has_user_id != 0 ? std::optional(hello.user_id) : std::nullopt);
+                    hello.key_variant % 2 != 0 ? std::optional(hello.user_id) : std::nullopt,
+                    hello.key_variant / 2);
 }
 
 Challenge Authenticator::create_challenge(const Hello& hello) const {
@@ -82,7 +84,7 @@ Result<Peer> Authenticator::verify_proof(const Hello& hello, const Challenge& ch
   if (challenge.is_accepted == 1) {
     const Key key = derive_claimed_key(hello);
     if (compare_secrets(proof, compute_mac(key, {hello, challenge.nonce}, sizeof(Transcript)))) {
-      return Peer{.role = key.role, .user_id = key.user_id};
+      return Peer{.role = key.role, .user_id = key.user_id, .key_serial = key.serial};
     }
   }
   return make_error(ErrorCode::kUnauthenticated, "authentication failed: wrong key");

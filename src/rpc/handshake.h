@@ -11,7 +11,7 @@ namespace leasefs::rpc {
 struct Hello {
   std::array<char, 8> magic{};  // Includes the protocol version.
   uint16_t role = 0;
-  uint16_t has_user_id = 0;
+  uint16_t key_variant = 0;  // Twice the serial number, plus 1 if user_id is set.
   uint32_t user_id = 0;
   Secret nonce{};
   Secret mac{};  // Lets the server name a wrong key before it spends time on a signature.
@@ -35,7 +35,7 @@ class Authenticator {
   explicit Authenticator(const Key& server_key);
 
   [[nodiscard]] Challenge create_challenge(const Hello& hello) const;
-  // Returns the peer's role and user id, or kUnauthenticated.
+  // Returns the peer's role, user id and serial number, or kUnauthenticated.
   [[nodiscard]] Result<Peer> verify_proof(const Hello& hello, const Challenge& challenge,
                                           const Proof& proof) const;
 

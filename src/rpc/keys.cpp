@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "common/config_file.h"
+#include "rpc/key_name.h"
 
 namespace leasefs::rpc {
 namespace {
@@ -33,11 +34,12 @@ Key generate_server_key() {
   return key;
 }
 
-Key derive_key(const Key& server_key, Role role, std::optional<uint32_t> user_id) {
+Key derive_key(const Key& server_key, Role role, std::optional<uint32_t> user_id, uint16_t serial) {
   if (role == Role::kServer) return server_key;
-  const std::string purpose =
+  std::string purpose =
       fmt::format("key {} {}", get_role_name(role), user_id ? std::to_string(*user_id) : "any");
-  return {role, user_id, derive_secret(server_key, purpose), server_key.server_public_key};
+  if (serial != 0) purpose += fmt::format(" {}", serial);
+  return {role, user_id, derive_secret(server_key, purpose), server_key.server_public_key, serial};
 }
 
 Secret derive_secret(const Key& server_key, std::string_view purpose) {
@@ -62,6 +64,7 @@ Status save_key(const Key& key, const std::filesystem::path& path) {
       kKeyFormatVersion, get_role_name(key.role), encode_secret(key.secret),
       encode_secret(key.server_public_key));
   if (key.user_id) text += fmt::format("user_id = {}\n", *key.user_id);
+  if (key.serial != 0) text += fmt::format("serial = {}\n", key.serial);
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   if (descriptor < 0) return make_system_error(errno, "cannot create " + path.string());
   errno = ENOSPC;  // The cause of a short write.
@@ -78,12 +81,14 @@ Result<Key> load_key(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::load(path));
   uint64_t format_version = 0;
   uint64_t user_id = UINT64_MAX;
+  uint64_t serial = 0;
   std::string role_name;
   std::string secret;
   std::string server_public_key;
   file.read_value("format_version", format_version);
   file.read_value("role", role_name);
   file.read_value("user_id", user_id);
+  file.read_value("serial", serial);
   file.read_value("secret", secret);
   file.read_value("server_public_key", server_public_key);
   RETURN_IF_ERROR(file.check_errors());
@@ -93,8 +98,9 @@ Result<Key> load_key(const std::filesystem::path& path) {
     if (role_name == get_role_name(role)) key.role = role;
   }
   if (user_id != UINT64_MAX) key.user_id = user_id;
-  if (format_version != kKeyFormatVersion || role_name != get_role_name(key.role) ||
-      !decode_secret(secret, key.secret) ||
+  key.serial = serial;
+  if (format_version != kKeyFormatVersion || serial > kMaxKeySerial ||
+      role_name != get_role_name(key.role) || !decode_secret(secret, key.secret) ||
       !decode_secret(server_public_key, key.server_public_key)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not a leasefs key file of format version {}", path.string(),

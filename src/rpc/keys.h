@@ -15,11 +15,14 @@ struct Key {
   std::optional<uint32_t> user_id;  // If set, the holder may act only as this user.
   Secret secret{};
   Secret server_public_key{};  // Ed25519; proves to the holder that its peer has the server key.
+  // Distinguishes keys with the same rights, so that one of them can be revoked.
+  uint16_t serial = 0;
 };
 
 Key generate_server_key();
 // Returns the key for `role`, restricted to `user_id` if that is set.
-Key derive_key(const Key& server_key, Role role, std::optional<uint32_t> user_id = std::nullopt);
+Key derive_key(const Key& server_key, Role role, std::optional<uint32_t> user_id = std::nullopt,
+               uint16_t serial = 0);
 // Returns a secret for one `purpose`, such as "ticket" or "etcd", that only servers can compute.
 Secret derive_secret(const Key& server_key, std::string_view purpose);
 

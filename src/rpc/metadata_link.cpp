@@ -101,6 +101,8 @@ Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) 
     std::string causes;
     size_t refusal_count = 0;
     for (const auto& [address, error] : connect_errors_) {
+      if (error.code == ErrorCode::kAccessDenied)
+        co_return tl::unexpected(error);  // A revoked key.
       causes += fmt::format("; {}", error.message);
       if (error.code == ErrorCode::kUnauthenticated) ++refusal_count;
     }
@@ -224,6 +226,7 @@ Task<> MetadataLink::establish_channel(Candidate candidate) {
     const std::string& address = candidate.channel->get_peer().address;
     spdlog::debug("cannot use metadata server {}: {}", address, status.error().message);
     connect_errors_[address] = status.error();
+    if (has_error(status, ErrorCode::kAccessDenied)) established_.notify_all();
     co_await sleep_for(runtime_, kMaxRetryDelay);
     if (candidate.channel == channel_) reconnect();
   }

@@ -1,5 +1,6 @@
 #include "system/users.h"
 
+#include <absl/strings/numbers.h>
 #include <grp.h>
 #include <pwd.h>
 
@@ -25,6 +26,28 @@ Result<std::vector<uint32_t>> look_up_groups(uint32_t user_id) {
            group_count > std::ssize(group_ids));
   group_ids.resize(group_count);
   return group_ids;
+}
+
+Result<uint32_t> resolve_user(const std::string& name) {
+  if (uint32_t user_id = 0; absl::SimpleAtoi(name, &user_id)) return user_id;
+  if (const passwd* entry = getpwnam(name.c_str())) return entry->pw_uid;
+  return make_error(ErrorCode::kNotFound, "user \"{}\" does not exist", name);
+}
+
+Result<uint32_t> resolve_group(const std::string& name) {
+  if (uint32_t group_id = 0; absl::SimpleAtoi(name, &group_id)) return group_id;
+  if (const group* entry = getgrnam(name.c_str())) return entry->gr_gid;
+  return make_error(ErrorCode::kNotFound, "group \"{}\" does not exist", name);
+}
+
+std::optional<std::string> look_up_user_name(uint32_t user_id) {
+  const passwd* entry = getpwuid(user_id);
+  return entry != nullptr ? std::optional<std::string>(entry->pw_name) : std::nullopt;
+}
+
+std::optional<std::string> look_up_group_name(uint32_t group_id) {
+  const group* entry = getgrgid(group_id);
+  return entry != nullptr ? std::optional<std::string>(entry->gr_name) : std::nullopt;
 }
 
 }  // namespace leasefs::system
