@@ -79,7 +79,7 @@ class ActiveService {
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
-  SpaceService space_{term_, sessions_, servers_, repair_};
+  SpaceService space_{term_, sessions_, servers_, updates_, repair_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};

@@ -22,6 +22,11 @@ void CommitScheduler::record_write() {
   if (scope_.get_task_count() == 0) scope_.spawn(run_commits());
 }
 
+Task<> CommitScheduler::run_commit(Callback on_end) {
+  co_await commit_();
+  on_end();
+}
+
 Task<> CommitScheduler::run_commits() {
   while (deadline_) {
     const LocalTime now = runtime_.get_time();

@@ -25,10 +25,13 @@ class CommitScheduler {
   void record_write();
   // Call it when a commit takes over the open transaction.
   void record_seal() { deadline_.reset(); }
+  // Commits at once, and then calls `on_end`.
+  void start_commit(Callback on_end) { immediate_scope_.spawn(run_commit(std::move(on_end))); }
 
  private:
   Duration draw_duration(Duration minimum, Duration maximum);
   Task<> run_commits();
+  Task<> run_commit(Callback on_end);
 
   Runtime& runtime_;
   std::function<bool()> is_busy_;
@@ -37,6 +40,7 @@ class CommitScheduler {
   LocalTime last_busy_time_;
   Duration idle_time_{};
   TaskScope scope_;
+  TaskScope immediate_scope_;
 };
 
 }  // namespace leasefs::client

@@ -98,9 +98,11 @@ void SpaceGrant::Charge::add_extent(uint64_t length) {
   add_bytes(compute_log_bytes(length, 1));
 }
 
-SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches)
+SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches,
+                       std::function<void(Callback)> start_commit)
     : layout_(layout),
       send_batches_(std::move(send_batches)),
+      start_commit_(std::move(start_commit)),
       request_mutex_(layout.get_runtime(), 1) {}
 
 SpaceGrant::~SpaceGrant() {
@@ -198,6 +200,7 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
   base_bytes_ = 0;
   pb::GetSpace::Request request;
   request.set_sequence(++sequence_);
+  request.set_commit_round_time(finished_round_time_);
   request.set_max_stored_bytes(unreported_stored_bytes_);
   for (auto& [stripe, space] : stripes_) {
     space.extra_bytes = space.used_bytes = space.held_bytes;
@@ -217,8 +220,13 @@ Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request
   co_return reply;
 }
 
-void SpaceGrant::handle_recall() {
+void SpaceGrant::handle_recall(ClusterTime commit_round_time) {
   if (!layout_.get_status()) return;
+  if (commit_round_time > finished_round_time_) {
+    if (started_round_time_ > finished_round_time_) return;
+    started_round_time_ = commit_round_time;
+    return start_commit_([this] { handle_recall(finished_round_time_ = started_round_time_); });
+  }
   send_batches_();
   // A running request has returned the space, or is about to; otherwise the recall is repeated.
   if (request_mutex_.can_acquire(1)) scope_.spawn(return_unused_space());

@@ -8,6 +8,7 @@
 
 #include "client/session/session.h"
 #include "client/write/write_history.h"
+#include "common/cluster_clock.h"
 #include "protocol/placement.h"
 
 namespace leasefs::client {
@@ -50,7 +51,8 @@ class SpaceGrant {
   using Charges = absl::InlinedVector<Charge, 2>;
 
   // `send_batches` must send the partial batches, whose space is otherwise held indefinitely.
-  SpaceGrant(Layout& layout, Callback send_batches);
+  // `start_commit` must commit the earlier writes if the handle may, and then call its argument.
+  SpaceGrant(Layout& layout, Callback send_batches, std::function<void(Callback)> start_commit);
   SpaceGrant(const SpaceGrant&) = delete;
   SpaceGrant& operator=(const SpaceGrant&) = delete;
   ~SpaceGrant();
@@ -66,8 +68,8 @@ class SpaceGrant {
   // Returns once the grant has covered `requirement`, which is that of a call of `range`. Fails
   // with kNoSpace if it cannot. The writes that were charged earlier keep their space.
   Task<Status> request_space(SpaceRequirement requirement, ByteRange range);
-  // Returns the unused part in the background.
-  void handle_recall();
+  // Returns the unused part in the background; after a commit, if the round is a new one.
+  void handle_recall(ClusterTime commit_round_time);
 
   void encode_reclaim(pb::ReclaimedSpace& message) const;
   // The most that one stripe has stored since the metadata server was last told.
@@ -89,6 +91,9 @@ class SpaceGrant {
 
   Layout& layout_;
   Callback send_batches_;
+  std::function<void(Callback)> start_commit_;
+  ClusterTime started_round_time_ = 0;
+  ClusterTime finished_round_time_ = 0;
   bool is_registered_ = false;
   bool is_limited_ = false;
   uint64_t base_bytes_ = 0;

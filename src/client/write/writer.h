@@ -81,6 +81,7 @@ class Writer {
   Task<Status> wait_until_committable(Stamp last_stamp, bool close);
   Task<Status> close_clean_layout();
   Task<> commit_in_background();
+  void commit_for_space(Callback on_end);
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool may_retry_after_timeout() const;
   [[nodiscard]] bool must_append_yield() const;
@@ -92,7 +93,8 @@ class Writer {
   Callback on_commit_end_;
   std::shared_ptr<Callback> on_file_change_ =
       std::make_shared<Callback>([this] { send_partial_batches(); });
-  SpaceGrant space_grant_{layout_, [this] { send_partial_batches(); }};
+  SpaceGrant space_grant_{layout_, [this] { send_partial_batches(); },
+                          [this](Callback on_end) { commit_for_space(std::move(on_end)); }};
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;

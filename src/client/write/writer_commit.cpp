@@ -16,6 +16,12 @@ Task<> Writer::commit_in_background() {
   std::ignore = co_await commit(CommitMode::kBackground);
 }
 
+// Without a scheduler, the application decides where a transaction ends.
+void Writer::commit_for_space(Callback on_end) {
+  if (!scheduler_) return on_end();
+  scheduler_->start_commit(std::move(on_end));
+}
+
 // A timeout would lose writes, so only a caller that has waited for it may cause one.
 bool Writer::may_retry_after_timeout() const {
   const Duration timeout = layout_.get_lease()->get_options().operation_timeout;

@@ -24,7 +24,8 @@ SpaceMonitor::SpaceMonitor(ServerContext& server)
 
 void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
   report.set_sample_time(sample_time_);
-  report.set_is_reclaiming(is_reclaiming_);
+  // The reported free space includes the allocations since the sample.
+  report.set_is_reclaiming(is_reclaiming_ || is_reclaiming_space(server_));
   report.set_is_copy_blocked(server_.storage.take_blocked_copy());
   const DiskSpace& disk = server_.storage.get_disk_space();
   if (disk.free_bytes < kMaxSharedFreeBytes) {

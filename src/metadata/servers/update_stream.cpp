@@ -60,6 +60,12 @@ void UpdateStream::queue_file(ServerId server_id, FileId file_id) {
   request_distribution();
 }
 
+ClusterTime UpdateStream::get_applied_time(ServerId server_id) const {
+  const Stream& stream = streams_[server_id - 1];
+  const bool is_idle = !stream.has_work() && stream.sending_channel == nullptr;
+  return is_idle ? get_distributed_time() : stream.applied_time;
+}
+
 void UpdateStream::handle_effects(const Effects& effects) {
   for (FileId file_id : effects.files_with_new_records) {
     changed_file_ids_.insert(file_id);
@@ -130,6 +136,7 @@ void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
 }
 
 void UpdateStream::request_distribution() {
+  undistributed_time_ = get_distributed_time();
   if (!std::exchange(needs_distribution_, true)) distribution_requested_.notify_all();
 }
 
@@ -143,6 +150,7 @@ Task<> UpdateStream::distribute_changes() {
     }
     const size_t interval_multiple = std::min(
         1 + std::exchange(change_count_, 0) / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
+    const ClusterTime start_time = term_.get_time();
     ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(changed_file_ids_, {})) {
       const File* file = term_.state.find_file(file_id);
@@ -150,6 +158,7 @@ Task<> UpdateStream::distribute_changes() {
       queue_lagging_replicas(*file, false);
       if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
+    undistributed_time_ = needs_distribution_ ? std::optional(start_time) : std::nullopt;
     for (ServerId id = 1; id <= streams_.size(); ++id) {
       const RegisteredServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
@@ -185,8 +194,12 @@ Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channe
   Stream& stream = streams_[server_id - 1];
   while (channel->is_open() && stream.has_work()) {
     const pb::UpdateReplicas::Request request = take_update(server_id);
+    const ClusterTime sent_time = stream.has_work() ? stream.applied_time : get_distributed_time();
     co_await term_.wait_until_durable();
-    if (co_await channel->call<pb::UpdateReplicas>(request, kUpdateTimeout)) continue;
+    if (co_await channel->call<pb::UpdateReplicas>(request, kUpdateTimeout)) {
+      stream.applied_time = sent_time;
+      continue;
+    }
 
     for (const pb::FileUpdate& update : request.files()) queue_file(server_id, update.file_id());
     if (!channel->is_open()) break;

@@ -15,6 +15,8 @@ class UpdateStream {
   void restart_stream(ServerId server_id, bool needs_listing);
   // Sends the server the current state of a file, which may be deleted.
   void queue_file(ServerId server_id, FileId file_id);
+  // The server has applied every change of the state that is older than the result.
+  [[nodiscard]] ClusterTime get_applied_time(ServerId server_id) const;
 
  private:
   enum class Listing : uint8_t { kNone, kRunning, kQueued };
@@ -25,6 +27,7 @@ class UpdateStream {
     Listing listing = Listing::kNone;
     FileId last_listed_id = 0;  // While kRunning.
     const rpc::Channel* sending_channel = nullptr;
+    ClusterTime applied_time = 0;  // See get_applied_time(). As of the last acknowledged update.
 
     [[nodiscard]] bool has_work() const {
       return !dirty_file_ids.empty() || listing != Listing::kNone;
@@ -38,6 +41,10 @@ class UpdateStream {
   // Queues the next files of a running listing, until `max_file_count` files are queued.
   void advance_listing(ServerId server_id, size_t max_file_count);
   void request_distribution();
+  // Every change that is older than the result has been queued for its servers.
+  [[nodiscard]] ClusterTime get_distributed_time() const {
+    return undistributed_time_.value_or(term_.get_time());
+  }
   Task<> distribute_changes();
   Task<> poll_replicas();
 
@@ -56,7 +63,8 @@ class UpdateStream {
   ReplicaTracker& tracker_;
   std::deque<Stream> streams_;  // Indexed by server id - 1.
   uint64_t last_stream_id_ = 0;
-  absl::btree_set<FileId> changed_file_ids_;  // With records that are not queued yet.
+  absl::btree_set<FileId> changed_file_ids_;       // With records that are not queued yet.
+  std::optional<ClusterTime> undistributed_time_;  // Not after the oldest of those records.
   bool has_new_stream_ = false;
   bool needs_distribution_ = false;
   size_t change_count_ = 0;  // Of stripe records, since the last round.

@@ -15,6 +15,8 @@ constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // For the replica, its growth, and the space that the target then keeps for a replacement.
 constexpr uint64_t kTargetBytesPerMovedByte = 3;
 constexpr Duration kShortageDuration = 2s;
+// For this long after a recall, a server's space is granted only where it is required.
+constexpr Duration kRecallDuration = 1s;
 // A server that is silent for longer no longer counts as a user of a shared file system.
 constexpr Duration kMaxReportAge = 2s;
 // The presumed age of free_bytes in a heartbeat without a SpaceReport.
@@ -152,9 +154,13 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
   server.is_reclaiming = request.space().is_reclaiming();
-  server.sample_time =
+  const ClusterTime sample_time =
       request.has_space() ? request.space().sample_time() : now - kUnreportedSampleAge.count();
-  for (; !server.releases.empty() && server.releases.front().first <= server.sample_time;
+  if (server.reclaim_request && server.reclaim_request->reply_time <= sample_time &&
+      !server.is_reclaiming) {
+    server.reclaimed_time = std::exchange(server.reclaim_request, {})->applied_time;
+  }
+  for (; !server.releases.empty() && server.releases.front().first <= sample_time;
        server.releases.pop_front()) {
     server.unsampled_bytes -= server.releases.front().second;
   }
@@ -169,10 +175,24 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
 
 void SpaceLedger::extend_shortage(ServerId server_id, ClusterTime now) {
   for (const ServerId id : list_sharing_servers(server_id)) {
-    ServerEntry& server = get_entry(id);
-    if (now >= server.shortage_end_time) server.shortage_start_time = now;
-    server.shortage_end_time = now + kShortageDuration.count();
+    get_entry(id).shortage_end_time = now + kShortageDuration.count();
   }
+}
+
+void SpaceLedger::extend_recall(ServerId server_id, ClusterTime now) {
+  ServerEntry& server = get_entry(server_id);
+  if (now >= server.recall_end_time) server.last_grant_time = now;
+  server.recall_end_time = now + kRecallDuration.count();
+}
+
+void SpaceLedger::record_grant_time(ServerId server_id, ClusterTime now) {
+  get_entry(server_id).last_grant_time = now;
+}
+
+void SpaceLedger::record_reclaim_request(ServerId server_id, ClusterTime applied_time,
+                                         ClusterTime now) {
+  std::optional<ReclaimRequest>& request = get_entry(server_id).reclaim_request;
+  if (!request) request = {.reply_time = now, .applied_time = applied_time};
 }
 
 void SpaceLedger::record_file_system(ServerId server_id, const pb::SpaceReport& report) {
@@ -208,7 +228,8 @@ SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
   for (const ServerId other_id : server_ids) {
     const ServerEntry& other = servers_[other_id];
     share.free_bytes = std::min(share.free_bytes, other.file_system_free_bytes / count);
-    share.sample_time = std::min(share.sample_time, other.sample_time);
+    share.reclaimed_time = std::min(share.reclaimed_time, other.reclaimed_time);
+    share.last_grant_time = std::max(share.last_grant_time, other.last_grant_time);
     share.is_reclaiming |= other.is_reclaiming;
     total.granted_bytes += other.granted_bytes;
     total.unsampled_bytes += other.unsampled_bytes;

@@ -21,11 +21,11 @@ class SpaceLedger {
   struct ServerSpace {
     bool has_report = false;
     bool is_reclaiming = false;
-    ClusterTime sample_time = 0;
-    // The latest period in which requests kept finding the server short of space.
-    ClusterTime shortage_start_time = 0;
-    ClusterTime shortage_end_time = 0;
-    ClusterTime recall_end_time = 0;  // Until then, only required bytes are granted.
+    // The server has freed all the space that it can after the changes before this time.
+    ClusterTime reclaimed_time = 0;
+    ClusterTime shortage_end_time = 0;  // Until then, the server is told to reclaim space.
+    ClusterTime last_grant_time = 0;    // An upper bound while grants are being recalled.
+    ClusterTime recall_end_time = 0;    // Until then, only required bytes are granted.
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
@@ -62,9 +62,11 @@ class SpaceLedger {
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
   void extend_shortage(ServerId server_id, ClusterTime now);
-  void extend_recall(ServerId id, ClusterTime end_time) {
-    get_entry(id).recall_end_time = end_time;
-  }
+  void extend_recall(ServerId server_id, ClusterTime now);
+  void record_grant_time(ServerId server_id, ClusterTime now);
+  // Called for a heartbeat's reply that reports a shortage. The server has applied the changes
+  // before `applied_time`.
+  void record_reclaim_request(ServerId server_id, ClusterTime applied_time, ClusterTime now);
 
   [[nodiscard]] bool is_short(ServerId id, ClusterTime now) const {
     return now < get_server(id).shortage_end_time;
@@ -87,11 +89,17 @@ class SpaceLedger {
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
 
  private:
+  struct ReclaimRequest {
+    ClusterTime reply_time = 0;
+    ClusterTime applied_time = 0;
+  };
   struct ServerEntry : ServerSpace {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
     uint32_t domain_index = 0;
     ClusterTime report_time = 0;
+    // From record_reclaim_request(), until a later sample finds nothing to reclaim.
+    std::optional<ReclaimRequest> reclaim_request;
     uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
     // The other unsampled bytes, by the space_time of the heartbeat reply that followed their
     // release.

@@ -22,12 +22,8 @@ constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
 constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 
 constexpr Duration kRecallInterval = 100ms;
-// For this long after a recall, a server's space is granted only where it is required.
-constexpr Duration kRecallDuration = 1s;
 // For this long, a write waits for a server with room that is not up.
 constexpr Duration kRestartTimeout = 10s;
-// The time in which a deletion or a stripe record normally reaches a data server.
-constexpr Duration kUpdateDelay = 100ms;
 
 Status check_amount(const pb::SpaceAmount& amount, const File& file, uint64_t max_base_bytes = 0) {
   const auto& stripes = amount.stripes();
@@ -75,10 +71,11 @@ absl::btree_map<ServerId, uint64_t> sum_by_server(const Placement& placement,
 }  // namespace
 
 SpaceService::SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
-                           Repair& repair)
+                           const UpdateStream& updates, Repair& repair)
     : term_(term),
       sessions_(sessions),
       servers_(servers),
+      updates_(updates),
       repair_(repair),
       ledger_(term.space_ledger) {
   presume_grants();
@@ -104,17 +101,12 @@ void SpaceService::handle_effects(const Effects& effects) {
   for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
     if (const LayoutGrant* grant = find_value(grants_, removed.layout_id)) {
       remove_grant(removed.layout_id, grant->max_stored_bytes);
-      last_release_time_ = term_.get_time();
     }
   }
   FileId previous_file_id = 0;
   for (const Effects::ChangedStripe& change : effects.changed_stripes) {
     if (std::exchange(previous_file_id, change.file_id) == change.file_id) continue;
     if (const File* file = term_.state.find_file(change.file_id)) ledger_.update_placement(*file);
-  }
-  if (!effects.deleted_files.empty() || !effects.files_with_new_records.empty() ||
-      !effects.changed_stripes.empty()) {
-    last_release_time_ = term_.get_time();
   }
 }
 
@@ -132,6 +124,7 @@ SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::Spa
 }
 
 void SpaceService::remove_grant(LayoutId layout_id, uint64_t max_stored_bytes) {
+  commit_round_.remove_layout(layout_id);
   const auto node = grants_.extract(layout_id);
   if (node.mapped().is_presumed) --presumed_count_;
   ledger_.remove_grant(node.mapped().file_id, node.mapped().amount, max_stored_bytes);
@@ -157,9 +150,12 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   // Another program or server may have taken space since it was granted.
   const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
   if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
-  reply.set_space_time(term_.get_time());
+  const ClusterTime now = term_.get_time();
+  reply.set_space_time(now);
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
-  reply.set_is_short_of_space(ledger_.is_short(server_id, term_.get_time()));
+  if (!ledger_.is_short(server_id, now)) return;
+  reply.set_is_short_of_space(true);
+  ledger_.record_reclaim_request(server_id, updates_.get_applied_time(server_id), now);
 }
 
 void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& request,
@@ -218,16 +214,20 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
     grant->sequence = request.sequence();
     grant->is_complete = request.required().stripes().empty();
   }
+  commit_round_.record_answer(layout->id, request.commit_round_time());
 
   pb::GetSpace::Reply reply;
   if (!grant->is_complete) {
     const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
-    for (const auto [server_id, byte_count] : sum_by_server(file.placement, request.required())) {
+    const auto required_bytes = sum_by_server(file.placement, request.required());
+    for (const auto [server_id, byte_count] : required_bytes) {
       if (!is_accounted(server_id) || byte_count <= get_available_bytes(server_id, space)) continue;
       ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
                        resolve_shortage(*layout, server_id, byte_count));
       return reply;
     }
+    for (const auto& entry : required_bytes)
+      ledger_.record_grant_time(entry.first, term_.get_time());
     set_grant(*layout, add_extra_bytes(request.held(), request.required()), 0);
     set_grant(*layout,
               add_extra_bytes(grant->amount, limit_desired_bytes(space, request.desired())), 0);
@@ -292,6 +292,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   if (!ledger_.get_server(server_id).has_report)
     return fmt::format("data server {} has not reported its space", name);
   ledger_.extend_shortage(server_id, term_.get_time());
+  recall_grants(server_id);
   const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   if (!wait_start_time) wait_start_time = term_.get_time();
@@ -299,14 +300,16 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   const uint64_t grantable_bytes =
       server.get_grantable_bytes(ledger_.find_file(layout.file_id)->target_count);
   if (required_bytes <= grantable_bytes) {
-    recall_grants(server_id);
     return fmt::format("the space of data server {} is granted to other writes", name);
   }
-  // The server must have had the chance to react to the shortage, and to earlier deletions.
-  const ClusterTime min_sample_time =
-      std::max(server.shortage_start_time,
-               std::min(*wait_start_time, last_release_time_) + kUpdateDelay.count());
-  if (server.is_reclaiming || server.sample_time < min_sample_time) {
+  if (!commit_round_.is_running() && commit_round_.get_start_time() < server.last_grant_time) {
+    start_commit_round();
+  }
+  if (commit_round_.is_running()) {
+    return fmt::format("uncommitted writes may hold the space of data server {}", name);
+  }
+  if (server.is_reclaiming ||
+      server.reclaimed_time < std::max(*wait_start_time, commit_round_.get_end_time())) {
     return fmt::format("data server {} is reclaiming space", name);
   }
   if (move_replicas(layout, server_id, required_bytes)) {
@@ -323,7 +326,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
 void SpaceService::recall_grants(ServerId server_id) {
   const ClusterTime now = term_.get_time();
   const std::vector<ServerId> server_ids = ledger_.list_sharing_servers(server_id);
-  for (const ServerId id : server_ids) ledger_.extend_recall(id, now + kRecallDuration.count());
+  for (const ServerId id : server_ids) ledger_.extend_recall(id, now);
   if (now < next_recall_time_) return;
   next_recall_time_ = now + kRecallInterval.count();
   absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
@@ -344,6 +347,12 @@ void SpaceService::recall_grants(ServerId server_id) {
       channel->send_notification<pb::SpaceRecall>(recall);
     }
   }
+}
+
+void SpaceService::start_commit_round() {
+  absl::btree_map<LayoutId, ClientId> layouts;
+  for (const auto& [layout_id, grant] : grants_) layouts.emplace(layout_id, grant.client_id);
+  commit_round_.start_round(std::move(layouts));
 }
 
 std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerId server_id,

@@ -4,14 +4,17 @@
 #include <absl/container/node_hash_map.h>
 
 #include "metadata/placement/repair.h"
+#include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
+#include "metadata/space/commit_round.h"
 #include "metadata/space/space_ledger.h"
 
 namespace leasefs::metadata {
 
 class SpaceService {
  public:
-  SpaceService(Term& term, Sessions& sessions, const DataServers& servers, Repair& repair);
+  SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
+               const UpdateStream& updates, Repair& repair);
 
   Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
 
@@ -54,11 +57,12 @@ class SpaceService {
   [[nodiscard]] pb::SpaceAmount limit_desired_bytes(const SpaceLedger::FileSpace& file,
                                                     const pb::SpaceAmount& desired) const;
 
-  // Starts a recall of grants, a compaction or a replica move that may free `required_bytes`, and
-  // returns a description of it for the kRetryLater error. Fails with kNoSpace if none can.
+  // Starts a recall of grants, commits, a compaction or a replica move that may free
+  // `required_bytes`, and returns a description of it. Fails with kNoSpace if none can.
   Result<std::string> resolve_shortage(const Layout& layout, ServerId server_id,
                                        uint64_t required_bytes);
   void recall_grants(ServerId server_id);
+  void start_commit_round();
   [[nodiscard]] std::optional<ServerId> find_move_target(const File& file, ServerId server_id,
                                                          uint64_t required_bytes) const;
   // Returns true if the file's placement has changed, or can once a server is back.
@@ -67,12 +71,13 @@ class SpaceService {
   Term& term_;
   Sessions& sessions_;
   const DataServers& servers_;
+  const UpdateStream& updates_;
   Repair& repair_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
   size_t presumed_count_ = 0;
   ClusterTime next_recall_time_ = 0;
-  ClusterTime last_release_time_ = 0;  // Of a change that may free space on data servers.
+  CommitRound commit_round_{term_, sessions_};
 };
 
 }  // namespace leasefs::metadata

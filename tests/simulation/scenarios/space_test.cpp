@@ -237,6 +237,39 @@ TEST_P(SpaceTest, OverwritesWithoutPauseNeverFail) {
   expect_saved(writer);
 }
 
+TEST_P(SpaceTest, MountsCommitOverwritesThatExceedTheFreeSpace) {
+  cluster.get_session_options().commits_by_age = true;
+  const auto rewrite_file = [&](Writer& writer) -> Task<Status> {
+    for (int round = 0; round < 8; ++round) {
+      for (uint64_t offset = 0; offset < kClusterBytes / 8; offset += 256 * kKiB) {
+        CO_RETURN_IF_ERROR(co_await write_bytes(writer, offset, 256 * kKiB));
+      }
+    }
+    co_return Status();
+  };
+  const std::array writers{&open_writer("/first"), &open_writer("/second")};
+  TaskGroup tasks(cluster.get_operator_node());
+  for (Writer* writer : writers) tasks.spawn_task(rewrite_file(*writer));
+  ASSERT_THAT(simulator.run_task(tasks.finish(), 60s), is_ok());
+  for (Writer* writer : writers) expect_saved(*writer);
+}
+
+TEST_P(SpaceTest, WriteWaitsForDelayedRemoval) {
+  Writer& first = open_writer("/first");
+  ASSERT_THAT(simulator.run_task(fill_cluster(first), 10s), is_ok());
+  expect_saved(first);
+  Writer& second = open_writer("/second");
+  const LocalTime delivery_time = cluster.get_operator_node().get_time() + 2s;
+  cluster.get_network().set_frame_filter([&, delivery_time](const FrameEvent& event) {
+    const bool is_delayed = event.frame.method == pb::UpdateReplicas::ID &&
+                            cluster.get_operator_node().get_time() < delivery_time;
+    return is_delayed ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  remove_file(first);
+  EXPECT_THAT(simulator.run_task(write_bytes(second, 0, kClusterBytes / 2), 20s), is_ok());
+  expect_saved(second);
+}
+
 TEST_P(SpaceTest, ClusterWithRoomNeedsNoRequest) {
   for (const auto& machine : cluster.get_data_machines()) {
     machine->get_disk().get_options().capacity_bytes = 1024 * kGiB;

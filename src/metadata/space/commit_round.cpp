@@ -1,0 +1,47 @@
+#include "metadata/space/commit_round.h"
+
+#include "protocol/layout.pb.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// A notification is lost with its connection, and ignored by a layout whose OPEN has not returned.
+constexpr Duration kRepeatInterval = 250ms;
+
+}  // namespace
+
+void CommitRound::start_round(absl::btree_map<LayoutId, ClientId> layouts) {
+  start_time_ = std::max(term_.get_time(), start_time_ + 1);
+  unanswered_layouts_ = std::move(layouts);
+  scope_.spawn(run_round());
+}
+
+void CommitRound::record_answer(LayoutId layout_id, ClusterTime round_time) {
+  if (round_time != start_time_ || unanswered_layouts_.erase(layout_id) == 0) return;
+  if (unanswered_layouts_.empty()) answered_.notify_all();
+}
+
+Task<> CommitRound::run_round() {
+  while (!unanswered_layouts_.empty() &&
+         term_.get_time() < start_time_ + term_.options.lease.count()) {
+    send_requests();
+    co_await answered_.wait(kRepeatInterval);
+  }
+  unanswered_layouts_.clear();
+  end_time_ = term_.get_time();
+}
+
+void CommitRound::send_requests() const {
+  absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
+  for (const auto [layout_id, client_id] : unanswered_layouts_) {
+    recalls[client_id].add_layout_ids(layout_id);
+  }
+  for (auto& [client_id, recall] : recalls) {
+    recall.set_commit_round_time(start_time_);
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+      channel->send_notification<pb::SpaceRecall>(recall);
+    }
+  }
+}
+
+}  // namespace leasefs::metadata

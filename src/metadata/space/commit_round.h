@@ -1,0 +1,39 @@
+// Asks all writable layouts to commit, because the bytes that they have overwritten take space
+// until then. See docs/protocol.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "metadata/sessions.h"
+
+namespace leasefs::metadata {
+
+class CommitRound {
+ public:
+  CommitRound(Term& term, const Sessions& sessions) : term_(term), sessions_(sessions) {}
+
+  [[nodiscard]] bool is_running() const { return scope_.get_task_count() > 0; }
+  // Requires !is_running(). The round ends when each layout has answered, or after one lease.
+  void start_round(absl::btree_map<LayoutId, ClientId> layouts);
+  // The layout has answered the round that started at `round_time`.
+  void record_answer(LayoutId layout_id, ClusterTime round_time);
+  void remove_layout(LayoutId layout_id) { record_answer(layout_id, start_time_); }
+
+  // Of the running round, or else of the last one.
+  [[nodiscard]] ClusterTime get_start_time() const { return start_time_; }
+  [[nodiscard]] ClusterTime get_end_time() const { return end_time_; }
+
+ private:
+  Task<> run_round();
+  void send_requests() const;
+
+  Term& term_;
+  const Sessions& sessions_;
+  ClusterTime start_time_ = 0;
+  ClusterTime end_time_ = 0;
+  absl::btree_map<LayoutId, ClientId> unanswered_layouts_;
+  Condition answered_{term_.runtime};
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::metadata
