@@ -17,6 +17,9 @@ constexpr uint64_t kDataBytesPerChecksumByte = 512;
 constexpr uint64_t kBytesPerBatch = 3 * kBlockSize;
 
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
+// A sequential writer is expected to write this multiple of its bytes so far.
+constexpr uint64_t kSequentialGrowthFactor = 8;
+constexpr uint64_t kMinSequentialBytes = 8 * kMiB;
 constexpr Duration kMaxRetryDelay = 100ms;
 
 uint64_t compute_log_bytes(uint64_t length, uint64_t extent_count) {
@@ -155,16 +158,19 @@ SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
   return charge;
 }
 
-// A sequential writer is expected to write as much again, and at least a batch. Without the other
-// prediction, a strided one would ask for every record once the base grant is smaller than that.
+// A large first call is presumed to start a sequential run. Without the other
+// prediction, a strided writer would ask for every record once the base grant is smaller than that.
 SpaceRequirement SpaceGrant::predict_requirement(ByteRange range) const {
   const Striping striping = layout_.get_placement()->get_striping();
   SpaceRequirement requirement;
-  if (range.offset == sequential_range_.end) {
-    add_range(
-        striping, range.end,
-        std::clamp<uint64_t>(range.end - sequential_range_.offset, kBatchSize, kMaxPredictedBytes),
-        requirement);
+  const bool is_first_call = sequential_range_.is_empty();
+  if (range.offset == sequential_range_.end ||
+      (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
+    const uint64_t run_length = sequential_range_.end - sequential_range_.offset;
+    add_range(striping, range.end,
+              std::clamp(std::min(run_length, kMaxPredictedBytes) * kSequentialGrowthFactor,
+                         kMinSequentialBytes, kMaxPredictedBytes),
+              requirement);
   } else {
     for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
       add_range(striping, call.offset, call.end - call.offset, requirement);
