@@ -22,6 +22,13 @@ class AdminClient {
         link_->call<M>(std::move(request), context_.get_config().session.operation_timeout));
   }
 
+  // Acts as the user of this process, or of a per-user key.
+  template <typename M>
+  Result<typename M::Reply> call_with_credentials(typename M::Request request) {
+    *request.mutable_context()->mutable_credentials() = context_.get_config().session.credentials;
+    return call<M>(std::move(request));
+  }
+
   // Fails after a few seconds if no metadata server is active, so that commands do not hang.
   Status check_connection();
   // Orders the data servers by name, with "ds2" before "ds10".
@@ -47,9 +54,8 @@ class AdminClient {
   template <typename M>
   Result<typename M::Reply> call_as_user(pb::Location location) {
     typename M::Request request;
-    *request.mutable_context()->mutable_credentials() = context_.get_config().session.credentials;
     *request.mutable_location() = std::move(location);
-    return call<M>(std::move(request));
+    return call_with_credentials<M>(std::move(request));
   }
 
   template <typename M>

@@ -18,6 +18,7 @@ Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestCon
                         *user_id, context.credentials().user_id());
     }
     caller.credentials.set_user_id(*user_id);
+    caller.credentials.clear_may_read_all();
   }
   return caller;
 }

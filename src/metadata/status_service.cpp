@@ -117,8 +117,11 @@ void StatusService::list_clients(pb::GetStatus::Reply& reply) const {
 Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
     const Caller& caller, const pb::DescribeLayout::Request& request) {
   const State& state = term_.state;
-  ASSIGN_OR_RETURN(const Inode* inode,
-                   resolve_inode(state, caller.credentials, request.location()));
+  // fsck asks by id about each stored file that has no name.
+  const Inode* inode = state.find_inode(request.location().base_id());
+  if (inode == nullptr || !request.location().path().empty()) {
+    ASSIGN_OR_RETURN(inode, resolve_inode(state, caller.credentials, request.location()));
+  }
   ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *inode));
   pb::DescribeLayout::Reply reply;
   *reply.mutable_attributes() = encode_attributes(state, *inode);

@@ -10,16 +10,6 @@ namespace {
 // Bounds the work for a file with links in many directories.
 constexpr size_t kMaxCheckedDirectoryCount = 1024;
 
-bool can_search_from_root(const State& state, const pb::Credentials& credentials,
-                          FileId directory_id) {
-  while (const Inode* directory = state.find_inode(directory_id)) {
-    if (!check_access(credentials, *directory, X_OK)) return false;
-    if (directory_id == kRootId) return true;
-    directory_id = directory->parent_id;
-  }
-  return false;
-}
-
 bool has_searchable_path(const State& state, const pb::Credentials& credentials,
                          const Inode& inode) {
   if (inode.is_directory()) return can_search_from_root(state, credentials, inode.parent_id);

@@ -14,6 +14,10 @@ std::vector<const pb::Location*> list_locations(const Request& request) {
     return {&request.location()};
   } else if constexpr (requires { request.target(); }) {
     return {&request.source(), &request.target()};
+  } else if constexpr (
+      requires { request.subject(); } || requires { request.selection(); } ||
+      requires { request.items(); }) {
+    return {&pb::Location::default_instance()};  // Their paths start at the root.
   } else {
     return {};
   }

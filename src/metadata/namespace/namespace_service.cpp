@@ -3,7 +3,9 @@
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/quota/quota_checks.h"
 #include "metadata/space/replacement_space.h"
+#include "metadata/trash/trash_records.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -98,6 +100,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
     return make_error(ErrorCode::kLimitExceeded, "inode {} has {} links", file_id, kMaxLinkCount);
   }
   RETURN_IF_ERROR(check_metadata_space(term_));
+  RETURN_IF_ERROR(check_link_quotas(term_.state, *inode, target.directory->get_id(), false));
   stored::Record record;
   add_entry(record, target, file_id);
   sessions_.write_outcome(caller, std::move(record), file_id);
@@ -111,6 +114,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
                                                                   request.location(), false));
   RETURN_IF_ERROR(check_removal(caller.credentials, path, request.is_directory()));
   stored::Record record;
+  add_trash_entry(record, term_, caller.credentials, path);
   remove_entry(record, path);
   sessions_.write_outcome(caller, std::move(record));
   return {};
@@ -132,7 +136,12 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
   stored::Record record;
   if (source.inode != target.inode) {
     RETURN_IF_ERROR(check_rename(term_.state, caller.credentials, source, target));
-    if (target.inode != nullptr) remove_entry(record, target);
+    RETURN_IF_ERROR(
+        check_link_quotas(term_.state, *source.inode, target.directory->get_id(), true));
+    if (target.inode != nullptr) {
+      add_trash_entry(record, term_, caller.credentials, target);
+      remove_entry(record, target);
+    }
     remove_entry(record, source);
     add_entry(record, target, source.inode->get_id());
   }

@@ -1,6 +1,7 @@
 #include "metadata/namespace/path_resolution.h"
 
 #include "metadata/namespace/permissions.h"
+#include "metadata/trash/trash_records.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -104,7 +105,7 @@ Result<ResolvedPath> resolve_path(const State& state, const pb::Credentials& cre
     return make_error(ErrorCode::kInvalidArgument, "the path contains a NUL byte");
   }
   const Inode* base = state.find_inode(location.base_id() == 0 ? kRootId : location.base_id());
-  if (base == nullptr) {
+  if (base == nullptr || is_only_in_trash(state, *base)) {
     return make_error(ErrorCode::kStaleFile, "inode {} no longer exists", location.base_id());
   }
   return PathResolver(state, credentials, visit_step).resolve(*base, path, follow_symlink);

@@ -91,10 +91,23 @@ Status check_access(const pb::Credentials& credentials, const Inode& inode, int 
     granted >>= 3;
   }
   if ((access & ~granted) == 0) return {};
+  if (credentials.may_read_all() && (access & ~(inode.is_directory() ? R_OK | X_OK : R_OK)) == 0) {
+    return {};
+  }
   return make_error(ErrorCode::kAccessDenied,
                     "permission denied for user {} on inode {} (owner {}:{}, mode {:04o})",
                     credentials.user_id(), inode.get_id(), attributes.user_id(),
                     attributes.group_id(), attributes.mode() & ALLPERMS);
+}
+
+bool can_search_from_root(const State& state, const pb::Credentials& credentials,
+                          FileId directory_id) {
+  while (const Inode* directory = state.find_inode(directory_id)) {
+    if (!check_access(credentials, *directory, X_OK)) return false;
+    if (directory_id == kRootId) return true;
+    directory_id = directory->parent_id;
+  }
+  return false;
 }
 
 Status check_entry_removal(const pb::Credentials& credentials, const Inode& directory,

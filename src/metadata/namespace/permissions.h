@@ -15,6 +15,9 @@ bool is_owner_or_superuser(const pb::Credentials& credentials, const Inode& inod
 
 // `access` is a combination of R_OK, W_OK and X_OK. Fails with kAccessDenied.
 Status check_access(const pb::Credentials& credentials, const Inode& inode, int access);
+// Includes the directory itself. False if it has been removed.
+bool can_search_from_root(const State& state, const pb::Credentials& credentials,
+                          FileId directory_id);
 // Checks that the entry of `inode` in `directory` may be removed or replaced.
 Status check_entry_removal(const pb::Credentials& credentials, const Inode& directory,
                            const Inode& inode);

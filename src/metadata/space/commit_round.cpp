@@ -17,28 +17,30 @@ void CommitRound::start_round(absl::btree_map<LayoutId, ClientId> layouts) {
 }
 
 void CommitRound::record_answer(LayoutId layout_id, ClusterTime round_time) {
-  if (round_time != start_time_ || unanswered_layouts_.erase(layout_id) == 0) return;
+  if (round_time < start_time_ || unanswered_layouts_.erase(layout_id) == 0) return;
   if (unanswered_layouts_.empty()) answered_.notify_all();
 }
 
 Task<> CommitRound::run_round() {
   while (!unanswered_layouts_.empty() &&
          term_.get_time() < start_time_ + term_.options.lease.count()) {
-    send_requests();
+    send_space_recalls(sessions_, unanswered_layouts_, start_time_);
     co_await answered_.wait(kRepeatInterval);
   }
   unanswered_layouts_.clear();
   end_time_ = term_.get_time();
 }
 
-void CommitRound::send_requests() const {
+void send_space_recalls(const Sessions& sessions,
+                        const absl::btree_map<LayoutId, ClientId>& layouts,
+                        ClusterTime commit_round_time) {
   absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
-  for (const auto [layout_id, client_id] : unanswered_layouts_) {
+  for (const auto [layout_id, client_id] : layouts) {
     recalls[client_id].add_layout_ids(layout_id);
   }
   for (auto& [client_id, recall] : recalls) {
-    recall.set_commit_round_time(start_time_);
-    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+    recall.set_commit_round_time(commit_round_time);
+    if (const rpc::ChannelPointer channel = sessions.find_channel(client_id)) {
       channel->send_notification<pb::SpaceRecall>(recall);
     }
   }

@@ -8,6 +8,11 @@
 
 namespace leasefs::metadata {
 
+// Returning a grant is always safe, so the notifications do not wait for the journal.
+void send_space_recalls(const Sessions& sessions,
+                        const absl::btree_map<LayoutId, ClientId>& layouts,
+                        ClusterTime commit_round_time = 0);
+
 class CommitRound {
  public:
   CommitRound(Term& term, const Sessions& sessions) : term_(term), sessions_(sessions) {}
@@ -15,7 +20,7 @@ class CommitRound {
   [[nodiscard]] bool is_running() const { return scope_.get_task_count() > 0; }
   // Requires !is_running(). The round ends when each layout has answered, or after one lease.
   void start_round(absl::btree_map<LayoutId, ClientId> layouts);
-  // The layout has answered the round that started at `round_time`.
+  // The layout has answered the round that started at `round_time`, and so all earlier ones.
   void record_answer(LayoutId layout_id, ClusterTime round_time);
   void remove_layout(LayoutId layout_id) { record_answer(layout_id, start_time_); }
 
@@ -25,7 +30,6 @@ class CommitRound {
 
  private:
   Task<> run_round();
-  void send_requests() const;
 
   Term& term_;
   const Sessions& sessions_;

@@ -7,15 +7,9 @@
 namespace leasefs::metadata {
 namespace {
 
-// The limit for base_bytes, and for the desired bytes of one stripe.
-constexpr uint64_t kMaxUnrequiredBytes = 64 * kMiB;
-// Both of those, and a client's default write buffer.
-constexpr uint64_t kPresumedBaseBytes = 2 * kMaxUnrequiredBytes + 128 * kMiB;
 // OPEN grants this much to all stripes together, but at least kMinOpenBaseLimit to each.
 constexpr uint64_t kMaxOpenGrantBytes = kGiB;
 constexpr uint64_t kMinOpenBaseLimit = 4 * kMiB;
-// Each client is expected to open this many more files for writing.
-constexpr uint64_t kExpectedLayoutsPerClient = 4;
 // The desired bytes of one request take at most this fraction of a server's available space.
 constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
 // Keeps the sums of all grants far below 2^64.
@@ -329,7 +323,7 @@ void SpaceService::recall_grants(ServerId server_id) {
   for (const ServerId id : server_ids) ledger_.extend_recall(id, now);
   if (now < next_recall_time_) return;
   next_recall_time_ = now + kRecallInterval.count();
-  absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
+  absl::btree_map<LayoutId, ClientId> layouts;
   for (const auto& [layout_id, grant] : grants_) {
     if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
       continue;
@@ -337,16 +331,10 @@ void SpaceService::recall_grants(ServerId server_id) {
     if (server_ids.size() > 1 ||
         std::ranges::binary_search(ledger_.find_file(grant.file_id)->replica_counts, server_id, {},
                                    &SpaceLedger::ReplicaCount::server_id)) {
-      recalls[grant.client_id].add_layout_ids(layout_id);
+      layouts.emplace(layout_id, grant.client_id);
     }
   }
-  // Returning a grant is always safe, so the notifications need not wait for the journal.
-  for (auto& [client_id, recall] : recalls) {
-    std::ranges::sort(*recall.mutable_layout_ids());
-    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
-      channel->send_notification<pb::SpaceRecall>(recall);
-    }
-  }
+  send_space_recalls(sessions_, layouts);
 }
 
 void SpaceService::start_commit_round() {

@@ -11,6 +11,13 @@
 
 namespace leasefs::metadata {
 
+// The limit for base_bytes, and for the desired bytes of one stripe.
+inline constexpr uint64_t kMaxUnrequiredBytes = 64 * kMiB;
+// Both of those, and a client's default write buffer.
+inline constexpr uint64_t kPresumedBaseBytes = 2 * kMaxUnrequiredBytes + 128 * kMiB;
+// Each client is expected to open this many more files for writing.
+inline constexpr uint64_t kExpectedLayoutsPerClient = 4;
+
 class SpaceService {
  public:
   SpaceService(Term& term, Sessions& sessions, const DataServers& servers,

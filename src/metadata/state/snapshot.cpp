@@ -145,11 +145,7 @@ void write_locks(const State& state, SnapshotWriter& writer) {
 
 void write_policies(const State& state, SnapshotWriter& writer) {
   for (const auto& [key, limits] : state.usage.get_limits()) {
-    stored::Quota& quota = *writer.add_mutation().mutable_set_quota();
-    quota.set_kind(key.kind);
-    quota.set_id(key.id);
-    quota.set_max_bytes(limits.max_bytes);
-    quota.set_max_file_count(limits.max_file_count);
+    *writer.add_mutation().mutable_set_quota() = encode_quota(key, limits);
   }
   for (const auto& [file_id, directory_id] : state.usage.unlinked_file_directories) {
     stored::Entry& entry = *writer.add_mutation().mutable_set_unlinked_file_directory();

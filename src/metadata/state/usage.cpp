@@ -7,10 +7,6 @@
 namespace leasefs::metadata {
 namespace {
 
-uint64_t get_charged_bytes(const File& file) {
-  return file.size;
-}
-
 FileId find_charged_directory(const State& state, const Inode& inode) {
   if (inode.is_directory()) return inode.get_id() == kRootId ? 0 : inode.parent_id;
   if (inode.link_count > 0)
@@ -144,6 +140,10 @@ std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
   return path.empty() ? "/" : path;
 }
 
+uint64_t get_charged_bytes(const File& file) {
+  return file.size;
+}
+
 Charge compute_charge(const State& state, FileId file_id) {
   const Inode* inode = state.find_inode(file_id);
   if (inode == nullptr) return {};
@@ -158,6 +158,15 @@ Charge compute_charge(const State& state, FileId file_id) {
     }
   }
   return charge;
+}
+
+stored::Quota encode_quota(QuotaKey key, QuotaLimits limits) {
+  stored::Quota quota;
+  quota.set_kind(key.kind);
+  quota.set_id(key.id);
+  quota.set_max_bytes(limits.max_bytes);
+  quota.set_max_file_count(limits.max_file_count);
+  return quota;
 }
 
 UsageUpdate::~UsageUpdate() {

@@ -11,11 +11,13 @@
 #include <string>
 
 #include "common/result.h"
+#include "metadata/state/state.pb.h"
 #include "protocol/limits.h"
 #include "protocol/quota.pb.h"
 
 namespace leasefs::metadata {
 
+struct File;
 struct State;
 
 struct Usage {
@@ -105,8 +107,11 @@ class UsageTable {
   uint64_t scope_version_ = 0;
 };
 
+uint64_t get_charged_bytes(const File& file);
 // A file with names in several directories is charged once, to the one with the lowest id.
 Charge compute_charge(const State& state, FileId file_id);
+
+stored::Quota encode_quota(QuotaKey key, QuotaLimits limits);
 
 // Updates `state.usage` with the changes to an inode during its lifetime. It must not overlap with
 // another one for that inode.

@@ -1,0 +1,163 @@
+#include "admin/trash.h"
+
+#include <sys/stat.h>
+
+#include <set>
+
+namespace leasefs::admin {
+namespace {
+
+constexpr int kItemsPerRequest = 256;
+
+using EntriesByPath = std::map<std::string, pb::TrashEntry>;
+
+bool is_directory(const pb::TrashEntry& entry) {
+  return S_ISDIR(entry.attributes().mode());
+}
+
+// `path` is canonical and not the root.
+std::string get_parent_path(const std::string& path) {
+  return path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+}
+
+Result<pb::ListTrash::Reply> list_versions(AdminClient& admin_client, const std::string& path) {
+  pb::TrashSelection selection;
+  selection.set_path(path);
+  selection.set_excludes_descendants(true);
+  return list_trash(admin_client, selection);
+}
+
+Result<EntriesByPath> select_entries(const pb::ListTrash::Reply& listing,
+                                     const UndeleteOptions& options) {
+  const std::string& root_path = listing.canonical_path();
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  EntriesByPath entries;
+  for (const pb::TrashEntry& entry : listing.entries()) {
+    if (options.entry_id != 0 && entry.path() == root_path) {
+      if (entry.entry_id() == options.entry_id) entries[entry.path()] = entry;
+    } else if (options.max_age == 0s || now - Duration(entry.delete_time_ns()) <= options.max_age) {
+      entries[entry.path()] = entry;
+    }
+  }
+  const auto root = entries.find(root_path);
+  if (root != entries.end() && !is_directory(root->second)) return EntriesByPath{*root};
+  if (options.entry_id != 0 && root == entries.end()) {
+    return make_error(ErrorCode::kNotFound, "{}: the trash has no entry with this path and id {}",
+                      root_path, options.entry_id);
+  }
+  if (!entries.empty()) return entries;
+  return make_error(ErrorCode::kNotFound, "{}: the trash has no entry that this user may restore{}",
+                    root_path, options.max_age > 0s ? " and that is recent enough" : "");
+}
+
+// Sends the entries in batches, each directory before its entries.
+class TreeRestorer {
+ public:
+  TreeRestorer(BlockingSession& session, AdminClient& admin_client, std::string target_path)
+      : session_(session), admin_client_(admin_client), target_path_(std::move(target_path)) {}
+
+  Status restore_entry(const pb::TrashEntry& entry, const std::string& path) {
+    RETURN_IF_ERROR(provide_directory(get_parent_path(path)));
+    pb::Undelete::Item& item = *request_.add_items();
+    item.set_entry_id(entry.entry_id());
+    item.set_file_id(entry.attributes().file_id());
+    item.set_is_directory(is_directory(entry));
+    item.set_target_path(path);
+    if (is_directory(entry)) known_paths_.insert(path);
+    return request_.items_size() < kItemsPerRequest ? Status() : send_items();
+  }
+
+  Result<UndeleteReport> finish_restoration() {
+    RETURN_IF_ERROR(send_items());
+    return std::move(report_);
+  }
+
+ private:
+  // Any error but a missing name is left to the entries below `path`.
+  Status provide_directory(const std::string& path) {
+    if (!known_paths_.insert(path).second) return {};
+    RETURN_IF_ERROR(provide_directory(get_parent_path(path)));
+    RETURN_IF_ERROR(send_items());
+    if (!has_error(session_.get_attributes(path, false), ErrorCode::kNotFound)) return {};
+    if (path.size() >= target_path_.size()) {
+      // Its former mode is unknown, and may have protected the entries.
+      RETURN_IF_ERROR(session_.make_directory(path, S_IRWXU));
+      report_.created_paths.push_back(path);
+      return {};
+    }
+    ASSIGN_OR_RETURN(const auto versions, list_versions(admin_client_, path));
+    const auto entry =
+        std::find_if(versions.entries().rbegin(), versions.entries().rend(), is_directory);
+    if (entry != versions.entries().rend()) return restore_entry(*entry, path);
+    return make_error(ErrorCode::kNotFound,
+                      "{}: the directory neither exists nor is in the trash; create it, or choose "
+                      "another with --to",
+                      path);
+  }
+
+  Status send_items() {
+    if (request_.items().empty()) return {};
+    ASSIGN_OR_RETURN(const auto reply, admin_client_.call_with_credentials<pb::Undelete>(request_));
+    for (int index = 0; index < std::min(reply.results_size(), request_.items_size()); ++index) {
+      const pb::Undelete::Item& item = request_.items(index);
+      const pb::ErrorReply& result = reply.results(index);
+      if (result.code() == 0) {
+        ++report_.restored_count;
+      } else if (static_cast<ErrorCode>(result.code()) != ErrorCode::kExists) {
+        report_.errors.push_back(fmt::format("{}: {}", item.target_path(), result.message()));
+      } else {
+        report_.skipped_paths.push_back(item.target_path());
+      }
+    }
+    request_.clear_items();
+    return {};
+  }
+
+  BlockingSession& session_;
+  AdminClient& admin_client_;
+  std::string target_path_;
+  std::set<std::string> known_paths_{"/"};  // Directories that need no further action.
+  pb::Undelete::Request request_;
+  UndeleteReport report_;
+};
+
+}  // namespace
+
+Result<pb::ListTrash::Reply> list_trash(AdminClient& admin_client, pb::TrashSelection selection) {
+  pb::ListTrash::Request request;
+  *request.mutable_selection() = std::move(selection);
+  pb::ListTrash::Reply listing;
+  do {
+    ASSIGN_OR_RETURN(const auto page,
+                     add_error_subject(request.selection().path(),
+                                       admin_client.call_with_credentials<pb::ListTrash>(request)));
+    listing.clear_next();
+    listing.MergeFrom(page);
+    *request.mutable_selection() = page.next();
+  } while (listing.has_next());
+  return listing;
+}
+
+Result<UndeleteReport> undelete_tree(BlockingSession& session, AdminClient& admin_client,
+                                     const UndeleteOptions& options) {
+  pb::TrashSelection selection;
+  selection.set_path(options.path);
+  ASSIGN_OR_RETURN(const auto listing, list_trash(admin_client, selection));
+  ASSIGN_OR_RETURN(const EntriesByPath entries, select_entries(listing, options));
+  const std::string& root_path = listing.canonical_path();
+  std::string target_path = root_path;
+  if (!options.target_path.empty()) {
+    ASSIGN_OR_RETURN(const auto target, list_versions(admin_client, options.target_path));
+    target_path = target.canonical_path();
+  }
+  TreeRestorer restorer(session, admin_client, target_path);
+  const size_t prefix_length = join_path(root_path, "").size();
+  for (const auto& [path, entry] : entries) {
+    RETURN_IF_ERROR(restorer.restore_entry(
+        entry,
+        path == root_path ? target_path : join_path(target_path, path.substr(prefix_length))));
+  }
+  return restorer.finish_restoration();
+}
+
+}  // namespace leasefs::admin

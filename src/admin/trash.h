@@ -1,0 +1,31 @@
+// Lists the trash, and restores files and trees from it.
+#pragma once
+
+#include "admin/admin_client.h"
+#include "admin/blocking_session.h"
+#include "protocol/trash.pb.h"
+
+namespace leasefs::admin {
+
+// Returns all pages in one reply.
+Result<pb::ListTrash::Reply> list_trash(AdminClient& admin_client, pb::TrashSelection selection);
+
+struct UndeleteOptions {
+  std::string path;
+  std::string target_path;  // Empty for `path`.
+  uint64_t entry_id = 0;    // Of `path` itself; 0 for the latest.
+  Duration max_age{};       // 0 for no limit.
+};
+
+struct UndeleteReport {
+  uint64_t restored_count = 0;
+  std::vector<std::string> skipped_paths;  // These exist, so their entries stay in the trash.
+  std::vector<std::string> created_paths;  // Directories that neither existed nor had an entry.
+  std::vector<std::string> errors;
+};
+
+// Restores the latest entry of `path` and of each path below it, and the directories above it.
+Result<UndeleteReport> undelete_tree(BlockingSession& session, AdminClient& admin_client,
+                                     const UndeleteOptions& options);
+
+}  // namespace leasefs::admin

@@ -1,0 +1,297 @@
+#include "metadata/quota/quota_grants.h"
+
+#include <numeric>
+
+#include "metadata/quota/quota_checks.h"
+#include "protocol/quota.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// Keeps the sums of all grants below 2^64.
+constexpr uint64_t kMaxGrantBytes = uint64_t{1} << 42;
+// The share of the available bytes that a GETSPACE gets, if it is the quota's only layout.
+constexpr uint64_t kAvailableBytesPerRequestedByte = 4;
+// For this long after a round, its result stands.
+constexpr Duration kShortageDuration = 1s;
+
+uint64_t get_allocated_end(const File& file) {
+  return get_charged_bytes(file) >= file.size ? file.size : 0;
+}
+
+}  // namespace
+
+QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)
+    : term_(term), sessions_(sessions), space_(space) {
+  update_all_files();
+  invalid_layout_ids_.clear();
+  for (auto& [file_id, file] : files_) {
+    const size_t stripe_count = term_.state.find_file(file_id)->placement.stripes.size();
+    for (auto& [layout_id, grant] : file.layouts) {
+      set_grant(file, layout_id, stripe_count * kPresumedBaseBytes, /*is_presumed=*/true);
+    }
+  }
+  term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+}
+
+void QuotaGrants::handle_effects(const Effects& effects) {
+  if (files_.empty() && term_.state.usage.get_limits().empty()) return;
+  for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+    remove_grant(removed.file_id, removed.layout_id);
+  }
+  if (scope_version_ != term_.state.usage.get_scope_version()) update_all_files();
+  for (const FileId file_id : effects.changed_inode_ids) update_file(file_id);
+}
+
+void QuotaGrants::update_all_files() {
+  scope_version_ = term_.state.usage.get_scope_version();
+  if (files_.empty() && term_.state.usage.get_limits().empty()) return;
+  absl::btree_set<FileId> file_ids;
+  for (const auto& [layout_id, layout] : term_.state.layouts) {
+    if (layout.may_write) file_ids.insert(layout.file_id);
+  }
+  for (const FileId file_id : file_ids) update_file(file_id);
+}
+
+void QuotaGrants::update_file(FileId file_id) {
+  const State& state = term_.state;
+  const File* file = state.find_file(file_id);
+  QuotaKeys keys;
+  if (file != nullptr && file->open_transaction_count > 0) {
+    for (const QuotaKey key : state.usage.list_quotas(compute_charge(state, file_id))) {
+      if (state.usage.get_limits().at(key).max_bytes != 0) keys.push_back(key);
+    }
+  }
+  const FileQuota* previous = find_value(files_, file_id);
+  if (previous != nullptr ? previous->keys == keys : keys.empty()) return;
+  const auto previous_grants = previous != nullptr ? previous->layouts : FileQuota().layouts;
+  if (previous != nullptr) remove_file(file_id);
+  if (keys.empty()) return;
+
+  FileQuota& quota = files_[file_id] = {.keys = keys};
+  for (const QuotaKey key : keys) {
+    accounts_.try_emplace(key, term_, sessions_).first->second.file_ids.insert(file_id);
+  }
+  for (const LayoutId layout_id : file->layout_ids) {
+    if (!state.layouts.at(layout_id).may_write) continue;
+    const LayoutQuota* found = find_value(previous_grants, layout_id);
+    const LayoutQuota grant = found != nullptr ? *found : LayoutQuota();
+    set_grant(quota, layout_id, grant.byte_count, grant.is_presumed) = grant;
+    invalid_layout_ids_.insert(layout_id);
+  }
+}
+
+void QuotaGrants::remove_file(FileId file_id) {
+  const FileQuota& file = files_.at(file_id);
+  while (!file.layouts.empty()) remove_grant(file_id, file.layouts.begin()->first);
+  for (const QuotaKey key : file.keys) {
+    Account& account = accounts_.at(key);
+    account.file_ids.erase(file_id);
+    if (account.file_ids.empty()) accounts_.erase(key);
+  }
+  files_.erase(file_id);
+}
+
+QuotaGrants::LayoutQuota& QuotaGrants::set_grant(FileQuota& file, LayoutId layout_id,
+                                                 uint64_t byte_count, bool is_presumed) {
+  const auto [position, is_new] = file.layouts.try_emplace(layout_id);
+  LayoutQuota& grant = position->second;
+  byte_count = std::min(byte_count, kMaxGrantBytes);
+  for (const QuotaKey key : file.keys) {
+    Account& account = accounts_.at(key);
+    account.granted_bytes += byte_count - grant.byte_count;
+    account.presumed_bytes +=
+        (is_presumed ? byte_count : 0) - (grant.is_presumed ? grant.byte_count : 0);
+    account.layout_count += is_new ? 1 : 0;
+  }
+  grant.byte_count = byte_count;
+  grant.is_presumed = is_presumed;
+  grant.is_complete = false;
+  return grant;
+}
+
+void QuotaGrants::remove_grant(FileId file_id, LayoutId layout_id) {
+  FileQuota* file = find_value(files_, file_id);
+  if (file == nullptr || !file->layouts.contains(layout_id)) return;
+  set_grant(*file, layout_id, 0);
+  for (const QuotaKey key : file->keys) {
+    Account& account = accounts_.at(key);
+    --account.layout_count;
+    account.round.remove_layout(layout_id);
+  }
+  file->layouts.erase(layout_id);
+  invalid_layout_ids_.erase(layout_id);
+}
+
+uint64_t QuotaGrants::get_available_bytes(QuotaKey key) const {
+  const UsageTable& usage = term_.state.usage;
+  return subtract_saturating(usage.get_limits().at(key).max_bytes,
+                             usage.get_usage(key).byte_count + accounts_.at(key).granted_bytes);
+}
+
+// The grants of OPEN take about half of the room once every client has its expected layouts.
+uint64_t QuotaGrants::choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
+                                         bool is_requested) const {
+  uint64_t byte_count = std::accumulate(
+      space.extra_bytes().begin(), space.extra_bytes().end(),
+      space.base_bytes() * term_.state.find_file(file_id)->placement.stripes.size());
+  for (const QuotaKey key : files_.at(file_id).keys) {
+    const Account& account = accounts_.at(key);
+    if (is_short(account)) return 0;
+    const uint64_t share_count =
+        is_requested
+            ? kAvailableBytesPerRequestedByte * account.layout_count
+            : account.layout_count + kExpectedLayoutsPerClient * term_.state.clients.size();
+    byte_count = std::min(byte_count, get_available_bytes(key) / share_count);
+  }
+  return byte_count;
+}
+
+void QuotaGrants::encode_grant(FileId file_id, const LayoutQuota& grant,
+                               pb::SpaceGrant& message) const {
+  const File& file = *term_.state.find_file(file_id);
+  pb::QuotaGrant& quota = *message.mutable_quota();
+  quota.set_byte_count(grant.byte_count);
+  quota.set_allocated_end(get_allocated_end(file));
+  quota.set_epoch(file.placement.epoch);
+}
+
+void QuotaGrants::process_reply(const pb::Open::Request& /*request*/, pb::Open::Reply& reply) {
+  const FileId file_id = reply.layout().file_id();
+  FileQuota* file = find_value(files_, file_id);
+  if (file == nullptr || !reply.has_space_grant()) return;
+  const LayoutId layout_id = reply.layout().layout_id();
+  // A repeated OPEN finds the grant of its first execution.
+  const LayoutQuota* grant = find_value(file->layouts, layout_id);
+  if (grant == nullptr || (grant->sequence == 0 && !grant->is_complete)) {
+    set_grant(*file, layout_id, 0);
+    const uint64_t byte_count = choose_extra_bytes(file_id, reply.space_grant().amount(), false);
+    set_grant(*file, layout_id, byte_count).is_complete = true;
+    invalid_layout_ids_.erase(layout_id);
+  }
+  encode_grant(file_id, file->layouts.at(layout_id), *reply.mutable_space_grant());
+}
+
+void QuotaGrants::process_reply(const pb::Connect::Request& request,
+                                const pb::Connect::Reply& reply) {
+  const Client* client = term_.state.find_client(reply.lease().client_id());
+  if (files_.empty() || client == nullptr) return;
+  absl::flat_hash_map<LayoutId, const pb::ReclaimedSpace*> reclaims;
+  for (const auto& reclaimed : request.reclaimed_space())
+    reclaims[reclaimed.layout_id()] = &reclaimed;
+  for (const LayoutId layout_id : client->layout_ids) {
+    FileQuota* file = find_value(files_, term_.state.layouts.at(layout_id).file_id);
+    const LayoutQuota* grant = file != nullptr ? find_value(file->layouts, layout_id) : nullptr;
+    if (grant == nullptr || !grant->is_presumed) continue;
+    const pb::ReclaimedSpace* reclaimed = reclaims[layout_id];
+    set_grant(*file, layout_id, reclaimed != nullptr ? reclaimed->quota_bytes() : 0);
+    if (reclaimed != nullptr && !reclaimed->has_quota_bytes())
+      invalid_layout_ids_.insert(layout_id);
+  }
+}
+
+Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
+                                                   const pb::GetSpace::Request& request) {
+  ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
+  const FileId file_id = layout->file_id;
+  FileQuota* file = find_value(files_, file_id);
+  LayoutQuota* grant = file != nullptr ? find_value(file->layouts, layout->id) : nullptr;
+  if (grant == nullptr || request.sequence() < std::max<uint64_t>(grant->sequence, 1)) {
+    return space_.get_space(caller, request);
+  }
+  if (request.sequence() > grant->sequence) {
+    set_grant(*file, layout->id, request.held_quota_bytes()).sequence = request.sequence();
+    grant->transaction = layout->last_transaction;
+    invalid_layout_ids_.erase(layout->id);
+  }
+  const uint64_t required_bytes =
+      compute_quota_requirement(decode_range(request.write_range()), request.write_bytes(),
+                                get_allocated_end(*term_.state.find_file(file_id)));
+  for (const QuotaKey key : file->keys) {
+    accounts_.at(key).round.record_answer(layout->id, request.commit_round_time());
+  }
+  for (const QuotaKey key : file->keys) {
+    if (grant->is_complete || required_bytes <= get_available_bytes(key)) continue;
+    pb::GetSpace::Request release = request;
+    release.clear_required();
+    RETURN_IF_ERROR(space_.get_space(caller, release));
+    if (const Status status = resolve_shortage(key, *grant, required_bytes); !status) {
+      grant->wait_start_time.reset();
+      return tl::unexpected(status.error());
+    }
+    pb::GetSpace::Reply reply;
+    reply.set_delay_reason(fmt::format("the quota of {} is granted to other writes",
+                                       describe_quota(term_.state, key)));
+    return reply;
+  }
+
+  ASSIGN_OR_RETURN(pb::GetSpace::Reply reply, space_.get_space(caller, request));
+  if (!reply.has_grant()) return reply;
+  if (!grant->is_complete && request.write_bytes() > 0) {
+    set_grant(*file, layout->id, grant->byte_count + required_bytes).wait_start_time.reset();
+    const uint64_t extra_bytes = choose_extra_bytes(file_id, reply.grant().amount(), true);
+    set_grant(*file, layout->id, grant->byte_count + extra_bytes).is_complete = true;
+  }
+  encode_grant(file_id, *grant, *reply.mutable_grant());
+  return reply;
+}
+
+bool QuotaGrants::is_short(const Account& account) const {
+  const ClusterTime end_time = account.round.get_end_time();
+  return account.round.is_running() ||
+         (end_time != 0 && term_.get_time() - end_time < kShortageDuration.count());
+}
+
+Status QuotaGrants::resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes) {
+  // Once the layout's own writes are committed, this one may turn out to be an overwrite.
+  if (grant.byte_count == 0) {
+    RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes}));
+  }
+  if (!grant.wait_start_time) grant.wait_start_time = term_.get_time();
+  Account& account = accounts_.at(key);
+  if (account.round.is_running()) return {};
+  if (is_short(account) && account.round.get_start_time() >= *grant.wait_start_time) {
+    RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes},
+                                sum_uncommitted_bytes(account)));
+  }
+  account.round.start_round(list_holders(account));
+  return {};
+}
+
+uint64_t QuotaGrants::sum_uncommitted_bytes(const Account& account) const {
+  uint64_t byte_count = 0;
+  for (const FileId file_id : account.file_ids) {
+    for (const auto& [layout_id, grant] : files_.at(file_id).layouts) {
+      if (grant.sequence > 0 &&
+          grant.transaction == term_.state.layouts.at(layout_id).last_transaction) {
+        byte_count += grant.byte_count;
+      }
+    }
+  }
+  return byte_count;
+}
+
+absl::btree_map<LayoutId, ClientId> QuotaGrants::list_holders(const Account& account) const {
+  absl::btree_map<LayoutId, ClientId> holders;
+  for (const FileId file_id : account.file_ids) {
+    for (const auto& [layout_id, grant] : files_.at(file_id).layouts) {
+      if (grant.byte_count == 0 || grant.is_presumed) continue;
+      holders[layout_id] = term_.state.layouts.at(layout_id).client_id;
+    }
+  }
+  return holders;
+}
+
+void QuotaGrants::recall_invalid_grants() {
+  const State& state = term_.state;
+  absl::btree_map<LayoutId, ClientId> holders;
+  for (const LayoutId id : invalid_layout_ids_) holders[id] = state.layouts.at(id).client_id;
+  for (const auto& [key, account] : accounts_) {
+    const uint64_t room = subtract_saturating(state.usage.get_limits().at(key).max_bytes,
+                                              state.usage.get_usage(key).byte_count);
+    if (account.granted_bytes - account.presumed_bytes > room) holders.merge(list_holders(account));
+  }
+  send_space_recalls(sessions_, holders);
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,78 @@
+// Adds the quota part to space grants, so that no write which has returned can exceed a byte limit.
+// Files without such a limit have no state here. Not journaled. See journal/quotas.md.
+#pragma once
+
+#include "metadata/space/commit_round.h"
+#include "metadata/space/space_service.h"
+
+namespace leasefs::metadata {
+
+class QuotaGrants {
+ public:
+  QuotaGrants(Term& term, Sessions& sessions, SpaceService& space);
+
+  // SpaceService::get_space(), within the quotas of the file.
+  Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
+  // Called after SpaceService::process_reply().
+  void process_reply(const pb::Open::Request& request, pb::Open::Reply& reply);
+  void process_reply(const pb::Connect::Request& request, const pb::Connect::Reply& reply);
+  // Recalls the grants that a change of limits, owners or names has invalidated. Call it after such
+  // a change, and periodically because a client may miss a recall.
+  void recall_invalid_grants();
+
+ private:
+  struct LayoutQuota {
+    uint64_t byte_count = 0;   // Stays charged after a commit, until the client reports again.
+    uint64_t sequence = 0;     // Of the last GETSPACE.
+    uint64_t transaction = 0;  // The last one that was committed at that time.
+    bool is_complete = false;  // `byte_count` is the reply to that request or to OPEN.
+    bool is_presumed = false;  // An upper bound, until the client sends CONNECT.
+    std::optional<ClusterTime> wait_start_time;
+  };
+  struct FileQuota {
+    QuotaKeys keys;
+    std::map<LayoutId, LayoutQuota> layouts;
+  };
+  struct Account {
+    Account(Term& term, const Sessions& sessions) : round(term, sessions) {}
+
+    uint64_t granted_bytes = 0;
+    uint64_t presumed_bytes = 0;  // Part of granted_bytes.
+    size_t layout_count = 0;
+    absl::btree_set<FileId> file_ids;
+    CommitRound round;  // Replaces the grants by the bytes that the layouts have accepted.
+  };
+
+  void handle_effects(const Effects& effects);
+  void update_all_files();
+  // Moves the file's grants to the quotas that it is now subject to.
+  void update_file(FileId file_id);
+  void remove_file(FileId file_id);
+  LayoutQuota& set_grant(FileQuota& file, LayoutId layout_id, uint64_t byte_count,
+                         bool is_presumed = false);
+  void remove_grant(FileId file_id, LayoutId layout_id);
+
+  [[nodiscard]] uint64_t get_available_bytes(QuotaKey key) const;
+  // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
+  [[nodiscard]] uint64_t choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
+                                            bool is_requested) const;
+  void encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message) const;
+  // While this is true, the quota grants only required bytes.
+  [[nodiscard]] bool is_short(const Account& account) const;
+  // Starts a round that may make `required_bytes` available. Fails if the last one has not.
+  Status resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes);
+  // The grants of the layouts that have not committed since they reported.
+  [[nodiscard]] uint64_t sum_uncommitted_bytes(const Account& account) const;
+  [[nodiscard]] absl::btree_map<LayoutId, ClientId> list_holders(const Account& account) const;
+
+  Term& term_;
+  Sessions& sessions_;
+  SpaceService& space_;
+  uint64_t scope_version_ = 0;
+  std::map<FileId, FileQuota> files_;  // Open for writing, and subject to a byte limit.
+  std::map<QuotaKey, Account> accounts_;
+  // Layouts whose grant was made without regard to their present quotas.
+  absl::btree_set<LayoutId> invalid_layout_ids_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,22 @@
+// SETQUOTA and GETQUOTAS.
+#pragma once
+
+#include "metadata/quota/quota_grants.h"
+#include "protocol/quota.pb.h"
+
+namespace leasefs::metadata {
+
+class QuotaService {
+ public:
+  QuotaService(Term& term, QuotaGrants& grants) : term_(term), grants_(grants) {}
+
+  Result<pb::SetQuota::Reply> set_quota(const Caller& caller, const pb::SetQuota::Request& request);
+  Result<pb::GetQuotas::Reply> get_quotas(const Caller& caller,
+                                          const pb::GetQuotas::Request& request);
+
+ private:
+  Term& term_;
+  QuotaGrants& grants_;
+};
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,291 @@
+#include "metadata/trash/trash_service.h"
+
+#include <absl/strings/str_split.h>
+
+#include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/permissions.h"
+#include "metadata/quota/quota_checks.h"
+#include "metadata/trash/trash_records.h"
+
+namespace leasefs::metadata {
+namespace {
+
+// The entries that one request or one step of the expiry handles.
+constexpr int kTrashPageSize = 512;
+constexpr Duration kExpiryCheckInterval = 500ms;
+// Between two steps of one expiry; each deletion is an update for every data server of the file.
+constexpr Duration kExpiryStepDelay = 20ms;
+constexpr std::chrono::days kMaxRetention{365};
+
+bool may_purge(const State& state, const pb::Credentials& credentials,
+               const stored::TrashEntry& entry) {
+  return is_owner_or_superuser(credentials, *state.find_inode(entry.file_id())) ||
+         credentials.user_id() == entry.directory_user_id();
+}
+
+// The deleting user could as well have renamed the inode to any other directory.
+bool may_restore(const State& state, const pb::Credentials& credentials,
+                 const stored::TrashEntry& entry) {
+  return may_purge(state, credentials, entry) || credentials.user_id() == entry.deleting_user_id();
+}
+
+struct CanonicalPath {
+  std::string path = "/";
+  FileId directory_id = kRootId;  // The deepest one that exists and that the caller can reach.
+};
+
+// Follows symbolic links, except in a last component without a trailing slash.
+Result<CanonicalPath> canonicalize_path(const State& state, const pb::Credentials& credentials,
+                                        const std::string& path) {
+  if (path.size() > kMaxPathLength) {
+    return make_error(ErrorCode::kNameTooLong, "the path has {} bytes; the limit is {}",
+                      path.size(), kMaxPathLength);
+  }
+  const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  CanonicalPath result;
+  auto name = names.begin();
+  for (; name != names.end(); ++name) {
+    pb::Location location;
+    location.set_base_id(result.directory_id);
+    location.set_path(*name);
+    location.set_follow_symlink(name + 1 != names.end() || path.ends_with('/'));
+    const Result<const Inode*> inode = resolve_inode(state, credentials, location);
+    if (!inode || !(*inode)->is_directory()) break;
+    result.directory_id = (*inode)->get_id();
+  }
+  result.path = state.usage.get_path(result.directory_id).value_or("/");
+  for (; name != names.end(); ++name) {
+    if (*name == "..") {
+      return make_error(ErrorCode::kNotFound, "\"..\" follows a directory that does not exist");
+    }
+    if (*name != ".") result.path = append_name(std::move(result.path), *name);
+  }
+  return result;
+}
+
+// Calls `visit` for one page of `selection`, whose canonical path is `path`. Returns the selection
+// of the next page, if there may be one.
+template <typename Visitor>
+std::optional<pb::TrashSelection> visit_page(const TrashTable& trash, pb::TrashSelection selection,
+                                             const std::string& path, Visitor visit) {
+  const std::string prefix = append_name(path, "");
+  const auto& index = trash.get_path_index();
+  auto position = index.lower_bound(std::max<TrashTable::PathKey>(
+      {path, 0}, {selection.start_path(), selection.start_entry_id()}));
+  for (int count = 0; position != index.end(); ++count, ++position) {
+    // Names such as "a-b" are ordered between "a" and "a/".
+    if (position->first != path && position->first < prefix)
+      position = index.lower_bound({prefix, 0});
+    if (position == index.end()) break;
+    const auto [entry_path, entry_id] = *position;
+    if (entry_path != path &&
+        (selection.excludes_descendants() || !entry_path.starts_with(prefix))) {
+      break;
+    }
+    if (count == kTrashPageSize) {
+      selection.set_start_path(std::string(entry_path));
+      selection.set_start_entry_id(entry_id);
+      return selection;
+    }
+    if (selection.entry_id() == 0 || selection.entry_id() == entry_id) {
+      visit(*trash.find_entry(entry_id));
+    }
+  }
+  return std::nullopt;
+}
+
+// Another user could otherwise redirect the restoration with a symbolic link.
+Result<ResolvedPath> resolve_target(const State& state, const pb::Credentials& credentials,
+                                    const std::string& path) {
+  pb::Location location;
+  location.set_path(path);
+  bool is_at_symlink = false;
+  bool has_followed_symlink = false;
+  const auto check_step = [&](const ResolvedPath& step) {
+    has_followed_symlink |= is_at_symlink;
+    is_at_symlink = step.inode != nullptr && step.inode->is_symlink();
+  };
+  auto target = resolve_path(state, credentials, location, false, std::ref(check_step));
+  if (!has_followed_symlink) return target;
+  return make_error(ErrorCode::kNotDirectory, "a directory of the path is a symbolic link");
+}
+
+}  // namespace
+
+TrashService::TrashService(Term& term) : term_(term) {
+  scope_.spawn(expire_entries());
+}
+
+Result<pb::SetTrashRetention::Reply> TrashService::set_retention(
+    const Caller& caller, const pb::SetTrashRetention::Request& request) {
+  const Duration retention(request.retention_ns());
+  if (retention < 0s || retention > kMaxRetention) {
+    return make_error(ErrorCode::kInvalidArgument, "the retention of {} s is outside 0 to {} days",
+                      convert_to_seconds(retention), kMaxRetention.count());
+  }
+  ASSIGN_OR_RETURN(const Inode* directory,
+                   resolve_inode(term_.state, caller.credentials, request.location()));
+  if (!directory->is_directory()) {
+    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory->get_id());
+  }
+  if (!is_owner_or_superuser(caller.credentials, *directory)) {
+    return make_error(ErrorCode::kNotPermitted, "user {} does not own directory {}",
+                      caller.credentials.user_id(), directory->get_id());
+  }
+  stored::Record record;
+  stored::TrashRetention& change = *record.add_mutations()->mutable_set_trash_retention();
+  change.set_directory_id(directory->get_id());
+  if (request.has_retention_ns()) change.set_retention_ns(request.retention_ns());
+  term_.write_record(std::move(record));
+  return {};
+}
+
+Result<pb::ListTrash::Reply> TrashService::list_entries(const Caller& caller,
+                                                        const pb::ListTrash::Request& request) {
+  const State& state = term_.state;
+  ASSIGN_OR_RETURN(const CanonicalPath canonical,
+                   canonicalize_path(state, caller.credentials, request.selection().path()));
+  pb::ListTrash::Reply reply;
+  reply.set_canonical_path(canonical.path);
+  if (const FileId directory_id = find_retention_directory(state, canonical.directory_id)) {
+    reply.set_retention_ns(state.trash.retention_times.at(directory_id));
+    reply.set_retention_path(state.usage.get_path(directory_id).value_or(""));
+  }
+  const auto add_to_reply = [&](const stored::TrashEntry& entry) {
+    if (!may_restore(state, caller.credentials, entry)) return;
+    pb::TrashEntry& message = *reply.add_entries();
+    message.set_entry_id(entry.entry_id());
+    message.set_path(entry.path());
+    *message.mutable_attributes() = encode_outcome_attributes(state, entry.file_id());
+    message.set_deleting_user_id(entry.deleting_user_id());
+    message.set_delete_time_ns(entry.delete_time_ns());
+    message.set_expiry_time_ns(entry.expiry_time_ns());
+  };
+  if (auto next = visit_page(state.trash, request.selection(), canonical.path, add_to_reply)) {
+    *reply.mutable_next() = std::move(*next);
+  }
+  return reply;
+}
+
+Result<pb::PurgeTrash::Reply> TrashService::purge_entries(const Caller& caller,
+                                                          const pb::PurgeTrash::Request& request) {
+  const State& state = term_.state;
+  ASSIGN_OR_RETURN(const CanonicalPath canonical,
+                   canonicalize_path(state, caller.credentials, request.selection().path()));
+  pb::PurgeTrash::Reply reply;
+  stored::Record record;
+  const auto add_removal = [&](const stored::TrashEntry& entry) {
+    if (may_purge(state, caller.credentials, entry)) {
+      record.add_mutations()->set_remove_trash_entry(entry.entry_id());
+    } else if (may_restore(state, caller.credentials, entry)) {
+      reply.set_refused_count(reply.refused_count() + 1);
+    }
+  };
+  if (auto next = visit_page(state.trash, request.selection(), canonical.path, add_removal)) {
+    *reply.mutable_next() = std::move(*next);
+  }
+  reply.set_purged_count(record.mutations_size());
+  if (!record.mutations().empty()) term_.write_record(std::move(record));
+  return reply;
+}
+
+Result<pb::Undelete::Reply> TrashService::restore_entries(const Caller& caller,
+                                                          const pb::Undelete::Request& request) {
+  if (request.items_size() > kTrashPageSize) {
+    return make_error(ErrorCode::kLimitExceeded, "the request has {} items; the limit is {}",
+                      request.items_size(), kTrashPageSize);
+  }
+  pb::Undelete::Reply reply;
+  for (const pb::Undelete::Item& item : request.items()) {
+    pb::ErrorReply& result = *reply.add_results();
+    if (const Status status = restore_entry(caller.credentials, item); !status) {
+      result.set_code(static_cast<uint32_t>(status.error().code));
+      result.set_message(status.error().message);
+    }
+  }
+  return reply;
+}
+
+Status TrashService::restore_entry(const pb::Credentials& credentials,
+                                   const pb::Undelete::Item& item) {
+  const State& state = term_.state;
+  ASSIGN_OR_RETURN(const ResolvedPath target,
+                   resolve_target(state, credentials, item.target_path()));
+  const stored::TrashEntry* entry = state.trash.find_entry(item.entry_id());
+  if (entry == nullptr && target.inode != nullptr &&
+      (item.is_directory() ? target.inode->is_directory()
+                           : target.inode->get_id() == item.file_id())) {
+    return {};
+  }
+  if (entry == nullptr || !may_restore(state, credentials, *entry)) {
+    return make_error(ErrorCode::kNotFound, "the trash has no entry {} that user {} may restore",
+                      item.entry_id(), credentials.user_id());
+  }
+  const Inode& inode = *state.find_inode(entry->file_id());
+  // The owner of a restored directory could make it writable, so its mode need not allow this.
+  const Status status = check_new_entry(credentials, target, inode.is_directory());
+  if (!has_error(status, ErrorCode::kAccessDenied) ||
+      !is_owner_or_superuser(credentials, *target.directory)) {
+    RETURN_IF_ERROR(status);
+  }
+  RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id(), false));
+  stored::Record record;
+  add_entry(record, target,
+            inode.is_directory() ? add_directory_copy(record, inode) : inode.get_id());
+  record.add_mutations()->set_remove_trash_entry(item.entry_id());
+  term_.write_record(std::move(record));
+  return {};
+}
+
+FileId TrashService::add_directory_copy(stored::Record& record, const Inode& directory) const {
+  const State& state = term_.state;
+  const FileId copy_id = term_.allocate_id(record);
+  stored::Attributes& attributes =
+      *record.add_mutations()->mutable_create_inode()->mutable_attributes() = directory.attributes;
+  attributes.set_file_id(copy_id);
+  for (const auto& [name, value] : directory.extended_attributes) {
+    stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();
+    change.set_file_id(copy_id);
+    change.set_name(name);
+    change.set_value(value);
+  }
+  const QuotaKey key{pb::QUOTA_KIND_DIRECTORY, directory.get_id()};
+  if (const QuotaLimits* limits = find_value(state.usage.get_limits(), key)) {
+    *record.add_mutations()->mutable_set_quota() = encode_quota({key.kind, copy_id}, *limits);
+  }
+  if (const int64_t* retention_ns = find_value(state.trash.retention_times, directory.get_id())) {
+    stored::TrashRetention& change = *record.add_mutations()->mutable_set_trash_retention();
+    change.set_directory_id(copy_id);
+    change.set_retention_ns(*retention_ns);
+  }
+  return copy_id;
+}
+
+void TrashService::annotate_error(Error& error) const {
+  const size_t entry_count = term_.state.trash.get_entries().size();
+  if (error.code != ErrorCode::kNoSpace || entry_count == 0) return;
+  error.message +=
+      fmt::format("; the trash holds {} in {} entries, see `leasefs trash purge`",
+                  format_size(term_.state.usage.get_total().trash_byte_count), entry_count);
+}
+
+Task<> TrashService::expire_entries() {
+  while (true) {
+    stored::Record record;
+    for (const auto& [expiry_time_ns, entry_id] : term_.state.trash.get_expiry_index()) {
+      if (record.mutations_size() == kTrashPageSize ||
+          expiry_time_ns > term_.runtime.get_wall_time_ns()) {
+        break;
+      }
+      record.add_mutations()->set_remove_trash_entry(entry_id);
+    }
+    const bool has_more = record.mutations_size() == kTrashPageSize;
+    if (!record.mutations().empty()) {
+      term_.write_record(std::move(record));
+      co_await term_.wait_until_durable();
+    }
+    co_await sleep_for(term_.runtime, has_more ? kExpiryStepDelay : kExpiryCheckInterval);
+  }
+}
+
+}  // namespace leasefs::metadata
