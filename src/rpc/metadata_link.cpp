@@ -10,7 +10,14 @@ namespace {
 constexpr Duration kWatchInterval = 250ms;
 // A silent server is probed after the first time if calls are pending, else after the second.
 constexpr Duration kBusyProbeDelay = 500ms;
-constexpr Duration kIdleProbeDelay = 1s;
+constexpr Duration kMinIdleProbeDelay = 1s;
+// In a large cluster an idle client sends one probe between two renewals, not two.
+constexpr Duration kIdleProbeDelayPerClient = 350us;
+constexpr Duration kMaxIdleProbeDelay = 1400ms;
+// Drift widens the interval by less than a tenth during this many round trips.
+constexpr int kRoundTripsPerOptionalProbe = 400;
+// However long the round trip is, all clients together may send 2,000 optional probes per second.
+constexpr Duration kOptionalProbeIntervalPerClient = 500us;
 // After the first silence with a probe unanswered, the other servers are asked for a later term.
 // After the second, a new connection to the same server is tried too.
 constexpr Duration kSearchDelay = 500ms;
@@ -63,10 +70,15 @@ void MetadataLink::request_probe(Duration max_age) {
   if (runtime_.get_time() - last_probe_time_ >= max_age) scope_.spawn(run_probe());
 }
 
-uint64_t MetadataLink::request_sample() {
-  const uint64_t probe_number = required_probe_number_ = started_probe_number_ + 1;
+void MetadataLink::request_optional_probe(Duration max_age) {
+  request_probe(std::max(max_age, std::min(kRoundTripsPerOptionalProbe * last_transit_time_,
+                                           client_count_ * kOptionalProbeIntervalPerClient)));
+}
+
+void MetadataLink::request_sample(uint64_t probe_number) {
+  if (probe_number <= started_probe_number_) return;
+  required_probe_number_ = probe_number;
   request_probe(0ns);
-  return probe_number;
 }
 
 Task<Status> MetadataLink::wait_for_sample(uint64_t probe_number, Duration timeout) {
@@ -175,7 +187,9 @@ void MetadataLink::watch_channel() {
     search_scope_.cancel_all();
     searched_addresses_.clear();
   }
-  if (silence >= (channel_->get_pending_call_count() > 0 ? kBusyProbeDelay : kIdleProbeDelay))
+  const Duration idle_delay =
+      std::clamp(client_count_ * kIdleProbeDelayPerClient, kMinIdleProbeDelay, kMaxIdleProbeDelay);
+  if (silence >= (channel_->get_pending_call_count() > 0 ? kBusyProbeDelay : idle_delay))
     request_probe(0ns);
 }
 
@@ -266,7 +280,7 @@ Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
     answered_probe_number_ = std::max(answered_probe_number_, probe_number);
     probe_answered_.notify_all();
     client_count_ = response.reply.client_count();
-    const Duration transit = received - sent;
+    const Duration transit = last_transit_time_ = received - sent;
     const bool was_server_asleep = 2 * residence > transit && residence < kMaxWakeupDelay;
     if (!was_server_asleep || transit < kTightTransitTime || probe_count == kMaxProbesInRow) {
       co_return {};

@@ -55,9 +55,14 @@ class MetadataLink {
   [[nodiscard]] uint32_t get_client_count() const { return client_count_; }
   // Starts a clock probe unless one is running or the last one started less than `max_age` ago.
   void request_probe(Duration max_age);
-  // Starts a probe as soon as none is running. Returns the argument for wait_for_sample().
-  uint64_t request_sample();
-  // Returns once the clock has a sample that was taken after the request. Fails after `timeout`.
+  // The same for a probe that can only narrow the interval. In a large cluster these become rare
+  // when their round trip is long: drift then adds little, and the server may be overloaded.
+  void request_optional_probe(Duration max_age);
+  // Of a probe that has not started yet.
+  [[nodiscard]] uint64_t get_next_probe_number() const { return started_probe_number_ + 1; }
+  // Unless probe `probe_number` has started, starts it as soon as none is running.
+  void request_sample(uint64_t probe_number);
+  // Returns once that probe or a later one is answered. Fails after `timeout`.
   Task<Status> wait_for_sample(uint64_t probe_number, Duration timeout);
   // The number of samples that have contradicted the clock's interval, and the error of the last.
   [[nodiscard]] uint64_t get_clock_violation_count() const { return clock_violation_count_; }
@@ -104,6 +109,7 @@ class MetadataLink {
   std::map<std::string, Error> connect_errors_;
   LocalTime last_probe_time_;
   LocalTime last_sample_time_;
+  Duration last_transit_time_{};
   ChannelPointer probed_channel_;  // Set while a probe is running.
   // Probes are numbered from 1, in the order of their starts.
   uint64_t started_probe_number_ = 0;

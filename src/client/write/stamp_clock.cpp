@@ -6,8 +6,8 @@ namespace {
 // A probe is requested once it might have saved this much waiting.
 constexpr Duration kAvoidableWaitPerProbe = 1ms;
 // The first probes of a writer follow each other quickly, to find a short round trip. After that,
-// up to 4,000 busy clients together request 20,000 per second. Drift adds 1/10,000 of the interval
-// to the mean wait.
+// up to 4,000 busy clients together request at most 20,000 per second. Drift adds 1/10,000 of the
+// interval to the mean wait.
 constexpr Duration kProbeIntervalPerClient = 50us;
 constexpr Duration kMaxProbeInterval = 200ms;
 
@@ -32,6 +32,7 @@ std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime ex
     return std::nullopt;
   }
   last_stamp_ = first + static_cast<ClusterTime>(count) - 1;
+  verifying_probe_number_ = link_.get_next_probe_number();
   return first;
 }
 
@@ -43,11 +44,12 @@ std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseBounds
   const ClusterTime last = first + static_cast<ClusterTime>(count) - 1;
   if (latest >= bounds.expiry || last >= bounds.expiry) return std::nullopt;
   last_stamp_ = std::max(last_stamp_, last);
+  verifying_probe_number_ = link_.get_next_probe_number();
   return first;
 }
 
 Duration StampClock::select_margin(uint64_t term) {
-  link_.request_probe(kMaxProbeInterval);
+  link_.request_optional_probe(kMaxProbeInterval);
   const auto interval = link_.get_clock().get_interval(term, runtime_.get_time());
   const Duration width(interval ? interval->latest - interval->earliest : 0);
   return width + width / 8;
@@ -69,6 +71,11 @@ Task<> StampClock::wait_until_passed(Stamp stamp) {
   }
 }
 
+uint64_t StampClock::start_verification() {
+  link_.request_sample(verifying_probe_number_);
+  return verifying_probe_number_;
+}
+
 Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation_count,
                                        Duration timeout) {
   CO_RETURN_IF_ERROR(co_await link_.wait_for_sample(probe_number, timeout));
@@ -85,7 +92,7 @@ void StampClock::account_for_wait(LocalTime now, Duration delay) {
   avoidable_wait_ += std::min(delay, 2 * drift + delay / 8);
   if (avoidable_wait_ < kAvoidableWaitPerProbe || now - probe_request_time_ < probe_interval_)
     return;
-  link_.request_probe(probe_interval_ / 2);
+  link_.request_optional_probe(probe_interval_ / 2);
   probe_request_time_ = now;
   avoidable_wait_ = 0s;
   probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);

@@ -56,8 +56,9 @@ class StampClock {
 
   // Increases with each probe that contradicts the clock. See journal/clock-violations.md.
   [[nodiscard]] uint64_t get_violation_count() const { return link_.get_clock_violation_count(); }
-  // Starts a probe that tests the stamps taken so far. Returns its number for verify_stamps().
-  uint64_t start_verification() { return link_.request_sample(); }
+  // Starts a probe that tests the stamps taken so far, unless one has started since the last stamp.
+  // Returns its number for verify_stamps().
+  uint64_t start_verification();
   // Waits for that probe. Fails with kIo if the violation count is no longer `violation_count`.
   Task<Status> verify_stamps(uint64_t probe_number, uint64_t violation_count, Duration timeout);
 
@@ -70,6 +71,7 @@ class StampClock {
   uint64_t term_ = 0;
   ClusterTime last_stamp_ = 0;
   ClusterTime leased_stamp_floor_ = 0;
+  uint64_t verifying_probe_number_ = 1;  // Of the first probe to start after the last stamp.
   LocalTime probe_request_time_ = runtime_.get_time();
   Duration avoidable_wait_{};  // The part of the waits since then that a probe might have saved.
   Duration probe_interval_ = 1ms;

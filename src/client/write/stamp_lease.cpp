@@ -13,6 +13,10 @@ constexpr uint64_t kWindowFactor = 32;
 // A request counts as useful once this many calls have been covered after it.
 constexpr uint64_t kUsefulCallCount = 8;
 constexpr uint64_t kMaxRequiredMatchCount = 256;
+// Calls of this size ask for a lease only beyond that many per second. Fewer wait for the data
+// servers rather than for the clock, and a request costs about as much as the waits that it saves.
+constexpr uint64_t kMinLargeCallBytes = 256 * kKiB;
+constexpr double kMinLargeCallRate = 8;
 // 4,000 clients together repeat at most 200,000 useless requests per second, and then half as many.
 constexpr Duration kRequestIntervalPerClient = 5us;
 constexpr Duration kMinRequestInterval = 200us;
@@ -52,8 +56,15 @@ std::optional<Stamp> StampLease::take_stamps(std::span<const WritePiece> pieces)
 
 void StampLease::record_call(std::span<const WritePiece> pieces) {
   if (pieces.size() > kMaxPieceCount) return;
+  uint64_t byte_count = 0;
   for (const WritePiece& piece : pieces) {
     if (!piece.bytes.empty()) detector_.record_range(get_range(piece));
+    byte_count += piece.bytes.size();
+  }
+  if (byte_count >= kMinLargeCallBytes) {
+    const LocalTime now = layout_.get_runtime().get_time();
+    large_call_count_.add_value(1, now);
+    if (large_call_count_.get_sum(now) < kMinLargeCallRate) return;
   }
   if (needs_request()) start_request();
 }

@@ -4,6 +4,7 @@
 
 #include "client/session/layout.h"
 #include "client/write/pattern_detector.h"
+#include "common/decaying_sum.h"
 
 namespace leasefs::client {
 
@@ -46,6 +47,7 @@ class StampLease {
   uint64_t unsupported_term_ = 0;  // Its metadata server has no stamp leases.
   bool was_last_call_covered_ = false;
   uint64_t covered_call_count_ = 0;  // Since the last request.
+  DecayingSum large_call_count_{1s};
   // Both grow while requests are of no use, which limits the cost of patterns that end early.
   uint64_t required_match_count_ = kMinMatchCount;
   Duration request_interval_{};

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kCallbackRetryDelay = 50ms;
 // Other requests run between such groups.
 constexpr size_t kCallbackGroupSize = 256;
+// From this many writers, a raise leaves more room, because each one costs thousands of messages.
+constexpr size_t kManyWritersCount = 256;
 constexpr Duration kMarginTimeout = 100ms;
 constexpr Duration kRemovalInterval = 500ms;
 
@@ -113,7 +115,10 @@ void StampLeases::adjust_margin(FileId file_id, Duration margin) {
   if (leases.is_raising_margin || now < leases.refusal_end || !grace_.may_stamp(file_id)) return;
   if (margin > leases.confirmed_margin) {
     leases.is_raising_margin = true;
-    scope_.spawn(raise_margin(file_id, std::min(margin + margin / 2, kMaxMargin)));
+    const bool has_many_writers =
+        term_.state.files.at(file_id).writer_ids.size() >= kManyWritersCount;
+    const Duration room = has_many_writers ? 2 * margin : margin / 2;
+    scope_.spawn(raise_margin(file_id, std::min(margin + room, kMaxMargin)));
   } else if (now >= leases.margin_use_end && 4 * margin <= leases.announced_margin) {
     leases.announced_margin /= 2;
     leases.confirmed_margin = std::min(leases.confirmed_margin, leases.announced_margin);
