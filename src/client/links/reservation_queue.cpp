@@ -7,6 +7,9 @@ namespace {
 
 // A reservation of this size is requested at once.
 constexpr uint64_t kFullReservationBytes = 256 * kKiB;
+// The server does not count the bytes that share a grant. Its window follows the measured delay, so
+// it adapts to them, and this limit bounds the delay until it has.
+constexpr uint64_t kMaxSharedBytesPerGrantedByte = 4;
 
 }  // namespace
 
@@ -66,7 +69,19 @@ Task<> ReservationQueue::request_open_reservation() {
   if (const auto reservation = weak_reservation.lock()) {
     reservation->outcome_ = std::move(outcome);
     reservation->finished_.notify_all();
+    if (*reservation->outcome_) share_grant(*reservation);
   }
+}
+
+void ReservationQueue::share_grant(const Reservation& granted) {
+  const auto reservation = open_reservation_.lock();
+  if (!reservation || granted.unused_bytes_ >= kFullReservationBytes ||
+      reservation->unused_bytes_ > kMaxSharedBytesPerGrantedByte * granted.unused_bytes_) {
+    return;
+  }
+  open_reservation_.reset();
+  reservation->outcome_ = Status();
+  reservation->finished_.notify_all();
 }
 
 Task<> ReservationQueue::update_reservation(uint64_t id, bool is_urgent) {

@@ -11,7 +11,8 @@
 namespace leasefs::client {
 
 // Small batches of any stripes and files share a RESERVE, and are then sent together. As in Nagle's
-// algorithm, at most one small RESERVE is outstanding, and the next one grows meanwhile.
+// algorithm, at most one small RESERVE is outstanding, and the next one grows meanwhile. If that is
+// not much larger, the grant covers it too, so a busy server gets one burst per client and wait.
 class ReservationQueue {
  public:
   using SendFunction = std::function<Task<Status>(pb::Reserve::Request)>;
@@ -36,7 +37,7 @@ class ReservationQueue {
     uint64_t id_;
     uint64_t unused_bytes_ = 0;
     bool is_urgent_ = false;
-    bool is_requested_ = false;
+    bool is_requested_ = false;  // Stays false if another one's grant covers it.
     std::optional<Status> outcome_;
     Condition finished_;
   };
@@ -52,6 +53,7 @@ class ReservationQueue {
  private:
   Task<> request_small_reservations();
   Task<> request_open_reservation();
+  void share_grant(const Reservation& granted);
   Task<> update_reservation(uint64_t id, bool is_urgent);
 
   Runtime& runtime_;

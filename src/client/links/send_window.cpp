@@ -6,6 +6,14 @@ namespace {
 constexpr uint64_t kMinSize = 4 * kMiB;
 // The window grows while a batch takes less than this from its sealing to its acknowledgement.
 constexpr Duration kTargetLatency = 400ms;
+// Small batches share a RESERVE and packets only if several wait for the same one of hundreds of
+// servers. So a batch below this size counts less than its bytes, down to a quarter.
+constexpr uint64_t kFullWeightBytes = 256 * kKiB;
+
+uint64_t compute_weight(uint64_t byte_count) {
+  const uint64_t factor = std::clamp(byte_count, kFullWeightBytes / 4, kFullWeightBytes);
+  return std::max(byte_count * factor / kFullWeightBytes, std::min(byte_count, kMinBatchCost));
+}
 
 }  // namespace
 
@@ -15,9 +23,13 @@ uint64_t SendWindow::get_size() const {
   return kMinSize + static_cast<uint64_t>(acknowledged_bytes_.get_sum(runtime_.get_time()));
 }
 
+void SendWindow::add_backlog(uint64_t byte_count) {
+  backlog_bytes_ += compute_weight(byte_count);
+}
+
 void SendWindow::remove_backlog(uint64_t byte_count) {
-  backlog_bytes_ -= byte_count;
-  acknowledged_bytes_.add_value(byte_count, runtime_.get_time());
+  backlog_bytes_ -= compute_weight(byte_count);
+  acknowledged_bytes_.add_value(compute_weight(byte_count), runtime_.get_time());
 }
 
 }  // namespace leasefs::client

@@ -17,8 +17,9 @@ class SendWindow {
   // A constant, plus the bytes that were acknowledged in the last fraction of a second.
   [[nodiscard]] uint64_t get_size() const;
 
-  // The backlog is the memory of the sealed batches.
-  void add_backlog(uint64_t byte_count) { backlog_bytes_ += byte_count; }
+  // The backlog is the memory of the sealed batches, of which small ones count only in part. Each
+  // call is for one batch.
+  void add_backlog(uint64_t byte_count);
   void remove_backlog(uint64_t byte_count);
   [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
 
