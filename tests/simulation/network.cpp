@@ -199,6 +199,10 @@ void SimulatedNetwork::close_socket(const Socket& socket) {
   }
 }
 
+void SimulatedNetwork::set_link_rate(const Node& destination, uint64_t bytes_per_second) {
+  link_queues_[destination.get_index()].bytes_per_second = bytes_per_second;
+}
+
 void SimulatedNetwork::transmit_packet(Packet packet, bool is_ordered) {
   Random& random = simulator_.get_random();
   const bool has_spike = !is_ordered || random.draw_boolean(options_.spike_probability);
@@ -206,6 +210,15 @@ void SimulatedNetwork::transmit_packet(Packet packet, bool is_ordered) {
   SimulatedTime arrival_time =
       std::max(now + random.draw_duration(has_spike ? options_.spike_delay : options_.delay),
                packet.source.link->connect_arrival_time);
+  const Node* destination = packet.source.get_remote().get_state().node;
+  const auto position =
+      destination != nullptr ? link_queues_.find(destination->get_index()) : link_queues_.end();
+  if (position != link_queues_.end() && position->second.bytes_per_second > 0) {
+    LinkQueue& queue = position->second;
+    arrival_time = queue.end_time =
+        std::max(arrival_time, queue.end_time) +
+        Duration(1s) * get_total_size(packet.frame.payload) / queue.bytes_per_second;
+  }
   if (is_ordered) {
     SimulatedTime& last_arrival_time = packet.source.get_state().last_arrival_time;
     arrival_time = last_arrival_time = std::max(arrival_time, last_arrival_time);

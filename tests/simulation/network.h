@@ -43,6 +43,8 @@ class SimulatedNetwork {
   rpc::Network& attach_node(Node& node, rpc::Role role,
                             std::optional<uint32_t> user_id = std::nullopt);
   void set_options(NetworkOptions options) { options_ = options; }
+  // Payloads for `destination` pass one unbounded queue at this rate; 0 removes the limit.
+  void set_link_rate(const Node& destination, uint64_t bytes_per_second);
 
   // Traffic on a blocked path, connects and closes included, arrives after it is unblocked.
   // Blocks one direction only.
@@ -83,6 +85,10 @@ class SimulatedNetwork {
     [[nodiscard]] Socket get_remote() const { return {link, 1 - side}; }
     [[nodiscard]] auto& get_state() const;
   };
+  struct LinkQueue {
+    uint64_t bytes_per_second = 0;
+    SimulatedTime end_time{};  // When its last payload has passed.
+  };
   struct Packet {
     enum class Kind { kConnect, kFrame, kClose };
     Kind kind;
@@ -113,6 +119,7 @@ class SimulatedNetwork {
   uint64_t next_id_ = 1;
   std::set<std::pair<uint32_t, uint32_t>> blocked_paths_;
   std::set<uint32_t> isolated_nodes_;
+  std::map<uint32_t, LinkQueue> link_queues_;  // By the index of the destination.
   std::vector<Packet> blocked_packets_;
   std::vector<Packet> held_frames_;
   FrameFilter filter_;

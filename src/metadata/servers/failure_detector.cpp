@@ -17,6 +17,10 @@ constexpr Duration kMinRegistrationTimeout = 4s;
 constexpr size_t kUpServersPerMissingServer = 3;
 // Multiplies failure_timeout during congestion.
 constexpr int kCongestionTimeoutFactor = 10;
+// If this many servers have recently been late and were alive, the cause is probably the network of
+// the metadata server, where lost packets delay a few random connections by seconds.
+constexpr size_t kLateServerCount = 3;
+constexpr int kTimeoutPerObservedDelay = 2;
 // Leaving a server costs copies, which slow others down. See journal/send-window.md.
 constexpr size_t kServersPerSlowServer = 64;
 // A server that is cut off from its clients receives no writes.
@@ -57,13 +61,18 @@ void FailureDetector::record_heartbeat(RegisteredServer& server,
   const LocalTime now = term_.runtime.get_time();
   if (request.is_ready()) {
     const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
-    server.last_heartbeat_time = now;
+    const Duration gap = now - std::exchange(server.last_heartbeat_time, now);
+    if (server.is_up() && kTimeoutPerObservedDelay * gap > term_.options.failure_timeout) {
+      HeartbeatGap& longest = heartbeat_gaps_[server.id];
+      if (gap > longest.duration) longest = {now, gap};
+    }
     server.last_progress_time = std::max(server.last_progress_time, now - stall);
     if (server.health == Health::kConnecting || !is_disk_stalled(request)) {
       set_health(server, Health::kUp);
     }
   }
-  if (server.activity.is_saturated()) detect_slow_disk(server);
+  if (server.activity.is_saturated() || server.activity.is_link_saturated())
+    detect_slowness(server);
 }
 
 void FailureDetector::record_closed_channel(RegisteredServer& server) {
@@ -128,6 +137,15 @@ void FailureDetector::shorten_registration_deadlines() {
   }
 }
 
+Duration FailureDetector::get_observed_heartbeat_delay() const {
+  if (heartbeat_gaps_.size() < kLateServerCount) return 0s;
+  std::vector<Duration> durations;
+  durations.reserve(heartbeat_gaps_.size());
+  for (const auto& [server_id, gap] : heartbeat_gaps_) durations.push_back(gap.duration);
+  std::ranges::sort(durations, std::greater());
+  return durations[kLateServerCount - 1];
+}
+
 void FailureDetector::detect_failures() {
   const LocalTime now = term_.runtime.get_time();
   // Stalled disks do not explain a silent server, so each symptom is counted by itself.
@@ -136,7 +154,10 @@ void FailureDetector::detect_failures() {
     const size_t late_count = std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
       return server.is_up() && now - server.*last_time > timeout / 2;
     });
-    return indicates_congestion(late_count) ? timeout * kCongestionTimeoutFactor : timeout;
+    const Duration max_timeout = timeout * kCongestionTimeoutFactor;
+    if (indicates_congestion(late_count)) return max_timeout;
+    return std::clamp(kTimeoutPerObservedDelay * get_observed_heartbeat_delay(), timeout,
+                      max_timeout);
   };
   const Duration heartbeat_timeout = get_timeout(&RegisteredServer::last_heartbeat_time);
   const Duration progress_timeout = get_timeout(&RegisteredServer::last_progress_time);
@@ -155,7 +176,7 @@ void FailureDetector::detect_failures() {
   }
 }
 
-void FailureDetector::detect_slow_disk(RegisteredServer& server) {
+void FailureDetector::detect_slowness(RegisteredServer& server) {
   const LocalTime now = term_.runtime.get_time();
   if (now < server.slow_until) return;
   std::vector<const WriteActivity*> others;
@@ -164,12 +185,16 @@ void FailureDetector::detect_slow_disk(RegisteredServer& server) {
     if (now < other.slow_until) ++slow_count;
     if (other.is_up() && &other != &server) others.push_back(&other.activity);
   }
-  if (slow_count >= std::max<size_t>(1, servers_.size() / kServersPerSlowServer) ||
-      !server.activity.is_far_slower_than(others)) {
+  if (slow_count >= std::max<size_t>(1, servers_.size() / kServersPerSlowServer)) return;
+  const WriteActivity& activity = server.activity;
+  const bool has_slow_disk = activity.is_saturated() && activity.is_far_slower_than(others);
+  if (!has_slow_disk &&
+      !(activity.is_link_saturated() && activity.is_link_far_slower_than(others))) {
     return;
   }
-  spdlog::warn("data server {} is far slower than the others; written files move away from it",
-               term_.state.get_server(server.id).name());
+  spdlog::warn(
+      "data server {} is far slower than the others, in its {}; written files move away from it",
+      term_.state.get_server(server.id).name(), has_slow_disk ? "disk" : "network link");
   server.slow_until = now + kAvoidanceDuration;
   on_change_();
 }
@@ -230,6 +255,8 @@ void FailureDetector::remove_expired_reports() {
   const LocalTime now = term_.runtime.get_time();
   const auto has_expired = [&](const auto& entry) { return now - entry.second > kReportMemory; };
   const auto is_empty = [](const auto& entry) { return entry.second.empty(); };
+  std::erase_if(heartbeat_gaps_,
+                [&](const auto& entry) { return now - entry.second.end_time > kReportMemory; });
   std::erase_if(report_times_, has_expired);
   std::erase_if(isolation_times_, has_expired);
   for (auto& [key, failures] : failures_) {

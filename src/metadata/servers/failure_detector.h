@@ -43,13 +43,19 @@ class FailureDetector {
     LocalTime last_time;
   };
 
+  struct HeartbeatGap {
+    LocalTime end_time;
+    Duration duration;
+  };
+
   void set_health(RegisteredServer& server, Health health, std::string reason = {});
   // True if `count` servers that fail in the same way are too many for independent failures.
   [[nodiscard]] bool indicates_congestion(size_t count) const;
   Task<> check_periodically();
   void shorten_registration_deadlines();
+  [[nodiscard]] Duration get_observed_heartbeat_delay() const;
   void detect_failures();
-  void detect_slow_disk(RegisteredServer& server);
+  void detect_slowness(RegisteredServer& server);
   bool confirm_failure(const RegisteredServer& server, const Layout& layout, bool is_idle);
   // Counts a report by `client_id` that `server` is unreachable, and marks the server as suspected.
   // Returns false if the client has reached its limit of recently reported servers.
@@ -59,8 +65,9 @@ class FailureDetector {
   Term& term_;
   std::deque<RegisteredServer>& servers_;
   std::function<void()> on_change_;
-  std::map<ServerId, LocalTime> report_times_;     // The latest about each server.
-  std::map<ClientId, LocalTime> isolation_times_;  // The latest of each client.
+  std::map<ServerId, HeartbeatGap> heartbeat_gaps_;  // The longest recent one of each server.
+  std::map<ServerId, LocalTime> report_times_;       // The latest about each server.
+  std::map<ClientId, LocalTime> isolation_times_;    // The latest of each client.
   std::map<std::pair<FileId, ServerId>, std::map<LayoutId, ReportSeries>> failures_;
   std::map<ClientId, std::map<ServerId, LocalTime>> accepted_reports_;
   // The last server that a file left although only a minority of its writers had reported it.

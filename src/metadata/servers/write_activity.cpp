@@ -15,6 +15,10 @@ constexpr double kMinServiceRateRatio = 4;
 // Another server's load is comparable if its rate is this share of this server's rate and backlog.
 constexpr double kComparableRateShare = 0.5;
 constexpr double kComparableBacklogShare = 0.125;
+// Below the delay that the receive window aims for, so that a saturated link always exceeds it.
+constexpr Duration kCongestedQueueDelay = 5ms;
+constexpr Duration kSaturatedLinkDuration = 2s;
+constexpr Duration kPeakTimeConstant = 5min;
 
 // Returns the weight in a moving average of a sample that covers `seconds`.
 double get_weight(double seconds) {
@@ -32,10 +36,15 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes()) {
     last_active_time_ = now;
   }
+  if (current.flow().waiting_bytes() == 0 || !previous.is_ready() ||
+      Duration(current.flow().queue_delay_ns()) < kCongestedQueueDelay) {
+    uncongested_time_ = now;
+  }
   // The counters start from 0 in each process, and the first heartbeat of a term has no base.
   if (!previous.is_ready() || !current.is_ready() ||
       current.written_bytes() < previous.written_bytes() ||
       current.copied_bytes() < previous.copied_bytes() ||
+      current.read_bytes() < previous.read_bytes() ||
       current.write_busy_ns() < previous.write_busy_ns() || elapsed <= 0ns) {
     return;
   }
@@ -44,10 +53,16 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   const double busy_seconds =
       convert_to_seconds(Duration(current.write_busy_ns() - previous.write_busy_ns()));
   bytes_per_second_ = std::lerp(bytes_per_second_, byte_count / seconds, get_weight(seconds));
+  const uint64_t stored_bytes = byte_count + current.copied_bytes() - previous.copied_bytes();
+  const uint64_t link_bytes = stored_bytes + current.read_bytes() - previous.read_bytes();
+  link_bytes_per_second_ =
+      std::lerp(link_bytes_per_second_, link_bytes / seconds, get_weight(seconds));
+  peak_link_bytes_per_second_ = std::max(
+      link_bytes_per_second_,
+      peak_link_bytes_per_second_ * std::exp(-seconds / convert_to_seconds(kPeakTimeConstant)));
   utilization_ = std::lerp(utilization_, busy_seconds / seconds, get_weight(seconds));
   min_service_rate_.add_interval(seconds, busy_seconds, byte_count, backlog_bytes_);
-  max_service_rate_.add_interval(seconds, busy_seconds,
-                                 byte_count + current.copied_bytes() - previous.copied_bytes(),
+  max_service_rate_.add_interval(seconds, busy_seconds, stored_bytes,
                                  backlog_bytes_ + current.copy_backlog_bytes());
 }
 
@@ -88,6 +103,22 @@ bool WriteActivity::is_far_slower_than(std::span<const WriteActivity* const> oth
     }
   }
   return 2 * faster_count > comparable_count;
+}
+
+bool WriteActivity::is_link_saturated() const {
+  return update_time_ - uncongested_time_ >= kSaturatedLinkDuration;
+}
+
+bool WriteActivity::is_link_far_slower_than(std::span<const WriteActivity* const> others) const {
+  size_t faster_count = 0;
+  for (const WriteActivity* other : others) {
+    if (other->update_time_ > other->uncongested_time_) return false;
+    if (other->bytes_per_second_ >= kComparableRateShare * bytes_per_second_ &&
+        other->peak_link_bytes_per_second_ >= kMinServiceRateRatio * link_bytes_per_second_) {
+      ++faster_count;
+    }
+  }
+  return 2 * faster_count > others.size();
 }
 
 }  // namespace leasefs::metadata

@@ -21,6 +21,11 @@ class WriteActivity {
   // Latency is not compared, because clients queue at the slowest server even if it is only
   // slightly slower.
   [[nodiscard]] bool is_far_slower_than(std::span<const WriteActivity* const> others) const;
+  // True if clients have been waiting for the server's link for two seconds.
+  [[nodiscard]] bool is_link_saturated() const;
+  // True if most of the `others` take part in the writes, and have recently carried a much higher
+  // rate. False if another link is congested too, because the clients' links may be the cause.
+  [[nodiscard]] bool is_link_far_slower_than(std::span<const WriteActivity* const> others) const;
 
  private:
   // Estimates the bytes that a disk finishes per second in which clients wait for it.
@@ -41,11 +46,14 @@ class WriteActivity {
 
   // Exponential moving averages.
   double bytes_per_second_ = 0;
+  double link_bytes_per_second_ = 0;  // Of writes, copies and reads.
+  double peak_link_bytes_per_second_ = 0;
   double utilization_ = 0;
   ServiceRate min_service_rate_;  // Counts only client writes.
   ServiceRate max_service_rate_;  // Also counts received copies, even while no client waited.
   LocalTime update_time_;
   LocalTime last_active_time_;
+  LocalTime uncongested_time_;  // The last heartbeat without a queue in front of the link.
   uint64_t backlog_bytes_ = 0;
   bool has_high_latency_ = false;
 };

@@ -1,0 +1,117 @@
+// Checkpoints behind links with a limited rate, and the messages that they cost.
+#include "protocol/link.pb.h"
+#include "simulation/scenarios/checkpoint_fixture.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr size_t kServerCount = 6;
+constexpr uint64_t kLinkRate = 16 * kMiB;
+constexpr uint64_t kFileSize = 192 * kMiB;
+constexpr Duration kHealthyStall = Duration(2s) * kFileSize / (kServerCount * kLinkRate);
+
+class CongestionTest : public CheckpointFixture {
+ protected:
+  CongestionTest()
+      : CheckpointFixture({.server_count = kServerCount,
+                           .writer_count = 4,
+                           .disk_bytes_per_second = kGiB,
+                           .file_size = kFileSize}) {
+    for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kLinkRate);
+  }
+
+  void set_link_rate(size_t server_index, uint64_t bytes_per_second) {
+    cluster.get_network().set_link_rate(get_server_node(server_index), bytes_per_second);
+  }
+  Node& get_server_node(size_t index) { return cluster.get_data_machines()[index]->get_node(); }
+  // As lost packets do, without closing the connection.
+  void delay_heartbeats(size_t server_index, Duration delay) {
+    const Node& active = cluster.find_active_server()->get_node();
+    cluster.get_network().set_blocked(get_server_node(server_index), active, true);
+    simulator.schedule_event(delay, [this, server_index, &active] {
+      cluster.get_network().set_blocked(get_server_node(server_index), active, false);
+    });
+  }
+};
+
+TEST_F(CongestionTest, CheckpointLeavesAServerWithAFarSlowerLink) {
+  simulator.schedule_event(1s, [&] { set_link_rate(0, kLinkRate / 20); });
+  EXPECT_LT(run_checkpoint(), kHealthyStall * 3 / 2 + 5s);
+  EXPECT_GT(get_epoch(), 1);
+}
+
+TEST_F(CongestionTest, SlightlySlowerLinkKeepsItsStripes) {
+  simulator.schedule_event(1s, [&] { set_link_rate(0, kLinkRate / 2); });
+  run_checkpoint();
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(CongestionTest, LinksThatAllSlowDownKeepTheirStripes) {
+  simulator.schedule_event(2s, [&] {
+    for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kLinkRate / 8);
+  });
+  run_checkpoint();
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(CongestionTest, LateHeartbeatsOfSeveralServersExtendTheFailureTimeout) {
+  for (size_t index = 1; index <= 3; ++index) {
+    delay_heartbeats(index, 1100ms);
+    simulator.run_for(1500ms);
+  }
+  delay_heartbeats(0, 1800ms);
+  run_checkpoint();
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(CongestionTest, FailureTimeoutReturnsToItsSettingAfterTheLateHeartbeats) {
+  for (size_t index = 1; index <= 3; ++index) {
+    delay_heartbeats(index, 1100ms);
+    simulator.run_for(1500ms);
+  }
+  simulator.run_for(10s);
+  delay_heartbeats(0, 1800ms);
+  run_checkpoint();
+  EXPECT_GT(get_epoch(), 1);
+}
+
+class MessageCountTest : public Scenario {
+ protected:
+  MessageCountTest() {
+    cluster.get_network().add_send_observer([this](const FrameEvent& event) {
+      if (event.frame.kind == rpc::FrameKind::kRequest) {
+        ++request_counts_[{event.source.get_index(), event.frame.method}];
+      }
+    });
+  }
+
+  // Returns the requests of M that `machine` has sent since the last call.
+  template <typename M>
+  size_t take_request_count(const Machine& machine) {
+    return std::exchange(request_counts_[{machine.get_node().get_index(), M::ID}], 0);
+  }
+
+ private:
+  std::map<std::pair<uint32_t, uint16_t>, size_t> request_counts_;
+};
+
+TEST_F(MessageCountTest, OneProbeVerifiesTheEarlierStampsOfAllHandles) {
+  add_client();
+  Client& client = add_client();
+  const auto other_file =
+      run_task(client.machine.get_session()->open(make_open_request(kPath, true))).value();
+  const std::array pieces{client::WritePiece{10, "other"}};
+  ASSERT_THAT(run_task(client.write_text(0, "first")), is_ok());
+  ASSERT_THAT(run_task(other_file->write(pieces)), is_ok());
+  ASSERT_THAT(run_task(client.file->sync_file()), is_ok());
+  take_request_count<pb::Probe>(client.machine);
+  ASSERT_THAT(run_task(other_file->close()), is_ok());
+  EXPECT_EQ(take_request_count<pb::Probe>(client.machine), 0);
+
+  ASSERT_THAT(run_task(client.write_text(0, "again")), is_ok());
+  ASSERT_THAT(run_task(client.file->sync_file()), is_ok());
+  EXPECT_GT(take_request_count<pb::Probe>(client.machine), 0);
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
