@@ -60,6 +60,7 @@ Result<std::unique_ptr<Job>> Job::join(JobOptions options, Json workload) {
   if (!options.local_ranks) options.local_ranks = RankRange{0, options.client_count};
   workload["clients"] = options.client_count;
   workload["readers"] = options.reader_count;
+  if (options.has_readers_on_coordinator) workload["readers_on_coordinator"] = true;
   workload["interface"] = options.target.mount_directories.empty() ? "library" : "posix";
   if (options.target.mount_directories.empty()) {
     workload["relaxed_ordering"] = options.target.open_options.relaxed_ordering;
@@ -127,7 +128,9 @@ std::vector<WorkerOptions> Job::plan_workers() const {
   for (const auto& [role, total_count] : {std::pair(RankRole::kWriter, options_.client_count),
                                           std::pair(RankRole::kReader, options_.reader_count),
                                           std::pair(RankRole::kController, 1U)}) {
-    const auto scale_rank = [this, total = total_count](uint64_t rank) {
+    const bool is_on_coordinator = role == RankRole::kReader && options_.has_readers_on_coordinator;
+    const auto scale_rank = [&, total = total_count](uint64_t rank) {
+      if (is_on_coordinator) return rank > 0 ? total : 0;
       return divide_rounding_up(rank * total, options_.client_count);
     };
     const uint32_t end = scale_rank(offset + count);

@@ -19,6 +19,7 @@ struct JobOptions {
 
   std::optional<RankRange> local_ranks;  // Absent: all writers.
   std::string coordinator_address;
+  bool has_readers_on_coordinator = false;  // Otherwise they are distributed like the writers.
   Duration join_timeout = 10min;
 
   // Called at each progress interval with this machine's progress in the current phase.

@@ -146,6 +146,8 @@ void add_pattern_option(CLI::App& command, const std::string& name, bench::Patte
 void add_reader_option(CLI::App& command, BenchFlags& flags, const std::string& description) {
   command.add_option("--readers", flags.job.reader_count, description)
       ->check(CLI::Range(0U, kMaxClientCount).description(""));
+  command.add_flag("--readers-on-coordinator", flags.job.has_readers_on_coordinator,
+                   "Run all readers on the machine with rank 0");
 }
 
 void add_checkpoint_command(CLI::App& group) {
