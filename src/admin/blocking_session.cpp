@@ -112,6 +112,25 @@ Status BlockingSession::rename_entry(const std::string& source, const std::strin
   return {};
 }
 
+Result<std::string> BlockingSession::get_extended_attribute(const std::string& path,
+                                                            const std::string& name) {
+  pb::GetExtendedAttributes::Request request;
+  *request.mutable_location() = client::make_location(path);
+  request.set_name(name);
+  ASSIGN_OR_RETURN(const auto reply, call(path, request));
+  return reply.value();
+}
+
+Status BlockingSession::set_extended_attribute(const std::string& path, const std::string& name,
+                                               const std::string& value) {
+  pb::SetExtendedAttribute::Request request;
+  *request.mutable_location() = client::make_location(path);
+  request.set_name(name);
+  request.set_value(value);
+  RETURN_IF_ERROR(call(path, request));
+  return {};
+}
+
 std::string join_path(std::string_view directory, std::string_view name) {
   if (directory.ends_with('/')) directory.remove_suffix(1);
   return fmt::format("{}/{}", directory, name);

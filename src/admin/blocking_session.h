@@ -67,6 +67,10 @@ class BlockingSession {
   Status remove_entry(const std::string& path, bool is_directory);
   Status rename_entry(const std::string& source, const std::string& target,
                       bool no_replace = false);
+  // These two follow a final symbolic link.
+  Result<std::string> get_extended_attribute(const std::string& path, const std::string& name);
+  Status set_extended_attribute(const std::string& path, const std::string& name,
+                                const std::string& value);
 
  private:
   template <typename Request>

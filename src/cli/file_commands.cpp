@@ -307,49 +307,51 @@ Status move_path(ClusterConnection& cluster, const FileOptions& options) {
 void add_file_commands(CLI::App& app) {
   auto put = add_client_command(app, "put", "Copy a local file into the cluster", put_file);
   put.command.add_option("LOCAL", put.options.path, "File, or - for standard input")->required();
-  put.command.add_option("REMOTE", put.options.destination, "File or directory")->required();
+  put.add_path("REMOTE", put.options.destination, "File or directory", FinalSymlink::kKeep)
+      ->required();
   add_striping_options(put.command, put.options.striping);
 
   auto get = add_client_command(app, "get", "Copy a file out of the cluster", get_file);
-  get.command.add_option("REMOTE", get.options.path, "File")->required();
+  get.add_path("REMOTE", get.options.path, "File")->required();
   get.command
       .add_option("LOCAL", get.options.destination, "File, directory, or - for standard output")
       ->required();
 
   auto ls = add_client_command(app, "ls", "List a directory", list_path);
-  ls.command.add_option("PATH", ls.options.path, "Directory or file")->capture_default_str();
+  ls.add_path("PATH", ls.options.path, "Directory or file")->capture_default_str();
 
   auto stat = add_client_command(
       app, "stat", "Show attributes, and open and lost write transactions", stat_path);
-  stat.command.add_option("PATH", stat.options.path, "Any entry")->required();
+  stat.add_path("PATH", stat.options.path, "Any entry", FinalSymlink::kKeep)->required();
   add_stored_flag(stat.command, stat.options);
 
   auto accept = add_client_command(
       app, "accept-loss", "Clear the mark of an incomplete file; its lost bytes then read as zeros",
       accept_loss);
-  accept.command.add_option("PATH", accept.options.path, "File that you own")->required();
+  accept.add_path("PATH", accept.options.path, "File that you own")->required();
 
   auto du = add_client_command(app, "du", "Sum the file sizes of each directory", report_usage);
-  du.command.add_option("PATH", du.options.path, "Directory")->capture_default_str();
+  du.add_path("PATH", du.options.path, "Directory")->capture_default_str();
   add_stored_flag(du.command, du.options);
   du.command.add_option("-d,--depth", du.options.depth, "Levels of subdirectories to list")
       ->capture_default_str();
 
   auto rm = add_client_command(app, "rm", "Remove files and empty directories", remove_paths);
-  rm.command.add_option("PATH", rm.options.paths, "Entries to remove")->required();
+  rm.add_path("PATH", rm.options.paths, "Entries to remove", FinalSymlink::kKeep)->required();
   rm.command.add_flag("-r,--recursive", rm.options.is_recursive, "Also remove directory contents");
   rm.command.add_flag("-f,--force", rm.options.is_forced, "Ignore paths that do not exist");
 
   auto mkdir = add_client_command(
       app, "mkdir", "Create a directory, with the default striping of its files", make_directory);
-  mkdir.command.add_option("PATH", mkdir.options.path, "New directory")->required();
+  mkdir.add_path("PATH", mkdir.options.path, "New directory", FinalSymlink::kKeep)->required();
   mkdir.command.add_flag("-p,--parents", mkdir.options.is_recursive,
                          "Create missing parents, and accept an existing directory");
   add_striping_options(mkdir.command, mkdir.options.striping);
 
   auto mv = add_client_command(app, "mv", "Rename an entry atomically", move_path);
-  mv.command.add_option("SOURCE", mv.options.path, "Any entry")->required();
-  mv.command.add_option("TARGET", mv.options.destination, "New path, or a directory")->required();
+  mv.add_path("SOURCE", mv.options.path, "Any entry", FinalSymlink::kKeep)->required();
+  mv.add_path("TARGET", mv.options.destination, "New path, or a directory", FinalSymlink::kKeep)
+      ->required();
   mv.command.add_flag("-n,--no-replace", mv.options.no_replace, "Fail if the target exists");
 }
 

@@ -1,12 +1,9 @@
-// `leasefs status`, `top`, `layout` and `fsck`.
+// `leasefs status`, `layout` and `fsck`.
 #include <absl/strings/ascii.h>
-#include <sys/ioctl.h>
-#include <unistd.h>
-
-#include <thread>
 
 #include "admin/consistency_check.h"
 #include "cli/cluster_connection.h"
+#include "cli/status_description.h"
 #include "protocol/placement.h"
 
 namespace leasefs::cli {
@@ -15,30 +12,7 @@ namespace {
 struct InspectionOptions {
   std::string path = "/";
   bool list_clients = false;
-  Duration interval = 1s;
-  uint64_t sample_count = 0;
 };
-
-Json describe_cluster(const pb::GetStatus::Reply& status) {
-  return {{"active_metadata_server", status.active_metadata_server()},
-          {"term", status.term()},
-          {"in_grace", status.in_grace()},
-          {"client_count", status.client_count()},
-          {"unreclaimed_client_count", status.unreclaimed_client_count()},
-          {"layout_count", status.layout_count()},
-          {"inode_count", status.inode_count()},
-          {"degraded_stripe_count", status.degraded_stripe_count()},
-          {"syncing_replica_count", status.syncing_replica_count()},
-          {"is_rebalancing", status.is_rebalancing()}};
-}
-
-Json describe_server(const pb::DataServerStatus& server) {
-  return {{"name", server.name()},
-          {"state", server.state()},
-          {"used_bytes", server.used_bytes()},
-          {"capacity_bytes", server.capacity_bytes()},
-          {"replica_count", server.replica_count()}};
-}
 
 Status show_status(ClusterConnection& cluster, const InspectionOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
@@ -61,68 +35,6 @@ Status show_status(ClusterConnection& cluster, const InspectionOptions& options)
                                  {"has_reclaimed", client.has_reclaimed()}});
   }
   cluster.print_result(result);
-  return {};
-}
-
-// Lists the servers that are not up first, and then the busiest.
-Json describe_activity(const pb::GetStatus::Reply& previous, const pb::GetStatus::Reply& current,
-                       double seconds) {
-  using Server = pb::DataServerStatus;
-  std::map<ServerId, Server> previous_servers;
-  for (const Server& server : previous.data_servers())
-    previous_servers[server.server_id()] = server;
-  Json result = describe_cluster(current);
-  std::multimap<std::pair<bool, double>, Json> rows;
-  for (const Server& server : current.data_servers()) {
-    const Server& before = previous_servers.emplace(server.server_id(), server).first->second;
-    Json row = describe_server(server);
-    double total_rate = 0;
-    for (const auto& [key, get_counter] : {std::pair("write_mib_s", &Server::written_bytes),
-                                           std::pair("read_mib_s", &Server::read_bytes),
-                                           std::pair("copy_mib_s", &Server::copied_bytes)}) {
-      // A restart resets the counters.
-      const uint64_t count = (server.*get_counter)();
-      const double rate = (count - std::min(count, (before.*get_counter)())) / seconds / kMiB;
-      row[key] = rate;
-      result[key] = result.value(key, 0.0) + rate;
-      total_rate += rate;
-    }
-    row["problem"] = server.problem();
-    rows.emplace(std::pair(server.state() == "up", -total_rate), std::move(row));
-  }
-  result["data_servers"] = Json::array();
-  for (auto& [order, row] : rows) result["data_servers"].push_back(std::move(row));
-  return result;
-}
-
-// Replaces the screen with as many lines of `text` as fit.
-void draw_screen(const std::string& text, size_t row_count) {
-  size_t end = 0;
-  for (size_t row = 1; row < row_count && end < text.size(); ++row) end = text.find('\n', end) + 1;
-  fmt::print("\033[H\033[2J{}", text.substr(0, end));
-  std::fflush(stdout);
-}
-
-Status show_activity(ClusterConnection& cluster, const InspectionOptions& options) {
-  using Clock = std::chrono::steady_clock;
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(auto previous, admin_client->get_status());
-  auto previous_time = Clock::now();
-  for (uint64_t count = 0; options.sample_count == 0 || count < options.sample_count; ++count) {
-    std::this_thread::sleep_for(options.interval);
-    ASSIGN_OR_RETURN(auto current, admin_client->get_status());
-    const auto now = Clock::now();
-    const Json activity = describe_activity(
-        previous, current, convert_to_seconds(now - std::exchange(previous_time, now)));
-    previous = std::move(current);
-    winsize window{};
-    if (!cluster.is_json() && ::ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 &&
-        window.ws_row > 0) {
-      draw_screen(format_as_text(activity), window.ws_row);
-    } else {
-      cluster.print_result(activity);
-    }
-  }
   return {};
 }
 
@@ -214,17 +126,13 @@ void add_inspection_commands(CLI::App& app) {
   auto status = add_client_command(app, "status", "Show the state of the cluster", show_status);
   status.command.add_flag("--clients", status.options.list_clients, "Also list the clients");
 
-  auto top = add_client_command(app, "top", "Show the live load of each server", show_activity);
-  add_duration_option(top.command, "--interval", top.options.interval, "Time between samples");
-  top.command.add_option("-n,--count", top.options.sample_count, "Exit after this many samples");
-
   auto layout =
       add_client_command(app, "layout", "Show a file's placement and layout holders", show_layout);
-  layout.command.add_option("PATH", layout.options.path, "File")->required();
+  layout.add_path("PATH", layout.options.path, "File")->required();
 
   auto fsck = add_client_command(app, "fsck", "Compare the metadata with the stored replicas",
                                  check_file_system);
-  fsck.command.add_option("PATH", fsck.options.path, "Directory or file")->capture_default_str();
+  fsck.add_path("PATH", fsck.options.path, "Directory or file")->capture_default_str();
 }
 
 }  // namespace leasefs::cli

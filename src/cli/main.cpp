@@ -38,6 +38,8 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_cluster_commands(app);
   leasefs::cli::add_file_commands(app);
   leasefs::cli::add_inspection_commands(app);
+  leasefs::cli::add_top_command(app);
+  leasefs::cli::add_striping_commands(app);
   leasefs::cli::add_operator_commands(app);
   leasefs::cli::add_bench_commands(app);
   leasefs::cli::add_mount_command(app);

@@ -265,7 +265,7 @@ void add_background_options(const ClientCommand<OperatorOptions>& target,
 void add_operator_commands(CLI::App& app) {
   auto recall = add_client_command(
       app, "recall", "Recall and fence the layouts of a file or client", recall_layouts);
-  CLI::Option* path = recall.command.add_option("PATH", recall.options.subject, "File");
+  CLI::Option* path = recall.add_path("PATH", recall.options.subject, "File");
   add_size_option(recall.command, "--offset", recall.options.offset, "Start of the range")
       ->needs(path);
   add_size_option(recall.command, "--length", recall.options.length, "Length of the range")

@@ -14,11 +14,12 @@ struct MetricFactory {
   // Appends "_total" to `name`.
   prometheus::Counter& add_counter(prometheus::Registry& registry, const std::string& name,
                                    const std::string& help) const {
-    return prometheus::BuildCounter()
-        .Name(prefix + name + "_total")
-        .Help(help)
-        .Register(registry)
-        .Add({});
+    return add_counter_family(registry, name, help).Add({});
+  }
+  prometheus::Family<prometheus::Counter>& add_counter_family(prometheus::Registry& registry,
+                                                              const std::string& name,
+                                                              const std::string& help) const {
+    return prometheus::BuildCounter().Name(prefix + name + "_total").Help(help).Register(registry);
   }
   prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name,
                                const std::string& help) const {

@@ -48,6 +48,7 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     }
     case FUSE_OPEN:
       is_modifying = (decode_prefix<fuse_open_in>(body).flags & O_TRUNC) != 0;
+      is_execution = (decode_prefix<fuse_open_in>(body).flags & kOpenForExecution) != 0;
       break;
     case FUSE_SETATTR:
       is_barrier = is_thread_of_process(thread_id, getpid());

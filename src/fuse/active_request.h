@@ -11,6 +11,8 @@
 
 namespace leasefs::fuse {
 
+inline constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
 // A request is *abandoned* when the kernel has got an error for it although its handler still runs;
 // see interrupt_monitor.h. The kernel rejects that handler's own reply.
 class ActiveRequest {
@@ -47,6 +49,7 @@ class ActiveRequest {
   bool is_modifying = false;    // It changes data, names or attributes.
   bool is_barrier = false;      // See inode_barrier.h.
   bool is_append = false;
+  bool is_execution = false;  // An OPEN by exec().
   bool is_for_page_cache = false;
 
  private:

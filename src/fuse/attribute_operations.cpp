@@ -7,6 +7,7 @@
 
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
+#include "protocol/system_attributes.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -189,7 +190,10 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
 // The kernel and `ls` ask for security labels and ACLs all the time; refusing them needs no
 // request.
 Status check_attribute_name(std::string_view name) {
-  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  if (name.starts_with("user.") || name.starts_with("trusted.") ||
+      name.starts_with(kSystemAttributePrefix)) {
+    return {};
+  }
   return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
 }
 
@@ -208,6 +212,10 @@ Status reply_sized_bytes(const Request& request, std::string_view bytes, size_t 
 Status get_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,
                               size_t capacity) {
   RETURN_IF_ERROR(check_attribute_name(name));
+  if (std::string_view(name) == kConfigPathAttribute) {
+    const client::ClientConfig& config = request.get_file_system().context.get_config();
+    return reply_sized_bytes(request, config.path.native(), capacity);
+  }
   pb::GetExtendedAttributes::Request message;
   *message.mutable_location() = make_location(inode);
   message.set_name(name);

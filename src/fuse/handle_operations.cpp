@@ -11,8 +11,6 @@
 namespace leasefs::fuse {
 namespace {
 
-constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
-
 pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
   pb::Open::Request message;
   *message.mutable_location() = std::move(location);

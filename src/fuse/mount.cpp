@@ -123,6 +123,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
   MountOptions resolved_options = options;  // The daemon leaves its working directory.
   ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
+  config.session.job.clear();  // Each request names that of its caller.
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.data_cache_bytes = config.mount_cache_bytes;

@@ -1,6 +1,5 @@
 #include "fuse/mount_point.h"
 
-#include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -11,28 +10,17 @@
 #include <thread>
 
 #include "common/units.h"
+#include "system/mount_table.h"
 #include "system/process.h"
 
 namespace leasefs::fuse {
 namespace {
 
-// Returns the type of the topmost mount at `path`, or an empty string.
-std::string read_mount_type(const std::filesystem::path& path) {
-  std::string type;
-  FILE* table = setmntent("/proc/self/mounts", "re");
-  if (table == nullptr) return type;
-  while (const mntent* entry = getmntent(table)) {
-    if (path == entry->mnt_dir) type = entry->mnt_type;
-  }
-  endmntent(table);
-  return type;
-}
-
 // A request that is queued while the watchdog of a crashed daemon exits gets ECONNABORTED.
 bool is_dead_mount(const std::filesystem::path& path) {
   struct stat status{};
-  return read_mount_type(path) == "fuse.leasefs" && stat(path.c_str(), &status) != 0 &&
-         (errno == ENOTCONN || errno == ECONNABORTED);
+  return system::read_mount_table()[path] == system::kLeasefsMountType &&
+         stat(path.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
 Status detach_mount(const std::filesystem::path& path) {

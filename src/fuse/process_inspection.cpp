@@ -84,12 +84,18 @@ std::optional<SignalState> get_signal_state(pid_t thread_id) {
                                                : SignalState::kNone;
 }
 
-bool is_mpi_rank(pid_t thread_id) {
+std::optional<std::string> read_environment_variable(pid_t thread_id, std::string_view name) {
+  const std::string prefix = fmt::format("{}=", name);
   std::ifstream file(fmt::format("/proc/{}/environ", thread_id));
   for (std::string variable; std::getline(file, variable, '\0');) {
-    if (variable.starts_with("PMIX_RANK=") || variable.starts_with("PMI_RANK=")) return true;
+    if (variable.starts_with(prefix)) return variable.substr(prefix.size());
   }
-  return false;
+  return std::nullopt;
+}
+
+bool is_mpi_rank(pid_t thread_id) {
+  return read_environment_variable(thread_id, "PMIX_RANK") ||
+         read_environment_variable(thread_id, "PMI_RANK");
 }
 
 bool has_netcdf_library(pid_t thread_id) {

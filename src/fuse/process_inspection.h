@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "system/files.h"
@@ -22,6 +23,9 @@ enum class SignalState : uint8_t {
 
 // Returns nothing if /proc does not show the thread.
 std::optional<SignalState> get_signal_state(pid_t thread_id);
+
+// Returns the value with which the thread's program was started, if /proc shows it. May block.
+std::optional<std::string> read_environment_variable(pid_t thread_id, std::string_view name);
 
 // True if the thread's environment comes from an MPI launcher, such as mpirun or srun.
 bool is_mpi_rank(pid_t thread_id);

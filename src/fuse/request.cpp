@@ -62,6 +62,7 @@ void Request::fill_credentials(pb::RequestContext& context) const {
   pb::Credentials& credentials = *context.mutable_credentials();
   credentials.set_user_id(caller.uid);
   credentials.add_group_ids(caller.gid);
+  context.set_job(file_system_.job_cache.get_caller_job(caller.uid));
   if (caller.uid == 0) return;
   for (const gid_t group : read_supplementary_groups(raw_)) credentials.add_group_ids(group);
 }

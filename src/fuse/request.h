@@ -13,6 +13,7 @@
 #include "fuse/active_request.h"
 #include "fuse/crash_watchdog.h"
 #include "fuse/inode_barrier.h"
+#include "fuse/job_cache.h"
 #include "fuse/lost_locks.h"
 #include "fuse/next_request_cache.h"
 #include "fuse/node_table.h"
@@ -40,6 +41,7 @@ struct FileSystem {
   // GETATTR. The lifetime bounds the age after the rare call that ends with a lookup, such as
   // open(O_PATH).
   NextRequestCache<pb::Attributes> lookup_cache{2ms};
+  JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
 };

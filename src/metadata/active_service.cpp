@@ -76,6 +76,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { space_.process_request(*caller, call.request); }) {
       space_.process_request(*caller, call.request);
     }
+    if constexpr (requires { call.request.activity(); }) {
+      activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
+    }
     auto result = (service.*function)(*caller, call.request);
     if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
       reply = std::move(result);
@@ -156,6 +159,7 @@ void ActiveService::add_handlers() {
 
   add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);
   add_handler<pb::GetStatus>(kAnyPeer, status_, &StatusService::get_status);
+  add_handler<pb::GetActivity>(kAnyPeer, activity_, &ActivityService::get_activity);
   add_handler<pb::DescribeLayout>(kAnyPeer, status_, &StatusService::describe_layout);
   add_handler<pb::Recall>(kOperator, operations_, &OperatorService::recall_layouts);
   add_handler<pb::Evict>(kOperator, operations_, &OperatorService::evict_client);

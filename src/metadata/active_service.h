@@ -1,6 +1,7 @@
 // Everything that exists only while this server is active. One instance serves one term.
 #pragma once
 
+#include "metadata/activity/activity_service.h"
 #include "metadata/layout/abort_flusher.h"
 #include "metadata/layout/commit_service.h"
 #include "metadata/layout/layout_service.h"
@@ -26,7 +27,10 @@ class ActiveService {
                 rpc::Dispatcher& dispatcher);
 
   Term& get_term() { return term_; }
-  void update_gauges() { status_.update_gauges(); }
+  void update_gauges() {
+    status_.update_gauges();
+    activity_.update_metrics();
+  }
   void handle_closed_channel(const rpc::Channel& channel) {
     servers_.handle_closed_channel(channel);
   }
@@ -72,9 +76,10 @@ class ActiveService {
   Repair repair_{term_, servers_, tracker_};
   Rebalancer rebalancer_{term_, servers_, repair_};
 
+  ActivityService activity_{term_};
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_};
-  AttributeService attributes_{term_, sessions_, conflict_queue_};
+  AttributeService attributes_{term_, sessions_, servers_, conflict_queue_};
   IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_};
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};

@@ -6,8 +6,20 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr MetricFactory kFactory{"leasefs_metadata_"};
+constexpr MetricFactory kActivityFactory{"leasefs_"};
 
 }  // namespace
+
+ActivityFamilies::ActivityFamilies(prometheus::Registry& registry, const std::string& grouping,
+                                   std::string label)
+    : label_name(std::move(label)),
+      calls(kActivityFactory.add_counter_family(registry, grouping + "_calls",
+                                                "Completed calls of applications")),
+      call_seconds(kActivityFactory.add_counter_family(
+          registry, grouping + "_call_seconds", "Time in those calls, as the clients measured it")),
+      bytes(kActivityFactory.add_counter_family(
+          registry, grouping + "_bytes",
+          "Bytes of those calls, before compression and mirroring")) {}
 
 Metrics::Metrics(prometheus::Registry& registry)
     : is_active(kFactory.add_gauge(registry, "active", "1 on the active server, 0 on a standby")),
@@ -53,9 +65,12 @@ Metrics::Metrics(prometheus::Registry& registry)
                                           "Requests refused because the metadata is full")),
       overload_refusals(kFactory.add_counter(registry, "overload_refusals",
                                              "Requests refused with a retry because of overload")),
-      request_durations(
-          kFactory.add_histogram_family(registry, "request_duration_seconds",
-                                        "Time from the receipt of a request to its reply")) {}
+      request_durations(kFactory.add_histogram_family(
+          registry, "request_duration_seconds", "Time from the receipt of a request to its reply")),
+      client_activity(registry, "client", "client"),
+      // Prometheus itself sets the label "job".
+      job_activity(registry, "job", "job_id"),
+      user_activity(registry, "user", "user_id") {}
 
 prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_name) {
   return request_durations.Add(

@@ -26,6 +26,16 @@ class ActiveGauge {
   prometheus::Family<prometheus::Gauge>& family_;
 };
 
+// The series of one ActivityTable, with the labels `label_name` and "kind".
+struct ActivityFamilies {
+  ActivityFamilies(prometheus::Registry& registry, const std::string& grouping, std::string label);
+
+  std::string label_name;
+  prometheus::Family<prometheus::Counter>& calls;
+  prometheus::Family<prometheus::Counter>& call_seconds;
+  prometheus::Family<prometheus::Counter>& bytes;
+};
+
 struct Metrics {
   explicit Metrics(prometheus::Registry& registry);
 
@@ -62,6 +72,9 @@ struct Metrics {
   prometheus::Counter& overload_refusals;
 
   prometheus::Family<prometheus::Histogram>& request_durations;
+  ActivityFamilies client_activity;
+  ActivityFamilies job_activity;
+  ActivityFamilies user_activity;
 };
 
 }  // namespace leasefs::metadata

@@ -57,6 +57,8 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   }
   ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::load(path));
   ClientConfig config;
+  std::error_code error;
+  config.path = std::filesystem::absolute(path, error);
   std::filesystem::path key_path;
   file.read_value("metadata_servers", config.session.metadata_addresses);
   file.read_value("key_file", key_path);
@@ -71,6 +73,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(config.key, rpc::load_key(key_path));
   config.session.name = fmt::format("{}:{}", get_host_name(), getpid());
   config.session.credentials = get_process_credentials();
+  if (const char* job = std::getenv(kJobVariable)) config.session.job = job;
   if (config.key.user_id) config.session.credentials.set_user_id(*config.key.user_id);
   return config;
 }

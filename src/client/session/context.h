@@ -9,6 +9,9 @@
 
 namespace leasefs::client {
 
+// The environment variable by which `leasefs top` and the metrics attribute calls to a job.
+inline constexpr const char* kJobVariable = "SLURM_JOB_ID";
+
 // From a TOML file:
 //   metadata_servers = ["host:port", ...]
 //   key_file = "client.key"      # Relative to the configuration file.
@@ -17,7 +20,8 @@ namespace leasefs::client {
 //   io_threads = 2
 //   mount_cache = "256MiB"
 struct ClientConfig {
-  SessionOptions session;  // With the process's credentials, and "host:pid" as the name.
+  std::filesystem::path path;  // Absolute.
+  SessionOptions session;      // With the process's credentials, and "host:pid" as the name.
   rpc::Key key;
   size_t io_thread_count = 2;
   uint64_t mount_cache_bytes = 256 * kMiB;  // A mount's SessionOptions::data_cache_bytes.

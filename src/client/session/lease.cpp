@@ -69,7 +69,7 @@ Task<> Lease::renew_periodically() {
     co_await sleep_for(runtime_, std::max(delay, 0ns), TimerPriority::kHigh);
     if (is_expired_) co_return;
     request_time = runtime_.get_time();
-    auto reply = co_await link_.call<pb::Renew>({}, kNoTimeout);
+    auto reply = co_await link_.call<pb::Renew>(make_reporting_request<pb::Renew>(), kNoTimeout);
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();
     if (!reply) continue;
     apply_state(*reply->mutable_lease(), request_time);
@@ -112,7 +112,7 @@ Task<> Lease::refresh_server_map() {
 Task<Status> Lease::disconnect() {
   if (std::exchange(is_expired_, true)) co_return Status();
   callbacks_.on_expired(*this);
-  auto reply = co_await call<pb::Disconnect>({});
+  auto reply = co_await call<pb::Disconnect>(make_reporting_request<pb::Disconnect>());
   if (reply || reply.error().code == ErrorCode::kExpired) co_return Status();
   co_return tl::unexpected(std::move(reply.error()));
 }

@@ -18,11 +18,12 @@ namespace leasefs::client {
 // their outcome. Hold a reference during each call.
 class Lease {
  public:
-  // Neither callback may destroy the Lease.
+  // No callback may destroy the Lease.
   struct Callbacks {
     // After each CONNECT and RENEW, with the time at which the request was sent.
     std::function<void(const Lease&, pb::Lease& state, LocalTime request_time)> on_renewed;
     std::function<void(const Lease&)> on_expired;
+    std::function<std::optional<pb::ActivityReport>()> take_activity_report;
   };
 
   // Starts to connect. `dispatcher` serves the metadata server's callbacks.
@@ -94,6 +95,14 @@ class Lease {
            std::is_same_v<M, pb::SetExtendedAttribute>;
   }
 
+  // For RENEW and DISCONNECT.
+  template <typename M>
+  typename M::Request make_reporting_request() {
+    typename M::Request request;
+    if (auto report = callbacks_.take_activity_report())
+      *request.mutable_activity() = std::move(*report);
+    return request;
+  }
   void fill_context(pb::RequestContext& context, uint64_t request_id) const;
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();

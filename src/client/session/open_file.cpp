@@ -40,8 +40,9 @@ pb::Open::Request make_reopen_request(pb::Open::Request request, FileId file_id)
 class OpenFile final : public File {
  public:
   OpenFile(SessionState& session, pb::Open::Request request, OpenOptions options,
-           SessionState::OpenResult opened)
+           ActivityLabel label, SessionState::OpenResult opened)
       : session_(session),
+        label_(std::move(label)),
         reopen_request_(make_reopen_request(std::move(request), opened.attributes.file_id())),
         options_(options),
         attributes_(std::move(opened.attributes)),
@@ -74,17 +75,25 @@ class OpenFile final : public File {
   Task<Status> write(std::span<const WritePiece> pieces, LocalTime* return_time) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
-    co_return co_await run_on_handle<Status>([&](Handle& handle) {
+    ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
+    Status status = co_await run_on_handle<Status>([&](Handle& handle) {
       if (range.is_empty()) return do_nothing();
       return reopen_request_.read() ? handle.write(pieces, range, return_time)
                                     : handle.get_writer().write(pieces, range, return_time);
     });
+    if (!status) co_return status;
+    for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
+    co_return status;
   }
 
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    co_return co_await run_on_handle<Result<uint64_t>>(
+    ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
+    auto offset = co_await run_on_handle<Result<uint64_t>>(
         [&](Handle& handle) { return handle.append(bytes, options); });
+    if (offset && options.required_offset.value_or(*offset) == *offset)
+      timer.add_bytes(bytes.size());
+    co_return offset;
   }
 
   Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) override {
@@ -94,12 +103,17 @@ class OpenFile final : public File {
     if (LossReporter& reporter = session_.get_loss_reporter(); reporter.has_pending_reports()) {
       CO_RETURN_IF_ERROR(co_await reporter.wait_until_reported());
     }
-    co_return co_await run_on_handle<Result<uint64_t>>(
+    ActivityRecorder::Timer timer = start_timer(pb::CALL_READ);
+    auto byte_count = co_await run_on_handle<Result<uint64_t>>(
         [&](Handle& handle) { return handle.read(pieces, range); });
+    timer.add_bytes(byte_count.value_or(0));
+    co_return byte_count;
   }
 
   Task<Status> sync() override {
-    return run_on_handle<Status>([](Handle& handle) { return handle.sync(); });
+    const ActivityRecorder::Timer timer =
+        start_timer(get_uncommitted_end() > 0 ? pb::CALL_COMMIT : pb::CALL_METADATA);
+    co_return co_await run_on_handle<Status>([](Handle& handle) { return handle.sync(); });
   }
 
   Task<Status> flush() override {
@@ -118,6 +132,7 @@ class OpenFile final : public File {
     request.mutable_location()->set_base_id(get_file_id());
     request.set_size(size);
     request.set_grow_only(grow_only);
+    const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
     co_return co_await run_on_handle<Status>(
         [&](Handle& handle) { return handle.truncate(request); });
   }
@@ -224,6 +239,10 @@ class OpenFile final : public File {
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
+  ActivityRecorder::Timer start_timer(pb::CallKind kind) {
+    return {session_.get_activity(), label_, kind};
+  }
+
   // The report needs a writable ticket and a stamp, as a write to `hull` would.
   Task<Status> report_ranges(Layout& layout, ByteRange hull, RangeSet ranges) {
     Backoff backoff = layout.create_backoff();
@@ -238,6 +257,10 @@ class OpenFile final : public File {
   // If writes are lost, returns once the file has its mark.
   Task<Status> commit_handle(std::shared_ptr<Handle> handle,
                              Writer::CommitMode mode = Writer::CommitMode::kNormal) {
+    std::optional<ActivityRecorder::Timer> timer;
+    if (!handle->get_writer().get_uncommitted_range().is_empty()) {
+      timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
+    }
     const Status status = co_await handle->get_writer().commit(mode);
     if (!status) co_await session_.get_loss_reporter().delay_failure();
     co_return status;
@@ -288,6 +311,7 @@ class OpenFile final : public File {
   }
 
   SessionState& session_;
+  ActivityLabel label_;
   pb::Open::Request reopen_request_;
   OpenOptions options_;
   pb::Attributes attributes_;
@@ -305,9 +329,12 @@ Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::R
   if (request.iomode() == pb::IOMODE_NONE) {
     request.set_iomode(request.write() ? pb::IOMODE_WRITE : pb::IOMODE_READ);
   }
+  const ActivityLabel label = session.get_activity().take_label(*request.mutable_context());
+  const ActivityRecorder::Timer timer(session.get_activity(), label, pb::CALL_METADATA);
   CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
   const bool has_layout_ended = !opened.handle->get_layout().get_status();
-  auto file = std::make_shared<OpenFile>(session, std::move(request), options, std::move(opened));
+  auto file =
+      std::make_shared<OpenFile>(session, std::move(request), options, label, std::move(opened));
   // The OPEN has taken effect, so it succeeds. Each later call tries again and reports a failure.
   if (has_layout_ended) std::ignore = co_await file->reopen_handle();
   co_return file;

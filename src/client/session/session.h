@@ -102,6 +102,7 @@ struct SessionOptions {
   std::vector<std::string> metadata_addresses;
   std::string name;
   pb::Credentials credentials;  // For requests whose context has none.
+  std::string job;              // Of the same requests; see ActivityRecorder.
   uint64_t write_buffer_bytes = 128 * kMiB;
   // For repeated reads on read-only handles. Only mounts have it, where processes share it.
   uint64_t data_cache_bytes = 0;

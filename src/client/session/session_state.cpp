@@ -41,7 +41,8 @@ std::shared_ptr<Lease> SessionState::create_lease() {
   return std::make_shared<Lease>(
       runtime_, network_, *pool_, options_, *dispatcher_,
       Lease::Callbacks{std::bind_front(&SessionState::apply_renewal, this),
-                       std::bind_front(&SessionState::handle_expiry, this)});
+                       std::bind_front(&SessionState::handle_expiry, this),
+                       [this] { return activity_.take_report(); }});
 }
 
 Result<std::shared_ptr<Lease>> SessionState::get_lease() {

@@ -1,6 +1,7 @@
 // The lease, handles and locks of one Session, and the metadata server's callbacks on them.
 #pragma once
 
+#include "client/session/activity_recorder.h"
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
 #include "client/session/loss_reporter.h"
@@ -20,6 +21,7 @@ class SessionState {
 
   Runtime& get_runtime() { return runtime_; }
   DataServerPool& get_pool() { return *pool_; }
+  ActivityRecorder& get_activity() { return activity_; }
   HeldLocks& get_locks() { return locks_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
@@ -30,6 +32,8 @@ class SessionState {
   // Sends a request that depends on no earlier state, under a new lease if necessary.
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request) {
+    const ActivityLabel label = take_label(request);
+    const ActivityRecorder::Timer timer(activity_, label, pb::CALL_METADATA);
     while (true) {
       // A rename, for example, must not take effect before MARKINCOMPLETE.
       if (loss_reporter_.has_pending_reports()) {
@@ -48,6 +52,14 @@ class SessionState {
   [[nodiscard]] bool has_uncommitted_writes() const;
 
  private:
+  template <typename Request>
+  ActivityLabel take_label(Request& request) const {
+    if constexpr (requires { request.mutable_context(); }) {
+      return activity_.take_label(*request.mutable_context());
+    } else {
+      return activity_.get_default_label();
+    }
+  }
   std::shared_ptr<Lease> create_lease();
   void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
   [[nodiscard]] bool has_open_below(uint64_t open_number) const;
@@ -72,6 +84,7 @@ class SessionState {
   rpc::Network& network_;
   std::shared_ptr<DataServerPool> pool_;
   SessionOptions options_;
+  ActivityRecorder activity_{runtime_, {options_.credentials.user_id(), options_.job}};
   MemoryBudgets budgets_;
   HeldLocks locks_;
   uint64_t close_count_ = 0;  // See FileView.

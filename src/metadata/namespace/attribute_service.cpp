@@ -7,6 +7,7 @@
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/namespace/system_attributes.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -195,6 +196,10 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
     }
     return reply;
   }
+  if (request.name().starts_with(kSystemAttributePrefix)) {
+    ASSIGN_OR_RETURN(*reply.mutable_value(), read_system_attribute(term_, *inode, request.name()));
+    return reply;
+  }
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), R_OK));
   if (is_incomplete && request.name() == kIncompleteAttributeName) {
     reply.set_value(term_.state.find_file(inode->get_id())->lost_ranges.format_ranges());
@@ -211,10 +216,17 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
   if (caller.outcome) return {};
   ASSIGN_OR_RETURN(const Inode* inode,
                    resolve_inode(term_.state, caller.credentials, request.location()));
+  stored::Record record;
+  if (request.name().starts_with(kSystemAttributePrefix)) {
+    ASSIGN_OR_RETURN(
+        *record.add_mutations()->mutable_set_attributes(),
+        change_system_attribute(term_.state, servers_, caller.credentials, *inode, request));
+    sessions_.write_outcome(caller, std::move(record));
+    return {};
+  }
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), W_OK));
   RETURN_IF_ERROR(check_extended_change(*inode, request));
   if (request.has_value()) RETURN_IF_ERROR(check_metadata_space(term_));
-  stored::Record record;
   stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();
   change.set_file_id(inode->get_id());
   change.set_name(request.name());

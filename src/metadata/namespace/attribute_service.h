@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/layout/conflict_queue.h"
+#include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
 
@@ -11,8 +12,9 @@ class AttributeService {
   // For all the names and values of one inode.
   static constexpr size_t kMaxExtendedTotalSize = 256 * kKiB;
 
-  AttributeService(Term& term, Sessions& sessions, ConflictQueue& conflict_queue)
-      : term_(term), sessions_(sessions), conflict_queue_(conflict_queue) {}
+  AttributeService(Term& term, Sessions& sessions, const DataServers& servers,
+                   ConflictQueue& conflict_queue)
+      : term_(term), sessions_(sessions), servers_(servers), conflict_queue_(conflict_queue) {}
 
   // These two complete once the result may be revealed.
   Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
@@ -34,6 +36,7 @@ class AttributeService {
 
   Term& term_;
   Sessions& sessions_;
+  const DataServers& servers_;
   ConflictQueue& conflict_queue_;
 };
 

@@ -47,21 +47,6 @@ pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingO
   return striping;
 }
 
-// A commit waits for a server that is down, but would wait in vain for one that does not exist.
-Status check_domain_count(const State& state, const DataServers& servers, uint32_t mirror_count) {
-  absl::btree_set<uint32_t> domain_indexes;
-  for (const RegisteredServer& server : servers.get_servers()) {
-    if (!state.get_server(server.id).is_draining()) domain_indexes.insert(server.domain_index);
-    if (domain_indexes.size() >= mirror_count) return {};
-  }
-  if (state.servers.empty()) return {};  // A new cluster.
-  return make_error(
-      ErrorCode::kNoSpace,
-      "{0} mirrors need {0} failure domains, but the data servers that are not "
-      "draining have {1}; add a data server, set `failure_domain`, or lower `mirrors`",
-      mirror_count, domain_indexes.size());
-}
-
 Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
                   stored::File& file) {
   if (servers.is_awaiting_registrations()) {
@@ -95,6 +80,20 @@ Status place_file(Term& term, const DataServers& servers, pb::StripingOptions st
 }
 
 }  // namespace
+
+Status check_domain_count(const State& state, const DataServers& servers, uint32_t mirror_count) {
+  absl::btree_set<uint32_t> domain_indexes;
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (!state.get_server(server.id).is_draining()) domain_indexes.insert(server.domain_index);
+    if (domain_indexes.size() >= mirror_count) return {};
+  }
+  if (state.servers.empty()) return {};  // A new cluster.
+  return make_error(
+      ErrorCode::kNoSpace,
+      "{0} mirrors need {0} failure domains, but the data servers that are not "
+      "draining have {1}; add a data server, set `failure_domain`, or lower `mirrors`",
+      mirror_count, domain_indexes.size());
+}
 
 Status check_new_entry(const pb::Credentials& credentials, const ResolvedPath& path,
                        bool is_directory) {

@@ -1,0 +1,99 @@
+#include "metadata/namespace/system_attributes.h"
+
+#include <algorithm>
+
+#include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/permissions.h"
+
+namespace leasefs::metadata {
+namespace {
+
+pb::StripingOptions get_striping(const State& state, const Inode& inode) {
+  if (inode.is_directory()) return inode.attributes.striping();
+  const File& file = *state.find_file(inode.get_id());
+  pb::StripingOptions striping;
+  striping.set_stripe_unit(file.placement.stripe_unit);
+  striping.set_stripe_count(file.placement.stripes.size());
+  striping.set_mirror_count(file.mirror_count);
+  striping.set_compression(std::max(file.placement.compression, pb::COMPRESSION_AUTO));
+  return striping;
+}
+
+pb::StripingOptions apply_defaults(const MetadataServerOptions& options,
+                                   const pb::StripingOptions& striping) {
+  pb::StripingOptions effective;
+  effective.set_stripe_unit(options.stripe_unit);
+  effective.set_mirror_count(options.mirror_count);
+  effective.set_compression(pb::COMPRESSION_AUTO);
+  effective.MergeFrom(striping);
+  return effective;
+}
+
+// An inode does not store its name, so this searches the entries of each ancestor.
+Result<std::string> find_directory_path(const State& state, const Inode& directory) {
+  std::string path;
+  for (const Inode* inode = &directory; inode->get_id() != kRootId;) {
+    const Inode* parent = state.find_inode(inode->parent_id);
+    if (parent == nullptr) {
+      return make_error(ErrorCode::kNotFound, "directory {} has no name", inode->get_id());
+    }
+    for (const auto& [name, file_id] : parent->entries) {
+      if (file_id != inode->get_id()) continue;
+      path.insert(0, fmt::format("/{}", name));
+      break;
+    }
+    if (path.size() > kMaxPathLength) {
+      return make_error(ErrorCode::kNameTooLong, "the path of directory {} exceeds {} bytes",
+                        directory.get_id(), kMaxPathLength);
+    }
+    inode = parent;
+  }
+  return path.empty() ? "/" : path;
+}
+
+}  // namespace
+
+Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
+                                          const std::string& name) {
+  if (name == kClusterIdAttribute) return fmt::format("{:016x}", term.state.settings.cluster_id());
+  if (name == kPathAttribute && inode.is_directory()) return find_directory_path(term.state, inode);
+  if (inode.is_directory() || inode.is_regular()) {
+    const pb::StripingOptions striping = get_striping(term.state, inode);
+    if (name == kStripingAttribute) return format_striping(striping);
+    if (name == kEffectiveStripingAttribute) {
+      return format_striping(apply_defaults(term.options, striping));
+    }
+  }
+  return make_error(ErrorCode::kNoAttribute, "inode {} has no attribute \"{}\"", inode.get_id(),
+                    name);
+}
+
+Result<stored::Attributes> change_system_attribute(
+    const State& state, const DataServers& servers, const pb::Credentials& credentials,
+    const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
+  if (request.name() != kStripingAttribute) {
+    return make_error(ErrorCode::kNotPermitted, "\"{}\" is read-only", request.name());
+  }
+  if (!inode.is_directory()) {
+    return make_error(ErrorCode::kNotDirectory,
+                      "only a directory's striping can change; copy a file to give it a new one");
+  }
+  if (!is_owner_or_superuser(credentials, inode)) {
+    return make_error(ErrorCode::kNotPermitted, "user {} does not own directory {}",
+                      credentials.user_id(), inode.get_id());
+  }
+  if (request.must_create()) return make_error(ErrorCode::kExists, "{} exists", request.name());
+  stored::Attributes attributes = inode.attributes;
+  pb::StripingOptions striping;
+  if (request.has_value()) {
+    ASSIGN_OR_RETURN(striping, apply_striping_text(attributes.striping(), request.value()));
+  }
+  RETURN_IF_ERROR(check_striping(striping));
+  if (striping.mirror_count() != attributes.striping().mirror_count()) {
+    RETURN_IF_ERROR(check_domain_count(state, servers, striping.mirror_count()));
+  }
+  *attributes.mutable_striping() = striping;
+  return attributes;
+}
+
+}  // namespace leasefs::metadata

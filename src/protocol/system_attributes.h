@@ -1,0 +1,32 @@
+// Extended attributes that are computed, not stored or listed, and the text form of a striping.
+// Earlier releases refuse their namespace, so none of them stores such a value by mistake.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "protocol/namespace.pb.h"
+
+namespace leasefs {
+
+inline constexpr std::string_view kSystemAttributePrefix = "system.leasefs.";
+// Of a file, or what a directory gives to new entries. Only a directory's is writable.
+inline constexpr const char* kStripingAttribute = "system.leasefs.striping";
+// The same, with the cluster's values in place of "default". Only stripe_count may remain so.
+inline constexpr const char* kEffectiveStripingAttribute = "system.leasefs.effective_striping";
+inline constexpr const char* kClusterIdAttribute = "system.leasefs.cluster_id";
+// Of a directory, from the root of the file system.
+inline constexpr const char* kPathAttribute = "system.leasefs.path";
+// The configuration file of a mount, which answers this one itself.
+inline constexpr const char* kConfigPathAttribute = "system.leasefs.config_path";
+
+// Returns text such as "stripe_unit=4194304 stripe_count=default mirrors=3 compression=never".
+std::string format_striping(const pb::StripingOptions& striping);
+// Returns `striping` with the settings that `text` names. White space or commas separate them.
+Result<pb::StripingOptions> apply_striping_text(pb::StripingOptions striping,
+                                                std::string_view text);
+// Returns "auto", "always", "never" or "default".
+std::string format_compression(pb::Compression compression);
+
+}  // namespace leasefs

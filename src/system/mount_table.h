@@ -1,0 +1,19 @@
+// The mounts that this process sees.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace leasefs::system {
+
+inline constexpr std::string_view kLeasefsMountType = "fuse.leasefs";
+
+// The type of the topmost mount at each mount point.
+using MountTable = std::map<std::filesystem::path, std::string>;
+
+// Empty without /proc.
+MountTable read_mount_table();
+
+}  // namespace leasefs::system
