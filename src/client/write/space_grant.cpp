@@ -31,7 +31,7 @@ uint64_t add_batch_bytes(uint64_t byte_count) {
   return byte_count + (byte_count / kBatchSize + 1) * kBytesPerBatch;
 }
 
-void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceRequirement& requirement) {
+void add_range(Striping striping, uint64_t offset, uint64_t length, StripeBytes& requirement) {
   const auto add_bytes = [&](uint32_t stripe, uint64_t byte_count) {
     if (!requirement.empty() && requirement.back().first == stripe) {
       requirement.back().second += byte_count;
@@ -55,7 +55,7 @@ void add_range(Striping striping, uint64_t offset, uint64_t length, SpaceRequire
   }
 }
 
-void merge_stripes(SpaceRequirement& requirement) {
+void merge_stripes(StripeBytes& requirement) {
   if (requirement.size() < 2) return;
   std::ranges::sort(requirement);
   size_t last = 0;
@@ -75,7 +75,7 @@ void add_stripe(pb::SpaceAmount& amount, uint32_t stripe, uint64_t byte_count) {
   amount.add_extra_bytes(byte_count);
 }
 
-void encode_requirement(const SpaceRequirement& requirement, pb::SpaceAmount& amount) {
+void encode_requirement(const StripeBytes& requirement, pb::SpaceAmount& amount) {
   for (const auto& [stripe, byte_count] : requirement) {
     add_stripe(amount, stripe, add_batch_bytes(byte_count));
   }
@@ -86,9 +86,12 @@ void encode_requirement(const SpaceRequirement& requirement, pb::SpaceAmount& am
 SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces) {
   SpaceRequirement requirement;
   for (const WritePiece& piece : pieces) {
-    add_range(striping, piece.offset, piece.bytes.size(), requirement);
+    add_range(striping, piece.offset, piece.bytes.size(), requirement.stripe_bytes);
+    requirement.byte_count += piece.bytes.size();
+    requirement.range =
+        requirement.range.get_hull({piece.offset, piece.offset + piece.bytes.size()});
   }
-  merge_stripes(requirement);
+  merge_stripes(requirement.stripe_bytes);
   return requirement;
 }
 
@@ -121,6 +124,7 @@ void SpaceGrant::set_initial_grant(const pb::SpaceGrant& grant) {
 void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
   // The CONNECT of a later term has not mentioned it.
   if (grant.term() < layout_.get_lease()->get_space_grants().get_term()) return;
+  quota_.apply_grant(grant);
   const pb::SpaceAmount& amount = grant.amount();
   base_bytes_ = amount.base_bytes();
   const int count = std::min(amount.stripes_size(), amount.extra_bytes_size());
@@ -129,20 +133,27 @@ void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
   }
 }
 
+uint64_t SpaceGrant::compute_quota_bytes(const SpaceRequirement& requirement) const {
+  return quota_.compute_requirement(requirement.range, requirement.byte_count, layout_.get_epoch());
+}
+
 bool SpaceGrant::covers(const SpaceRequirement& requirement) const {
-  return !is_limited_ || std::ranges::all_of(requirement, [&](const auto& entry) {
+  if (!quota_.covers(compute_quota_bytes(requirement))) return false;
+  return !is_limited_ || std::ranges::all_of(requirement.stripe_bytes, [&](const auto& entry) {
     const auto found = stripes_.find(entry.first);
     const StripeSpace space = found != stripes_.end() ? found->second : StripeSpace();
     return space.used_bytes + add_batch_bytes(entry.second) <= base_bytes_ + space.extra_bytes;
   });
 }
 
-SpaceGrant::Charges SpaceGrant::charge_call(const SpaceRequirement& requirement, ByteRange range) {
+SpaceGrant::Charges SpaceGrant::charge_call(const SpaceRequirement& requirement) {
+  quota_.use_bytes(compute_quota_bytes(requirement));
+  ByteRange range = requirement.range;
   history_.add_call(range);
   if (range.offset == sequential_range_.end) range.offset = sequential_range_.offset;
   sequential_range_ = range;
   Charges charges;
-  for (const auto& [stripe, byte_count] : requirement) {
+  for (const auto& [stripe, byte_count] : requirement.stripe_bytes) {
     StripeSpace& space = stripes_[stripe];
     space.used_bytes += byte_count;
     charges.emplace_back(space.held_bytes).add_bytes(byte_count);
@@ -160,9 +171,9 @@ SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
 
 // A large first call is presumed to start a sequential run. Without the other
 // prediction, a strided writer would ask for every record once the base grant is smaller than that.
-SpaceRequirement SpaceGrant::predict_requirement(ByteRange range) const {
+StripeBytes SpaceGrant::predict_requirement(ByteRange range) const {
   const Striping striping = layout_.get_placement()->get_striping();
-  SpaceRequirement requirement;
+  StripeBytes requirement;
   const bool is_first_call = sequential_range_.is_empty();
   if (range.offset == sequential_range_.end ||
       (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
@@ -182,13 +193,15 @@ SpaceRequirement SpaceGrant::predict_requirement(ByteRange range) const {
   return requirement;
 }
 
-Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, ByteRange range) {
+Task<Status> SpaceGrant::request_space(SpaceRequirement requirement) {
   const auto permit = co_await request_mutex_.acquire();
   Backoff backoff = layout_.create_backoff();
   while (!covers(requirement)) {
     pb::GetSpace::Request request = release_unused_space();
-    encode_requirement(requirement, *request.mutable_required());
-    encode_requirement(predict_requirement(range), *request.mutable_desired());
+    *request.mutable_write_range() = encode_range(requirement.range);
+    request.set_write_bytes(requirement.byte_count);
+    encode_requirement(requirement.stripe_bytes, *request.mutable_required());
+    encode_requirement(predict_requirement(requirement.range), *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
     if (reply.has_grant() || !is_limited_) continue;
     if (backoff.has_timed_out()) {
@@ -207,6 +220,7 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
   pb::GetSpace::Request request;
   request.set_sequence(++sequence_);
   request.set_commit_round_time(finished_round_time_);
+  request.set_held_quota_bytes(quota_.release_unused_bytes());
   request.set_max_stored_bytes(unreported_stored_bytes_);
   for (auto& [stripe, space] : stripes_) {
     space.extra_bytes = space.used_bytes = space.held_bytes;
@@ -218,10 +232,14 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
 Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request request) {
   auto reply = co_await layout_.call<pb::GetSpace>(std::move(request));
   if (has_error(reply, ErrorCode::kNotSupported)) {
+    quota_.apply_grant({});
     is_limited_ = false;  // A metadata server of an earlier version has taken over.
     co_return pb::GetSpace::Reply();
   }
-  if (reply || has_error(reply, ErrorCode::kNoSpace)) unreported_stored_bytes_ = 0;
+  if (reply || has_error(reply, ErrorCode::kNoSpace) ||
+      has_error(reply, ErrorCode::kQuotaExceeded)) {
+    unreported_stored_bytes_ = 0;
+  }
   if (reply && reply->has_grant()) apply_grant(reply->grant());
   co_return reply;
 }
@@ -246,6 +264,7 @@ Task<> SpaceGrant::return_unused_space() {
 void SpaceGrant::encode_reclaim(pb::ReclaimedSpace& message) const {
   message.set_layout_id(layout_.get_id());
   message.set_max_stored_bytes(unreported_stored_bytes_);
+  quota_.encode_reclaim(message);
   message.mutable_amount()->set_base_bytes(base_bytes_);
   for (const auto& [stripe, space] : stripes_) {
     add_stripe(*message.mutable_amount(), stripe, space.extra_bytes);

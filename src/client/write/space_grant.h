@@ -7,6 +7,7 @@
 #include <span>
 
 #include "client/session/session.h"
+#include "client/write/quota_allowance.h"
 #include "client/write/write_history.h"
 #include "common/cluster_clock.h"
 #include "protocol/placement.h"
@@ -15,8 +16,14 @@ namespace leasefs::client {
 
 class Layout;
 
-// An upper bound of the log bytes that a write call needs, by ascending stripe.
-using SpaceRequirement = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
+// An upper bound of log bytes, by ascending stripe.
+using StripeBytes = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
+// What one write call needs.
+struct SpaceRequirement {
+  StripeBytes stripe_bytes;
+  uint64_t byte_count = 0;  // Of the application's data.
+  ByteRange range;          // Its hull.
+};
 SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces);
 
 // Until set_initial_grant() it is unlimited, as under a metadata server without space accounting.
@@ -60,16 +67,19 @@ class SpaceGrant {
   void set_initial_grant(const pb::SpaceGrant& grant);
 
   [[nodiscard]] bool covers(const SpaceRequirement& requirement) const;
-  // Uses the space for a write call of `range`, which keeps the result until it is buffered.
-  Charges charge_call(const SpaceRequirement& requirement, ByteRange range);
+  // Uses the space for a write call, which keeps the result until it is buffered.
+  Charges charge_call(const SpaceRequirement& requirement);
   // Uses the space for the framing of a new batch, which keeps the result until it is durable.
   Charge charge_batch(uint32_t stripe);
 
-  // Returns once the grant has covered `requirement`, which is that of a call of `range`. Fails
-  // with kNoSpace if it cannot. The writes that were charged earlier keep their space.
-  Task<Status> request_space(SpaceRequirement requirement, ByteRange range);
+  // Returns once the grant has covered `requirement`. Fails with kNoSpace or kQuotaExceeded if it
+  // cannot. The writes that were charged earlier keep their space.
+  Task<Status> request_space(SpaceRequirement requirement);
   // Returns the unused part in the background; after a commit, if the round is a new one.
   void handle_recall(ClusterTime commit_round_time);
+
+  QuotaAllowance& get_quota() { return quota_; }
+  [[nodiscard]] uint64_t compute_quota_bytes(const SpaceRequirement& requirement) const;
 
   void encode_reclaim(pb::ReclaimedSpace& message) const;
   // The most that one stripe has stored since the metadata server was last told.
@@ -87,7 +97,7 @@ class SpaceGrant {
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
-  [[nodiscard]] SpaceRequirement predict_requirement(ByteRange range) const;
+  [[nodiscard]] StripeBytes predict_requirement(ByteRange range) const;
 
   Layout& layout_;
   Callback send_batches_;
@@ -101,6 +111,7 @@ class SpaceGrant {
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
   uint64_t sequence_ = 0;
   ByteRange sequential_range_;  // Written by the latest consecutive calls.
+  QuotaAllowance quota_;
   WriteHistory history_;
   Semaphore request_mutex_;
   TaskScope scope_;

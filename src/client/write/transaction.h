@@ -43,6 +43,7 @@ struct Transaction {
   uint64_t number = 0;
   ByteRange written_range;  // The hull of its extents.
   WrittenRanges ranges;
+  uint64_t quota_bytes = 0;                  // See QuotaAllowance.
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
   ClusterTime last_stamp = 0;                // Set when its commit starts.
   // StampClock::get_violation_count() at its first stamp that competes with other clients' stamps.

@@ -36,10 +36,6 @@ struct Writer::WriteCall {
   absl::InlinedVector<std::shared_ptr<PendingBatch>, 4> batches;
   size_t slice_size = 0;
 
-  [[nodiscard]] ByteRange get_written_range() const {
-    if (appended_piece == nullptr) return range;
-    return {appended_piece->offset, appended_piece->offset + appended_piece->bytes.size()};
-  }
   [[nodiscard]] bool is_complete() const { return piece_index == pieces.size(); }
   void run_copies() const {
     for (const PayloadCopy& copy : copies) copy.copy_and_checksum();
@@ -152,7 +148,7 @@ bool Writer::try_admit_call(WriteCall& call) {
   }
   if (!call.first_stamp) {
     if (!has_space(call) || !take_stamps(call)) return false;
-    call.space_charges = space_grant_.charge_call(call.space_requirement, call.get_written_range());
+    call.space_charges = space_grant_.charge_call(call.space_requirement);
     call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
@@ -181,7 +177,7 @@ bool Writer::take_stamps(WriteCall& call) {
   return true;
 }
 
-// The whole call is checked at once, so that one which fails with kNoSpace has no effect.
+// The whole call is checked at once, so that one which fails for lack of space has no effect.
 bool Writer::has_space(WriteCall& call) {
   if (WritePiece* piece = call.appended_piece) {
     piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
@@ -201,8 +197,7 @@ Task<Status> Writer::admit_call(WriteCall& call) {
       continue;
     }
     if (call.lacks_space) {
-      CO_RETURN_IF_ERROR(
-          co_await space_grant_.request_space(call.space_requirement, call.get_written_range()));
+      CO_RETURN_IF_ERROR(co_await space_grant_.request_space(call.space_requirement));
       continue;
     }
     const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
@@ -233,6 +228,10 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
     if (--admitted_call_count_ == 0 && pause_count_ > 0) changed_.notify_all();
   };
   Runtime& runtime = layout_.get_runtime();
+  // A call that a commit splits counts in both transactions.
+  const uint64_t quota_bytes = space_grant_.compute_quota_bytes(call.space_requirement);
+  open_->quota_bytes += quota_bytes;
+  space_grant_.get_quota().add_uncommitted_bytes(quota_bytes);
   buffer_.select_file(layout_.get_file_id(), on_file_change_);
   std::optional<LocalTime> split_time;
   while (true) {

@@ -96,6 +96,7 @@ Task<Status> Writer::commit_open_transaction(bool close) {
     layout_.end(std::move(status.error()));
     co_return describe_loss();
   }
+  space_grant_.get_quota().remove_uncommitted_bytes(committing_->quota_bytes);
   committing_.reset();
   if (close) layout_.mark_closed();
   co_return Status();
