@@ -12,15 +12,13 @@ import concurrent.futures
 import contextlib
 import json
 import sys
-import tempfile
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from support.network import enter_private_network  # noqa: E402
 from support.processes import wait_until  # noqa: E402
-from support.rate_limited_cluster import RateLimitedCluster  # noqa: E402
+from support.rate_limited_cluster import start_rate_limited_cluster  # noqa: E402
 
 MIB = 1 << 20
 MIRROR_COUNT = 2
@@ -151,12 +149,8 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
-        stack.enter_context(enter_private_network())
-        cluster = RateLimitedCluster(Path(directory, "cluster"), options.servers,
-                                     options.link_mib_s * MIB, options.queue_ms)
-        stack.callback(cluster.shut_down)
-        cluster.start_all_nodes()
+        cluster = start_rate_limited_cluster(stack, options.directory, options.servers,
+                                             options.link_mib_s * MIB, options.queue_ms)
         print(json.dumps(measure_stall(cluster, options)))
 
 

@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import subprocess
+import tempfile
 from pathlib import Path
 
 from support.cluster import Cluster
@@ -89,6 +90,16 @@ class RateLimitedCluster(Cluster):
         _run_batch("ip", f"address add {address} peer {peer_address} dev {name}",
                    f"link set dev {name} mtu 9000 up")
         _run_batch("tc", f"qdisc add dev {name} {self._queue}")
+
+
+def start_rate_limited_cluster(stack, parent_directory, *arguments, **options):
+    """Enters a private network and starts a RateLimitedCluster. The ExitStack undoes both."""
+    directory = stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory))
+    stack.enter_context(enter_private_network())
+    cluster = RateLimitedCluster(Path(directory, "cluster"), *arguments, **options)
+    stack.callback(cluster.shut_down)
+    cluster.start_all_nodes()
+    return cluster
 
 
 def _read_tcp_counters():
