@@ -63,3 +63,24 @@ that have buffered more than this can still overrun a shared file system.
   grants, and a copy that they block has them recalled.
 - Wrong guess: that gfortran reports every failed `write`. It drops the errors of its own buffer, also on a full tmpfs, and reports
   those of records that bypass the buffer.
+
+## When a write is refused
+
+`ENOSPC` first followed 100 ms after the last commit or deletion, unless the server's last heartbeat said that it was reclaiming.
+Rewriting a quarter of a small cluster in a loop then failed in 12 of 39 runs, with four such clusters on two cores. A delay is no
+evidence: the record had not arrived, or the heartbeat combined an old "not reclaiming" with a free space from which a
+compaction had since taken its new log. A mount's own uncommitted overwrites could also fill the cluster for up to 15 s.
+
+The refusal now waits for events. The update stream knows up to which time each server has applied all changes, and the ledger
+waits for a sample after that. Before it, a commit round turns the overwritten bytes of all mounts into garbage. The same loop
+then failed in 0 of 32 runs.
+
+| Option for the commits | Why not |
+| --- | --- |
+| The waiting handle commits by itself | Another mount's overwrites may hold the space. |
+| GETSPACE carries a flag for uncommitted writes | It is stale for a handle that writes under its base grant, and never clears for one that writes without a pause. |
+
+## Requests of a sequential writer
+
+A writer asked for as much again as it had written, so a rank with 4 MiB in each of four files sent ten GETSPACE requests when the disks
+were too small for a useful base grant. It now asks for eight times as much, at least 8 MiB, and presumes a run from its first large call.
