@@ -1,5 +1,7 @@
 #include "bench/checkpoint.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <future>
@@ -20,6 +22,8 @@ struct StallPhases {
 };
 constexpr StallPhases kTimedPhases{"create", kWritePhase, "publish"};
 constexpr StallPhases kSetupPhases{"setup", "setup", "setup"};
+
+constexpr const char* kStoredBytesSample = "stored_bytes";
 
 // The older checkpoint that the readers analyze. Timed checkpoints have generations from 1.
 constexpr uint32_t kAnalysisGeneration = 0;
@@ -52,7 +56,9 @@ class CheckpointProgram {
       if (rank.get_role() == RankRole::kWriter) RETURN_IF_ERROR(rank.connect_new_client());
       RETURN_IF_ERROR(verify_checkpoint(rank, generation));
     }
-    return rank.get_role() == RankRole::kController ? remove_files(rank.get_client()) : Status();
+    if (rank.get_role() != RankRole::kController) return {};
+    if (!options_.data_file_path.empty()) record_stored_bytes(rank);
+    return remove_files(rank.get_client());
   }
 
  private:
@@ -115,6 +121,15 @@ class CheckpointProgram {
     return {};
   }
 
+  // The benchmark also runs without operator rights, and on other file systems.
+  void record_stored_bytes(Rank& rank) const {
+    if (const auto byte_count = files_.read_stored_bytes(rank, options_.repeat_count)) {
+      rank.record_sample(kStoredBytesSample, static_cast<double>(*byte_count));
+    } else {
+      spdlog::warn("stored_bytes is not reported: {}", byte_count.error().message);
+    }
+  }
+
   Status remove_files(FileClient& client) const {
     if (has_readers_) RETURN_IF_ERROR(analysis_files_.remove_files(client, kAnalysisGeneration));
     return options_.keep_files ? Status() : files_.remove_files(client, options_.repeat_count);
@@ -173,6 +188,9 @@ Json summarize_run(const RunRecord& record, const CheckpointOptions& options) {
     }
   }
   summary["read_mib_s"] = compute_mib_per_second(options.size, read_seconds);
+  if (const Distribution bytes = record.get_samples(kStoredBytesSample); bytes.get_count() > 0) {
+    summary["stored_bytes"] = static_cast<uint64_t>(bytes.get_max());
+  }
   if (options.report_series) summary["series_interval_s"] = convert_to_seconds(kProgressInterval);
   if (const Distribution reads = record.get_samples(kAnalysisReadSample); reads.get_count() > 0) {
     summary["reader_read_count"] = reads.get_count();

@@ -4,6 +4,8 @@
 #include <random>
 #include <thread>
 
+#include "admin/stored_size.h"
+
 namespace leasefs::bench {
 namespace {
 
@@ -139,6 +141,20 @@ Status CheckpointFiles::run_analysis_reads(const View& view) const {
   } while (!rank.are_barriers_released());
   for (const auto& handle : handles) RETURN_IF_ERROR(handle->close());
   return {};
+}
+
+Result<uint64_t> CheckpointFiles::read_stored_bytes(Rank& rank, uint32_t generation) const {
+  RETURN_IF_ERROR(rank.get_target().load_configuration());
+  ASSIGN_OR_RETURN(auto reader,
+                   admin::StoredSizeReader::create(rank.get_target().get_admin_client()));
+  uint64_t total_bytes = 0;
+  for (uint32_t index = 0; index < files_.size(); ++index) {
+    ASSIGN_OR_RETURN(const FileStatus status,
+                     rank.get_client().get_file_status(get_path(generation, index)));
+    ASSIGN_OR_RETURN(const uint64_t byte_count, reader.read_stored_bytes(status.file_id));
+    total_bytes += byte_count;
+  }
+  return total_bytes;
 }
 
 Status CheckpointFiles::remove_files(FileClient& client, uint32_t generation) const {

@@ -43,6 +43,8 @@ class CheckpointFiles {
   [[nodiscard]] Status verify_files(const View& view) const;
   // Makes small reads at Zipf-distributed offsets until the rank's barriers are released.
   [[nodiscard]] Status run_analysis_reads(const View& view) const;
+  // Of one mirror. Needs a client configuration with operator rights.
+  [[nodiscard]] Result<uint64_t> read_stored_bytes(Rank& rank, uint32_t generation) const;
   [[nodiscard]] Status remove_files(FileClient& client, uint32_t generation) const;
 
   [[nodiscard]] bool owns_files(const Rank& rank) const { return rank.get_index() < files_.size(); }

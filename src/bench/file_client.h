@@ -22,13 +22,21 @@ class FileHandle {
   [[nodiscard]] virtual std::string get_ticket() const { return {}; }
 };
 
+struct FileStatus {
+  FileId file_id = 0;
+  uint64_t size = 0;
+};
+
 // Paths are relative to the root of the file system. Errors name the path.
 class FileClient {
  public:
   virtual ~FileClient() = default;
 
   virtual Result<std::unique_ptr<FileHandle>> open_file(const std::string& path, OpenMode mode) = 0;
-  virtual Result<uint64_t> get_file_size(const std::string& path) = 0;
+  virtual Result<FileStatus> get_file_status(const std::string& path) = 0;
+  Result<uint64_t> get_file_size(const std::string& path) {
+    return get_file_status(path).map(&FileStatus::size);
+  }
   virtual Status rename_file(const std::string& source, const std::string& target) = 0;
   virtual Status remove_file(const std::string& path) = 0;
   virtual Status make_directory(const std::string& path) = 0;

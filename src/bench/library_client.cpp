@@ -36,8 +36,9 @@ class LibraryClient final : public FileClient {
     ASSIGN_OR_RETURN(auto file, session_->open_file(path, std::move(request), options_));
     return std::make_unique<LibraryHandle>(std::move(file));
   }
-  Result<uint64_t> get_file_size(const std::string& path) override {
-    return session_->get_attributes(path).map(&pb::Attributes::size);
+  Result<FileStatus> get_file_status(const std::string& path) override {
+    ASSIGN_OR_RETURN(const auto attributes, session_->get_attributes(path));
+    return FileStatus{attributes.file_id(), attributes.size()};
   }
   Status rename_file(const std::string& source, const std::string& target) override {
     return session_->rename_entry(source, target);

@@ -94,11 +94,11 @@ class PosixClient final : public FileClient {
     RETURN_IF_ERROR(check_system_call(descriptor, "open", full_path));
     return std::make_unique<PosixHandle>(descriptor, std::move(full_path));
   }
-  Result<uint64_t> get_file_size(const std::string& path) override {
+  Result<FileStatus> get_file_status(const std::string& path) override {
     const std::string full_path = resolve_path(path);
     struct stat attributes{};
     RETURN_IF_ERROR(check_system_call(::stat(full_path.c_str(), &attributes), "stat", full_path));
-    return attributes.st_size;
+    return FileStatus{attributes.st_ino, static_cast<uint64_t>(attributes.st_size)};
   }
   Status rename_file(const std::string& source, const std::string& target) override {
     const std::string full_path = resolve_path(source);

@@ -106,6 +106,7 @@ def test_benchmark_verifies_a_data_file(cluster, work_directory, pattern):
     assert result["data"] == "field.bin"
     ratio = sum_metric(cluster, "original_written_bytes") / sum_metric(cluster, "written_bytes")
     assert 1.7 < ratio < 3, "repetitions of the file must gain nothing"
+    assert result["stored_bytes"] == pytest.approx(result["size_bytes"] / ratio, rel=0.25)
 
 
 @pytest.mark.skipif(not PREVIOUS_BUILD, reason="LEASEFS_PREVIOUS_BUILD is not set")
