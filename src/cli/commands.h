@@ -29,6 +29,9 @@ void add_inspection_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_striping_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
+void add_quota_commands(CLI::App& app);
+void add_trash_commands(CLI::App& app);
+void add_key_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
 // Makes `app` the program `mount.leasefs`.

@@ -1,6 +1,5 @@
 // `leasefs put`, `get`, `ls`, `stat`, `du`, `rm`, `mkdir`, `mv` and `accept-loss`.
 #include <absl/strings/ascii.h>
-#include <absl/time/time.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -108,17 +107,6 @@ Status get_file(ClusterConnection& cluster, const FileOptions& options) {
   progress_bar.clear_line();
   cluster.print_json_result(describe_transfer(transfer));
   return {};
-}
-
-std::string_view get_type_name(uint32_t mode) {
-  if (S_ISREG(mode)) return "file";
-  if (S_ISDIR(mode)) return "directory";
-  return S_ISLNK(mode) ? "symlink" : "special";
-}
-
-std::string format_time(int64_t unix_time_ns) {
-  return absl::FormatTime(absl::RFC3339_sec, absl::FromUnixNanos(unix_time_ns),
-                          absl::LocalTimeZone());
 }
 
 Json describe_entry(const pb::Attributes& attributes, std::string_view name_key,

@@ -41,6 +41,9 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_top_command(app);
   leasefs::cli::add_striping_commands(app);
   leasefs::cli::add_operator_commands(app);
+  leasefs::cli::add_quota_commands(app);
+  leasefs::cli::add_trash_commands(app);
+  leasefs::cli::add_key_commands(app);
   leasefs::cli::add_bench_commands(app);
   leasefs::cli::add_mount_command(app);
   leasefs::cli::add_keygen_command(app);

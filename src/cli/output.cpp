@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace leasefs::cli {
@@ -64,6 +66,17 @@ std::string format_as_text(const Json& result) {
   }
   std::erase(sections, "");
   return absl::StrJoin(sections, "\n");
+}
+
+std::string_view get_type_name(uint32_t mode) {
+  if (S_ISREG(mode)) return "file";
+  if (S_ISDIR(mode)) return "directory";
+  return S_ISLNK(mode) ? "symlink" : "special";
+}
+
+std::string format_time(int64_t unix_time_ns) {
+  return absl::FormatTime(absl::RFC3339_sec, absl::FromUnixNanos(unix_time_ns),
+                          absl::LocalTimeZone());
 }
 
 void print_result(const Json& result, bool is_json) {

@@ -15,6 +15,10 @@ std::string format_as_text(const Json& result);
 // With `is_json`, prints one line, in which U+FFFD replaces bytes that are not UTF-8.
 void print_result(const Json& result, bool is_json);
 
+// "file", "directory", "symlink" or "special".
+std::string_view get_type_name(uint32_t mode);
+std::string format_time(int64_t unix_time_ns);
+
 // Shows the progress and the remaining time of a transfer on standard error.
 class ProgressBar {
  public:

@@ -61,7 +61,8 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   Result<Caller> caller = identify_caller(std::move(call.channel), context);
   const bool is_confined = caller && caller->is_confined();
   Status status = caller ? Status() : tl::unexpected(caller.error());
-  if (is_confined)
+  if (status) status = keys_.apply_policy(*caller, call.request, policy.needs_lease);
+  if (status && is_confined)
     status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
   if (status) status = admit_request(*caller, context, policy);
   const bool is_admitted = status.has_value();
@@ -89,6 +90,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
     if (reply) space_.process_reply(*caller, call.request, *reply);
   }
+  if constexpr (requires { quota_grants_.process_reply(call.request, *reply); }) {
+    if (reply) quota_grants_.process_reply(call.request, *reply);
+  }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {
     if (reply && is_confined) confinement_.add_access_proof(*caller, *reply->mutable_attributes());
@@ -98,6 +102,7 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       for (auto& step : *reply->mutable_steps()) confinement_.add_access_proof(*caller, step);
     }
   }
+  if (!reply) trash_.annotate_error(reply.error());
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   co_return rpc::Response<M>(std::move(*reply));
 }
@@ -118,6 +123,7 @@ void ActiveService::add_handlers() {
   constexpr Policy kAnyPeer;
   constexpr Policy kEssential{.needs_lease = true};
   constexpr Policy kNewWork{.needs_lease = true, .is_refused_under_overload = true};
+  constexpr Policy kNewWorkWithoutLease{.is_refused_under_overload = true};
   constexpr Policy kDurableRead{
       .needs_lease = true, .is_refused_under_overload = true, .is_result_durable = true};
   constexpr Policy kOperator{.role = rpc::Role::kOperator};
@@ -150,9 +156,18 @@ void ActiveService::add_handlers() {
   add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);
-  add_handler<pb::GetSpace>(kEssential, space_, &SpaceService::get_space);
+  add_handler<pb::GetSpace>(kEssential, quota_grants_, &QuotaGrants::get_space);
   add_handler<pb::LeaseStamps>(kDurableRead, stamp_leases_, &StampLeases::lease_stamps);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
+
+  add_handler<pb::SetQuota>(kOperator, quotas_, &QuotaService::set_quota);
+  add_handler<pb::GetQuotas>(kAnyPeer, quotas_, &QuotaService::get_quotas);
+  add_handler<pb::SetTrashRetention>(kNewWorkWithoutLease, trash_, &TrashService::set_retention);
+  add_handler<pb::ListTrash>(kNewWorkWithoutLease, trash_, &TrashService::list_entries);
+  add_handler<pb::Undelete>(kNewWorkWithoutLease, trash_, &TrashService::restore_entries);
+  add_handler<pb::PurgeTrash>(kNewWorkWithoutLease, trash_, &TrashService::purge_entries);
+  add_handler<pb::SetKeyPolicy>(kOperator, keys_, &KeyService::set_policy);
+  add_handler<pb::ListKeys>(kOperator, keys_, &KeyService::list_keys);
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
   add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
@@ -176,6 +191,7 @@ Task<> ActiveService::run_maintenance() {
     term_.maintain_settings();
     space_reporter_.report_usage();
     servers_.finish_removals();
+    quota_grants_.recall_invalid_grants();
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/activity/activity_service.h"
+#include "metadata/key_service.h"
 #include "metadata/layout/abort_flusher.h"
 #include "metadata/layout/commit_service.h"
 #include "metadata/layout/layout_service.h"
@@ -13,9 +14,11 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/operator_service.h"
+#include "metadata/quota/quota_service.h"
 #include "metadata/servers/control_service.h"
 #include "metadata/space/space_service.h"
 #include "metadata/status_service.h"
+#include "metadata/trash/trash_service.h"
 
 namespace leasefs::metadata {
 
@@ -85,6 +88,10 @@ class ActiveService {
   LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_};
+  QuotaGrants quota_grants_{term_, sessions_, space_};
+  QuotaService quotas_{term_, quota_grants_};
+  TrashService trash_{term_};
+  KeyService keys_{term_, sessions_, leases_, fences_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};

@@ -8,6 +8,7 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/namespace/system_attributes.h"
+#include "metadata/quota/quota_checks.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -146,12 +147,15 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_ASSIGN_OR_RETURN(
         *record.add_mutations()->mutable_set_attributes(),
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
+    CO_RETURN_IF_ERROR(
+        check_owner_change_quotas(term_.state, record.mutations(0).set_attributes()));
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
       CO_ASSIGN_OR_RETURN(const bool is_admitted,
                           co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
       if (!is_admitted) continue;
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
+      if (request.grow_only()) CO_RETURN_IF_ERROR(check_growth_quotas(term_.state, *file, size));
       if (!request.grow_only() || size > file->size) {
         const auto describe_access =
             request.grow_only() ? AccessRequest::make_growth : AccessRequest::make_truncate;
