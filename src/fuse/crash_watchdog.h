@@ -1,6 +1,13 @@
-// Terminates the MPI ranks that write through this mount when its daemon ends. Their calls would
-// fail with ENOTCONN, which Open MPI ignores, and the job would report a file with holes as saved.
-// See journal/incomplete-mark.md.
+// Handles the end of a mount's daemon from a child process, the *watchdog*.
+//
+// It terminates the MPI ranks that write through the mount. Their calls would fail with ENOTCONN,
+// which Open MPI ignores, and the job would report a file with holes as saved. It keeps /dev/fuse
+// open until it has sent the signals, so no call of a rank returns before that. See
+// journal/incomplete-mark.md.
+//
+// It then fails the kernel's requests until the daemon has exited. A thread that invalidates pages
+// waits uninterruptibly for their write-back, and would keep the daemon and the connection alive.
+// See journal/fuse-mappings.md.
 #pragma once
 
 #include <sys/types.h>
@@ -11,8 +18,6 @@
 
 namespace leasefs::fuse {
 
-// The watchdog is a child process. It keeps /dev/fuse open until it has sent the signals, so no
-// call of a rank returns before that.
 class CrashWatchdog {
  public:
   CrashWatchdog() = default;
@@ -22,23 +27,31 @@ class CrashWatchdog {
 
   // Call it before the first request. `device` is the descriptor of /dev/fuse.
   Status start_process(int device);
-  // Signals the registered writers as after a crash of the daemon, and waits for the watchdog's
-  // exit. May be repeated.
+  // Makes the watchdog act as after a crash of the daemon.
+  void fail_requests() const;
+  // The same, and waits for the watchdog's exit. May be repeated.
   void stop_process();
 
   // Call them for each writable handle. `process_id` is 0 if it is unknown. Thread-safe.
   void add_writer(pid_t process_id) { change_handle_count(process_id, 1); }
   void remove_writer(pid_t process_id) { change_handle_count(process_id, -1); }
 
+  // Like read(), but the kernel also stores the request's id where the watchdog finds it, so that
+  // no kill can separate the two steps. Thread-safe.
+  ssize_t read_request(int device, void* buffer, size_t size);
+
  private:
-  struct SharedCounts;
+  struct SharedState;
+  class SlotReference;
 
   void change_handle_count(pid_t process_id, int32_t difference);
-  [[noreturn]] void run_watchdog(int device, int input) const;
+  [[noreturn]] void run_watchdog(int device, int input, int daemon_status) const;
+  void kill_writing_ranks() const;
+  void fail_requests_until_exit(int device, int input) const;
 
-  SharedCounts* counts_ = nullptr;
+  SharedState* state_ = nullptr;  // Never unmapped: exiting threads release their slots in it.
   pid_t watchdog_id_ = 0;
-  int output_ = -1;  // The write end of a pipe; closing it wakes the watchdog.
+  int output_ = -1;  // The write end of a pipe; a byte or its close wakes the watchdog.
 };
 
 }  // namespace leasefs::fuse

@@ -1,5 +1,4 @@
-// Performs the writes that bypass the page cache: decides whether they append, and keeps the
-// kernel's cached size from serializing them.
+// Performs the writes that bypass the page cache, and decides whether they append.
 #pragma once
 
 #include "fuse/request.h"

@@ -41,17 +41,15 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   FuseHandle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
   handle.change_count = attributes.change_count();
-  handle.opening_thread_id = request.get_thread_id();
   handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   handle.allows_stores = message.read() && message.write();
   if (handle.allows_stores) handle.inode->needs_page_digests = true;
   if (message.truncate()) handle.inode->kernel_size.add_candidate(0);
-  if ((info.flags & O_APPEND) != 0) handle.inode->kernel_size.require_true_size();
   handle.executed_change_count = attributes.change_count();
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
-  if (handle.is_writable) handle.opening_process_id = get_process_id(handle.opening_thread_id);
+  if (handle.is_writable) handle.opening_process_id = get_process_id(request.get_thread_id());
   file_system.crash_watchdog.add_writer(handle.opening_process_id);
   if (const Status status = check_reading_open(request, message, attributes); !status) {
     close_handle(file_system, handle);
@@ -67,11 +65,7 @@ Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info)
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
   if (message.truncate()) commit_local_writes(request, inode);
   RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
-  OpenInode& open_inode = *get_handle(info).inode;
-  if ((info->flags & O_APPEND) != 0 && open_inode.kernel_size.may_be_raised()) {
-    announce_blocking();
-    file_system.inode_barrier.start_barrier(inode).wait_for(kBarrierTimeout);
-  }
+  const OpenInode& open_inode = *get_handle(info).inode;
   // The kernel allows this open only after the last program has exited, but sends its RELEASE
   // asynchronously.
   if (message.write() && open_inode.handle_count > open_inode.writer_count) {

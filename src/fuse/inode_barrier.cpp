@@ -19,20 +19,16 @@ InodeBarrier::InodeBarrier(const std::filesystem::path& mount_point)
       fmt::format(".leasefs-{:08x}{:08x}{:08x}{:08x}-", random(), random(), random(), random());
 }
 
-std::future<void> InodeBarrier::start_barrier(FileId file_id,
-                                              std::function<bool()> wait_until_due) const {
+std::future<void> InodeBarrier::start_barrier(FileId file_id) const {
   const auto completion = std::make_shared<std::promise<void>>();
-  auto send_barrier = [state = state_, file_id, wait_until_due = std::move(wait_until_due),
-                       completion] {
-    if (!wait_until_due || wait_until_due()) {
-      const auto path = state->mount_point / fmt::format("{}{}", state->name_prefix, file_id);
-      // The kernel aborts requests when /dev/fuse is closed. If this thread shared the descriptor,
-      // a killed daemon would wait for its own reply forever.
-      const bool is_sent = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 &&
-                           (lchown(path.c_str(), -1, -1) == 0 ||
-                            (errno != ENOENT && errno != EACCES && errno != ENOTDIR));
-      if (!is_sent) state->is_available = false;
-    }
+  auto send_barrier = [state = state_, file_id, completion] {
+    const auto path = state->mount_point / fmt::format("{}{}", state->name_prefix, file_id);
+    // The kernel aborts requests when /dev/fuse is closed. If this thread shared the descriptor,
+    // a killed daemon would wait for its own reply forever.
+    const bool is_sent = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 &&
+                         (lchown(path.c_str(), -1, -1) == 0 ||
+                          (errno != ENOENT && errno != EACCES && errno != ENOTDIR));
+    if (!is_sent) state->is_available = false;
     completion->set_value();
   };
   try {

@@ -6,7 +6,6 @@
 
 #include <atomic>
 #include <filesystem>
-#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -25,9 +24,8 @@ class InodeBarrier {
  public:
   explicit InodeBarrier(const std::filesystem::path& mount_point);
 
-  // Starts a thread that calls `wait_until_due`, if there is one, and then sends a barrier unless
-  // that has returned false. The result is ready once the kernel has processed the reply.
-  std::future<void> start_barrier(FileId file_id, std::function<bool()> wait_until_due = {}) const;
+  // Sends a barrier from a new thread. The result is ready once the kernel has processed the reply.
+  std::future<void> start_barrier(FileId file_id) const;
   // False once the daemon could not reach its mount point, for example because it was moved.
   [[nodiscard]] bool is_available() const { return state_->is_available; }
 

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "fuse/request.h"
+
 namespace leasefs::fuse {
 namespace {
 
@@ -30,8 +32,8 @@ ssize_t write_reply(int descriptor, iovec* vectors, int vector_count, void* /*us
   return writev(descriptor, vectors, vector_count);
 }
 
-ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
-  return read(descriptor, buffer, size);
+ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data) {
+  return static_cast<FileSystem*>(user_data)->crash_watchdog.read_request(descriptor, buffer, size);
 }
 
 }  // namespace

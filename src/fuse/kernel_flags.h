@@ -8,7 +8,7 @@
 
 namespace leasefs::fuse {
 
-// Call it after fuse_session_mount().
+// Call it after fuse_session_mount(). Requests are then read by CrashWatchdog::read_request().
 Status install_reply_hook(fuse_session* session);
 
 // The calling thread's next reply answers INIT. Adds FUSE_DIRECT_IO_ALLOW_MMAP, which allows shared

@@ -26,24 +26,11 @@ pb::FileLock make_unlock(const LockOwner& owner) {
   return lock;
 }
 
-// The kernel has added its cached size to a SEEK_END offset. Returns the start from the true size.
-Result<uint64_t> resolve_lock_start(const Request& request, FileId file_id, off_t start) {
-  constexpr int64_t kMaxDistanceFromEnd = kMaxFileSize / 4;
-  const int64_t distance = start - static_cast<int64_t>(kRaisedKernelSize);
-  if (std::abs(distance) > kMaxDistanceFromEnd) return start;
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
-  const int64_t true_start = static_cast<int64_t>(attributes.size()) + distance;
-  if (true_start >= 0) return true_start;
-  return make_error(ErrorCode::kInvalidArgument, "the lock starts at offset {}", true_start);
-}
-
-Result<pb::FileLock> encode_record_lock(const Request& request, const struct flock& record,
-                                        const fuse_file_info* info) {
+pb::FileLock encode_record_lock(const struct flock& record, const fuse_file_info* info) {
   const pb::LockType type = record.l_type == F_RDLCK   ? pb::LOCK_TYPE_SHARED
                             : record.l_type == F_WRLCK ? pb::LOCK_TYPE_EXCLUSIVE
                                                        : pb::LOCK_TYPE_UNLOCKED;
-  ASSIGN_OR_RETURN(const uint64_t start,
-                   resolve_lock_start(request, get_handle(info).file_id, record.l_start));
+  const uint64_t start = record.l_start;
   const uint64_t end = record.l_len == 0 ? kMaxFileSize : start + record.l_len;
   pb::FileLock lock = make_lock(type, info->lock_owner,
                                 {std::min(start, kMaxFileSize - 1), std::min(end, kMaxFileSize)});
@@ -123,7 +110,7 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
 
 Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                         struct flock* record) {
-  ASSIGN_OR_RETURN(const pb::FileLock lock, encode_record_lock(request, *record, info));
+  const pb::FileLock lock = encode_record_lock(*record, info);
   ASSIGN_OR_RETURN(const auto conflict, request.run_task(get_handle(info).file->test_lock(lock)));
   const struct flock reply = decode_record_lock(conflict);
   fuse_reply_lock(request.get_raw(), &reply);
@@ -132,7 +119,7 @@ Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_
 
 Status set_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                        struct flock* record, int wait) {
-  ASSIGN_OR_RETURN(const pb::FileLock lock, encode_record_lock(request, *record, info));
+  const pb::FileLock lock = encode_record_lock(*record, info);
   return request.reply_status(change_lock(request, get_handle(info), lock, wait != 0));
 }
 

@@ -19,8 +19,7 @@ constexpr Duration kConnectRetryDelay = 1s;
 
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequestCount;
-  // A write that completes outside the inode lock makes the kernel discard a concurrent GETATTR
-  // reply, and SEEK_END would then use the size from raise_kernel_size().
+  // The mount reads the flags of a write from its system call, which must therefore wait.
   connection->want &= ~FUSE_CAP_ASYNC_DIO;
   extend_next_init_reply();
 }
@@ -83,7 +82,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RequestLoop request_loop(session, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
-  return request_loop.run();
+  return request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
 }
 
 Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,

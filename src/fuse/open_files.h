@@ -54,7 +54,6 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
-  pid_t opening_thread_id = 0;
   pid_t opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
   bool is_synchronous = false;   // O_SYNC or O_DSYNC.
   // The latest close() of its descriptors was that of a killed process.
@@ -63,6 +62,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;
   std::atomic<bool> has_failed_write = false;
+  std::atomic<pid_t> rank_thread_id = 0;  // A writing thread that is known to be an MPI rank's.
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
   std::atomic<bool> has_set_id_bits = false;
   // The OpenInode::reported_change_count that the view of a read-only handle is known to include.
@@ -98,11 +98,20 @@ class OpenFiles {
     std::set<std::shared_ptr<FuseHandle>> handles;
   };
 
+  struct SizeReport {
+    FileId file_id = 0;
+    uint64_t size = 0;
+    pid_t thread_id = 0;
+  };
+
+  void recall_reported_sizes(FileId file_id, KernelSize& kernel_size)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   Mutex mutex_;
   absl::flat_hash_map<FileId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   // A ring buffer of recently reported sizes. The first handle of a file learns from it which sizes
   // the kernel may have cached during the open.
-  std::array<std::pair<FileId, uint64_t>, 256> reported_sizes_ ABSL_GUARDED_BY(mutex_){};
+  std::array<SizeReport, 256> reported_sizes_ ABSL_GUARDED_BY(mutex_){};
   size_t report_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

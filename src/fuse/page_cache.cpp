@@ -92,7 +92,6 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
                             std::span<char> pages) {
   OpenInode& inode = *handle.inode;
   inode.has_cached_pages = true;
-  inode.kernel_size.require_true_size();
   const bool needs_digests = inode.needs_page_digests;
   if (needs_digests) inode.page_digests.begin_read({offset, offset + pages.size()});
   ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(read_padded(handle, offset, pages)));

@@ -9,11 +9,11 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <map>
 #include <sstream>
 #include <string>
 
 #include "fuse/process_state.h"
+#include "fuse/thread_status.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -25,18 +25,8 @@ constexpr uint64_t kNonTerminatingSignals =
     kSignalMask<SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH>;
 constexpr uint64_t kTerminationRequests = kSignalMask<SIGINT, SIGTERM, SIGHUP, SIGQUIT>;
 
-// The fields of /proc/ID/status. Empty if /proc does not show the thread.
-std::map<std::string, std::string> read_status(pid_t thread_id) {
-  std::ifstream file(fmt::format("/proc/{}/status", thread_id));
-  std::map<std::string, std::string> fields;
-  for (std::string name, value; std::getline(file, name, ':') && std::getline(file, value);) {
-    fields[name] = value;
-  }
-  return fields;
-}
-
-uint64_t parse_number(const std::string& text, int base) {
-  return std::strtoull(text.c_str(), nullptr, base);
+uint64_t parse_number(const std::string& text) {
+  return std::strtoull(text.c_str(), nullptr, 10);
 }
 
 // Returns the status for wait(), or 0 if it is hidden. For exiting threads only: the file waits for
@@ -49,7 +39,7 @@ int read_exit_status(pid_t thread_id) {
   std::istringstream fields(text.substr(text.rfind(')') + 1));  // It ends the second field.
   std::string field;
   for (int number = 3; number <= kExitCodeField; ++number) fields >> field;
-  return fields ? static_cast<int>(parse_number(field, 10)) : 0;
+  return fields ? static_cast<int>(parse_number(field)) : 0;
 }
 
 // `directory` lists the descriptors of a process. Returns nothing if the caller may not read it.
@@ -67,11 +57,11 @@ std::optional<bool> has_descriptor(const std::filesystem::path& directory, FileI
 }  // namespace
 
 std::optional<SignalState> get_signal_state(pid_t thread_id) {
-  auto fields = read_status(thread_id);
-  if (fields.empty()) return std::nullopt;
-  const auto get_mask = [&](const char* name) { return parse_number(fields[name], 16); };
+  const ThreadStatus thread = ThreadStatus::read_thread(thread_id);
+  if (thread.is_empty()) return std::nullopt;
+  const auto get_mask = [&](const char* name) { return thread.get_number(name, 16); };
   // A thread without memory is closing its files. It handles no more signals.
-  if (!fields.contains("VmSize")) {
+  if (thread.get_text("VmSize").empty()) {
     const int status = read_exit_status(thread_id);
     if (WIFSIGNALED(status) || (get_mask("ShdPnd") & kSignalMask<SIGKILL>) != 0)
       return SignalState::kKilled;
@@ -93,6 +83,10 @@ std::optional<std::string> read_environment_variable(pid_t thread_id, std::strin
   return std::nullopt;
 }
 
+bool can_inspect_process(pid_t thread_id) {
+  return std::ifstream(fmt::format("/proc/{}/environ", thread_id)).is_open();
+}
+
 bool is_mpi_rank(pid_t thread_id) {
   return read_environment_variable(thread_id, "PMIX_RANK") ||
          read_environment_variable(thread_id, "PMI_RANK");
@@ -108,19 +102,19 @@ bool has_netcdf_library(pid_t thread_id) {
 
 pid_t get_process_id(pid_t thread_id) {
   if (is_thread_of_process(thread_id, thread_id)) return thread_id;
-  return static_cast<pid_t>(parse_number(read_status(thread_id)["Tgid"], 10));
+  return static_cast<pid_t>(ThreadStatus::read_thread(thread_id).get_number("Tgid"));
 }
 
 bool has_process_exited(pid_t process_id) {
-  auto fields = read_status(process_id);
-  return fields.empty() || fields["State"].starts_with("\tZ");
+  const ThreadStatus status = ThreadStatus::read_thread(process_id);
+  return status.is_empty() || status.is_zombie();
 }
 
 std::vector<pid_t> list_ancestry(pid_t thread_id) {
   std::vector<pid_t> process_ids;
-  for (auto fields = read_status(thread_id); !fields.empty();
-       fields = read_status(static_cast<pid_t>(parse_number(fields["PPid"], 10)))) {
-    process_ids.push_back(static_cast<pid_t>(parse_number(fields["Tgid"], 10)));
+  for (ThreadStatus status = ThreadStatus::read_thread(thread_id); !status.is_empty();
+       status = ThreadStatus::read_thread(static_cast<pid_t>(status.get_number("PPid")))) {
+    process_ids.push_back(static_cast<pid_t>(status.get_number("Tgid")));
   }
   return process_ids;
 }
@@ -146,7 +140,7 @@ std::vector<pid_t> list_processes_with_open_file(dev_t device, uint64_t inode_nu
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
-    const auto process_id = static_cast<pid_t>(parse_number(entry->path().filename(), 10));
+    const auto process_id = static_cast<pid_t>(parse_number(entry->path().filename()));
     if (process_id > 0 &&
         has_descriptor(entry->path() / "fd", {device, inode_number}).value_or(false)) {
       process_ids.push_back(process_id);

@@ -8,7 +8,6 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
 #include <string>
 #include <thread>
 #include <utility>
@@ -19,14 +18,6 @@ namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id) {
   return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
-}
-
-bool is_thread_blocked(pid_t thread_id) {
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("State:")) return line.starts_with("State:\tD");
-  }
-  return false;
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {
@@ -56,6 +47,9 @@ std::optional<SystemCall> read_system_call(pid_t thread_id) {
     char* position = text.data();
     call.number = std::strtol(position, &position, 10);
     for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+    std::strtoull(position, &position, 16);  // The stack pointer.
+    // A worker of io_uring has no program counter, and shows the call of the thread that made it.
+    if (std::strtoull(position, &position, 16) == 0) return SystemCall{.number = kNoSystemCall};
     return call;
   }
   return std::nullopt;

@@ -11,8 +11,8 @@ namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id);
 
-// True while the thread sleeps uninterruptibly, as it does when it waits for an inode lock.
-bool is_thread_blocked(pid_t thread_id);
+// The number for a page fault, or for a thread that runs only in the kernel.
+inline constexpr int64_t kNoSystemCall = -1;
 
 struct SystemCall {
   int64_t number = 0;

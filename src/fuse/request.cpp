@@ -3,22 +3,14 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/thread_status.h"
+
 namespace leasefs::fuse {
 namespace {
 
 timespec convert_to_timespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
   return {.tv_sec = seconds.count(), .tv_nsec = (Duration(time_ns) - seconds).count()};
-}
-
-// Returns no groups if the caller has exited or is in another PID namespace.
-std::vector<gid_t> read_supplementary_groups(fuse_req_t raw) {
-  std::vector<gid_t> groups(64);
-  while (true) {
-    const size_t capacity = groups.size();
-    groups.resize(std::max(fuse_req_getgroups(raw, capacity, groups.data()), 0));
-    if (groups.size() <= capacity) return groups;
-  }
 }
 
 }  // namespace
@@ -64,7 +56,10 @@ void Request::fill_credentials(pb::RequestContext& context) const {
   credentials.add_group_ids(caller.gid);
   context.set_job(file_system_.job_cache.get_caller_job(caller.uid));
   if (caller.uid == 0) return;
-  for (const gid_t group : read_supplementary_groups(raw_)) credentials.add_group_ids(group);
+  // A caller that has exited or is in another PID namespace has no supplementary groups.
+  for (const gid_t group : ThreadStatus::read_thread(caller.pid).list_groups()) {
+    credentials.add_group_ids(group);
+  }
 }
 
 void Request::reply_error(const Error& error) const {

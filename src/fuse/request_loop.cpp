@@ -19,6 +19,7 @@ constexpr Duration kMinSleepDuration = 30us;
 // After a request that did not block, its caller often sends the next one within this time, and
 // then need not wake the reader.
 constexpr Duration kBusyPollDuration = 100us;
+constexpr Duration kStallTimeout = 5s;
 
 }  // namespace
 
@@ -29,7 +30,7 @@ RequestLoop::RequestLoop(fuse_session* session, const Runtime& runtime,
       interrupt_monitor_(interrupt_monitor),
       stop_event_(eventfd(0, EFD_CLOEXEC)) {}
 
-Status RequestLoop::run() {
+Status RequestLoop::run(const std::function<void()>& on_stall) {
   if (stop_event_.get_number() < 0 || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "prepare to poll /dev/fuse");
   }
@@ -49,6 +50,8 @@ Status RequestLoop::run() {
   stop({});
 
   lock.lock();
+  if (thread_count_ > 0) thread_exited_.wait_for(lock, kStallTimeout);
+  if (thread_count_ > 0) on_stall();
   while (thread_count_ > 0) thread_exited_.wait(lock);
   for (const auto& [time, reply] : deferred_replies_) {
     while (runtime_.get_time() < time) std::this_thread::sleep_for(time - runtime_.get_time());

@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include <condition_variable>
+#include <functional>
 #include <map>
 
 #include "common/mutex.h"
@@ -22,8 +23,9 @@ class RequestLoop {
   RequestLoop(fuse_session* session, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
 
   // Returns when the file system is unmounted or fuse_session_exit() has been called by a signal
-  // handler, and every handler has returned.
-  Status run();
+  // handler, and every handler has returned. Calls `on_stall` if that takes long: a handler may be
+  // waiting for a request that nobody serves any more.
+  Status run(const std::function<void()>& on_stall);
   // For handlers. Answers a WRITE, but not before `time`.
   void reply_write_at(fuse_req_t request, size_t byte_count, LocalTime time);
 

@@ -40,9 +40,7 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   const Result<uint64_t> byte_count =
       fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
                        : request.run_task(handle.file->read({&piece, 1}));
-  const bool is_partial =
-      byte_count ? *byte_count < size : byte_count.error().code == ErrorCode::kDataLost;
-  if (is_partial && !fills_page_cache) RETURN_IF_ERROR(check_partial_read(request, handle));
+  if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
   if (!byte_count) return tl::unexpected(byte_count.error());
   fuse_reply_buf(request.get_raw(), buffer.data(), *byte_count);
   return {};

@@ -1,39 +1,69 @@
 #include "fuse/unchecked_readers.h"
 
+#include <array>
 #include <csignal>
 
 #include "fuse/process_inspection.h"
 
 namespace leasefs::fuse {
+namespace {
+
+// The signature is "CDF" and a version byte. netCDF-4 files are read by HDF5, which repeats a short
+// read and reports the error.
+Result<bool> has_classic_netcdf_format(const Request& request, const FuseHandle& handle) {
+  std::array<char, 4> signature{};
+  const client::ReadPiece piece{.destination = signature};
+  const Result<uint64_t> byte_count = request.run_task(handle.file->read({&piece, 1}));
+  if (has_error(byte_count, ErrorCode::kDataLost)) return false;
+  RETURN_IF_ERROR(byte_count);
+  return std::string_view(signature.data(), 3) == "CDF" &&
+         (signature[3] == 1 || signature[3] == 2 || signature[3] == 5);
+}
+
+}  // namespace
 
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes) {
   if (!attributes.is_incomplete() || !message.read()) return {};
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
-  if (is_mpi_rank(thread_id) ? message.write() : !has_netcdf_library(thread_id)) return {};
-  return make_error(
-      ErrorCode::kDataLost,
-      "file {} is incomplete, so no MPI rank or netCDF program may open it for reading",
-      attributes.file_id());
+  if (can_inspect_process(thread_id) &&
+      (is_mpi_rank(thread_id) ? message.write() : !has_netcdf_library(thread_id))) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLost,
+                    "file {} is incomplete, so no MPI rank, netCDF program or process that the "
+                    "mount cannot inspect may open it for reading",
+                    attributes.file_id());
 }
 
-Status check_partial_read(const Request& request, const FuseHandle& handle) {
+Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
+                         const Result<uint64_t>& result) {
+  const bool is_partial = result ? *result < size : result.error().code == ErrorCode::kDataLost;
+  // If a later request of the call fails, the kernel returns the count of the earlier ones.
+  if (!is_partial && size < kMinFullRequestSize) return {};
   bool is_incomplete = false;
   request.get_file_system().context.get_runtime().run_locked(
       [&] { is_incomplete = handle.file->get_attributes().is_incomplete(); });
   if (!is_incomplete) return {};
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
-  if (!is_mpi_rank(thread_id) && !has_netcdf_library(thread_id)) return {};
-  // The thread of an abandoned request may have exited, and its id may have been reused.
-  if (!ActiveRequest::get_current().is_abandoned()) {
-    tgkill(get_process_id(thread_id), thread_id, SIGBUS);
+  if (is_partial && is_mpi_rank(thread_id)) {
+    // The thread of an abandoned request may have exited, and its id may have been reused.
+    if (!ActiveRequest::get_current().is_abandoned()) {
+      tgkill(get_process_id(thread_id), thread_id, SIGBUS);
+    }
+    return make_error(ErrorCode::kDataLost,
+                      "file {} is incomplete; an MPI rank would ignore the failure of this read, "
+                      "and gets SIGBUS",
+                      handle.file_id);
   }
+  ASSIGN_OR_RETURN(const bool is_netcdf, has_classic_netcdf_format(request, handle));
+  if (!is_netcdf) return {};
   return make_error(ErrorCode::kDataLost,
-                    "file {} is incomplete; an MPI rank or netCDF program would ignore the failure "
-                    "of this read, and gets SIGBUS",
-                    handle.file_id);
+                    "netCDF file {} is incomplete, and netCDF would pad a short read of {} bytes "
+                    "with zeros; its saved bytes can be read in calls below {} bytes",
+                    handle.file_id, size, kMinFullRequestSize);
 }
 
 }  // namespace leasefs::fuse

@@ -7,13 +7,16 @@
 
 namespace leasefs::fuse {
 
-// Fails if an MPI rank or a netCDF program opens an incomplete file for reading. An MPI rank may
-// open it with O_RDWR, which parallel HDF5 does before it truncates the file.
+// Fails if an MPI rank, a netCDF program or a process that the mount cannot inspect opens an
+// incomplete file for reading. An MPI rank may open it with O_RDWR, which parallel HDF5 does before
+// it truncates the file.
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes);
 
-// Call it for a read that has failed with kDataLost or is short. If the file is incomplete, it
-// sends SIGBUS to such a program, as a mapping would, and fails.
-Status check_partial_read(const Request& request, const FuseHandle& handle);
+// Call it with the `result` of each direct read of `size` bytes. In an incomplete file it sends
+// SIGBUS to an MPI rank whose read is short or has failed, as a mapping would. In one with a
+// classic netCDF format it fails each read whose call could return a short count.
+Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
+                         const Result<uint64_t>& result);
 
 }  // namespace leasefs::fuse

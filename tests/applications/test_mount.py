@@ -10,11 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from applications.system_calls import expect_error, open_descriptor
+from support.mount import NEW_PID_NAMESPACE, needs_root
 from support.processes import pause_process, wait_until
 
-# A mount in its own PID namespace cannot identify its callers.
-NEW_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 
 

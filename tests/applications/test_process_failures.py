@@ -1,14 +1,20 @@
 """A write that has returned belongs to the mount, whatever happens to the process that made it."""
 
+import contextlib
+import mmap
 import os
+import resource
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from applications.interpreter import execute_successfully, start_interpreter
+from applications.interpreter import (execute_successfully, read_result, send_line,
+                                      start_interpreter)
 from applications.system_calls import open_descriptor
-from support.processes import pause_process
+from support.processes import pause_process, read_process_status, wait_until
 
 # Writes "abc" to one open file description, through three interfaces.
 MIXED_WRITES = ["os.write(descriptor, b'a')", "os.write(os.dup(descriptor), b'b')",
@@ -37,6 +43,37 @@ def test_crash_of_the_mount_loses_only_a_suffix_of_the_writes(start_cluster):
         mount.process.kill()
         mount.process.wait()
     assert other_path.read_bytes() in [b"....", b"a...", b"ab..", b"abc."]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT, signal.SIGTERM],
+                         ids=["kill", "crash", "stop"])
+def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_number):
+    mount = cluster.mount()
+    resource.prlimit(mount.process.pid, resource.RLIMIT_CORE, (0, 0))
+    (mount.path / "file").write_bytes(bytes(64 * mmap.PAGESIZE))
+
+    def is_writing_back():
+        return any(read_process_status(thread.name).get("State", "").startswith("D")
+                   for thread in Path(f"/proc/{mount.process.pid}/task").iterdir())
+
+    with start_interpreter(mount.path / "file") as interpreter:
+        execute_successfully(interpreter, "import mmap", "fcntl.lockf(descriptor, fcntl.LOCK_EX)",
+                             "mapping = mmap.mmap(descriptor, 0)",
+                             "mapping[:] = b'x' * len(mapping)")
+        with contextlib.ExitStack() as pauses:
+            for node in cluster.list_nodes("ds"):
+                pauses.enter_context(pause_process(cluster.get_pid(node)))
+            send_line(interpreter, "fcntl.lockf(descriptor, fcntl.LOCK_UN)")
+            wait_until(is_writing_back, "a thread of the daemon waits for the write-back")
+            mount.process.send_signal(signal_number)
+        try:
+            wait_until(lambda: mount.process.poll() is not None, "the daemon exits", timeout=60)
+        except AssertionError:
+            subprocess.run(["umount", "--force", mount.path])
+            raise
+        # A stopped daemon may still complete the call.
+        assert read_result(interpreter) in ["ENOTCONN", "ECONNABORTED"] + [
+            "ok", "EIO"] * (signal_number == signal.SIGTERM)
 
 
 def test_stopped_process_neither_blocks_readers_nor_loses_writes(start_cluster):

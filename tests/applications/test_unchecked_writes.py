@@ -3,6 +3,8 @@
 import errno
 import mmap
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -17,6 +19,7 @@ from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command, verify_chec
 from applications.system_calls import expect_error, open_descriptor, start_script
 from cluster.test_operations import fetch_metrics
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
+from support.mount import NEW_PID_NAMESPACE, needs_root
 from support.processes import pause_process, wait_until
 
 FAULT_INJECTOR = BINARY.parent.parent / "lib" / "libmpi_fault_injector.so"
@@ -204,6 +207,41 @@ def test_programs_that_hide_short_reads_get_no_lost_bytes(machines):
         assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2400"
         os.ftruncate(descriptor, 2100)
         assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2100"
+
+
+# The second loss lies in the second request of netCDF's first read.
+@pytest.mark.parametrize("saved_size", [20_000, 1_500_000])
+def test_netcdf_gets_no_lost_bytes_if_the_mount_cannot_recognize_it(machines, tmp_path, saved_size):
+    (machines.paths[1] / "text").write_text(
+        "netcdf file { dimensions: x = 400000; variables: int v(x); data: v = 7; }")
+    machines.run_command("ncgen", "-3", "-o", "file", "text", mount_index=1)
+    path = machines.paths[1] / "file"
+    content = path.read_bytes()
+    os.truncate(path, saved_size)
+    lose_write(machines, "file", saved_size, "LOST" * 100)
+
+    # The copy takes the place of the shared library, as in a statically linked program.
+    libraries = machines.run_command("ldd", shutil.which("ncdump")).stdout
+    shutil.copy(re.search(r"libnetcdf\S* => (\S+)", libraries)[1], tmp_path / "private.so")
+    dump = machines.run_command("env", f"LD_PRELOAD={tmp_path}/private.so", "ncdump", "file",
+                                mount_index=1, check=False)
+    assert dump.returncode != 0 and os.strerror(errno.EIO) in dump.stderr
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        is_saved = all(os.pread(descriptor, 500, offset) == content[offset:offset + 500]
+                       for offset in range(0, saved_size, 500))
+    assert is_saved
+
+
+@needs_root
+def test_unidentified_process_cannot_read_an_incomplete_file(machines):
+    (machines.paths[1] / "file").write_bytes(b"saved")
+    lose_write(machines, "file", 5, "lost")
+    path = machines.cluster.mount(launcher=NEW_PID_NAMESPACE).path / "file"
+    for flags in [os.O_RDONLY, os.O_RDWR]:
+        with expect_error(errno.EIO):
+            os.open(path, flags)
+    machines.cluster.run_command("accept-loss", "/file")
+    assert path.read_bytes() == b"saved"
 
 
 @pytest.mark.parametrize("source_name", ["directory/file", "directory"])

@@ -3,7 +3,13 @@
 import os
 import subprocess
 
+import pytest
+
 from support.processes import wait_until
+
+# A launcher. A mount in its own PID namespace cannot identify its callers.
+NEW_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 
 
 class Mount:

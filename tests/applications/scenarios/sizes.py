@@ -12,7 +12,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from applications.system_calls import expect_error, open_descriptor
-from support.processes import wait_until
 
 RWF_NOAPPEND = 0x20
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
@@ -70,10 +69,22 @@ def check_cached_size_after_writes_of_two_descriptors(first, second):
         assert append_after_setting_the_flag(right, b"y") == 11
 
 
-def check_cached_size_returns_after_parallel_writes(first):
-    with extend_in_parallel(first / "file") as (descriptor, size):
-        wait_until(lambda: get_cached_size(descriptor) == size, "the cached size is restored")
-        assert get_unread_byte_count(descriptor) == size
+def check_cached_size_during_parallel_writes(first):
+    size, cached_sizes, is_done = 4000, [], threading.Event()
+    with open_descriptor(first / "file") as observer, ThreadPoolExecutor(1) as executor:
+        def sample_sizes():
+            while not is_done.wait(0.001):
+                cached_sizes.extend([get_cached_size(observer), get_unread_byte_count(observer)])
+
+        sampling = executor.submit(sample_sizes)
+        try:
+            with extend_in_parallel(first / "file", size):
+                assert get_cached_size(observer) == get_unread_byte_count(observer) == size
+        finally:
+            is_done.set()
+        sampling.result()
+    assert all(0 <= cached_size <= size for cached_size in cached_sizes)
+    assert cached_sizes == sorted(cached_sizes)
 
 
 def check_lock_at_the_end_after_parallel_writes(first, second):
