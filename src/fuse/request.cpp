@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/capabilities.h"
 #include "fuse/thread_status.h"
 
 namespace leasefs::fuse {
@@ -56,6 +57,7 @@ void Request::fill_credentials(pb::RequestContext& context) const {
   credentials.add_group_ids(caller.gid);
   context.set_job(file_system_.job_cache.get_caller_job(caller.uid));
   if (caller.uid == 0) return;
+  credentials.set_may_read_all(may_read_all_files(caller.pid));
   // A caller that has exited or is in another PID namespace has no supplementary groups.
   for (const gid_t group : ThreadStatus::read_thread(caller.pid).list_groups()) {
     credentials.add_group_ids(group);
@@ -67,7 +69,8 @@ void Request::reply_error(const Error& error) const {
   // A directory that has been removed is empty, and accepts no new name.
   if (error_number == ESTALE && ActiveRequest::get_current().is_for_directory_entries())
     error_number = ENOENT;
-  const bool is_fault = error_number == EIO || error_number == ENOSPC || error_number == ETIMEDOUT;
+  const bool is_fault = error_number == EIO || error_number == ENOSPC || error_number == EDQUOT ||
+                        error_number == ETIMEDOUT;
   spdlog::log(is_fault ? spdlog::level::warn : spdlog::level::debug,
               "request of thread {} failed: {}", get_thread_id(), error.message);
   if (error_number == ESTALE) file_system_.stale_retries.begin_retry(get_thread_id());

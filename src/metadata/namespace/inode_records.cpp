@@ -4,6 +4,7 @@
 
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/quota/quota_checks.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -128,6 +129,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
   stored::Attributes& attributes = *creation.mutable_attributes() =
       make_initial_attributes(credentials, *path.directory, mode);
+  RETURN_IF_ERROR(check_creation_quotas(term.state, attributes, path.directory->get_id()));
   attributes.set_file_id(term.allocate_id(record));
   attributes.set_access_time_ns(term.runtime.get_wall_time_ns());
   attributes.set_modify_time_ns(attributes.access_time_ns());
