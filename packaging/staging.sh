@@ -16,6 +16,7 @@ install_products() {
   mkdir -p "$1/share/doc/leasefs"
   cp -r --no-preserve=mode "$packaging_directory"/../{*.md,docs,journal} "$1/share/doc/leasefs"
   install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*
+  install -D -m 644 -t "$1/share/leasefs/monitoring" "$packaging_directory"/monitoring/*
 }
 
 # Prints the paths of the program and the shared libraries below the prefix $1.
