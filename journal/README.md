@@ -90,6 +90,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | Entry | Chosen | Gain |
 | --- | --- | --- |
 | [fuse-mount](fuse-mount.md) | libfuse, uncached attributes, STAT without a journal wait | 1,200 creates per second, from 700 |
+| [activity-reports](activity-reports.md) | Clients time their calls, and send the sums with RENEW | Rates by job, user and machine with no further request |
+| [mount-paths](mount-paths.md) | Computed extended attributes for the striping and for a mount's identity | Users change the striping without a key; a path with two meanings is refused |
+| [old-machines](old-machines.md) | The tarball rewrites three symbol versions; QEMU with a slowed clock tests Linux 6.1 | Runs on glibc 2.34 with the ordinary build |
 | [mount-helper](mount-helper.md) | `mount.leasefs` is the program itself, and a subdirectory is the kernel's root node | Mounts from fstab, and no manual cleanup after a crash of the daemon |
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
 | [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised while writers contend | Strided at 1,030 MiB/s, from 600 |

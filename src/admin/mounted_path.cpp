@@ -30,6 +30,10 @@ Result<fs::path> resolve_symlinks(const fs::path& path, FinalSymlink final_symli
   std::error_code error;
   fs::path resolved = fs::weakly_canonical(keeps_name ? path.parent_path() : path, error);
   if (error) return make_system_error(error.value(), path.native());
+  // weakly_canonical() would let ".." cancel a name that does not exist.
+  if (std::ranges::count(path, "..") > 0 && !fs::exists(path.parent_path(), error)) {
+    return make_system_error(error ? error.value() : ENOENT, path.native());
+  }
   if (keeps_name) return resolved / path.filename();
   return resolved.has_filename() ? resolved : resolved.parent_path();
 }

@@ -6,6 +6,7 @@
 #include "bench/history.h"
 #include "bench/recall.h"
 #include "bench/small_files.h"
+#include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cluster/local_cluster.h"
@@ -83,6 +84,15 @@ bench::RankRange select_local_ranks(const BenchFlags& flags) {
   return {offset, get_first_rank(flags.node_index + 1) - offset};
 }
 
+// Without --mount, --directory may be a path on a mount.
+Status resolve_directory(bench::JobOptions& job) {
+  if (!job.target.mount_directories.empty()) return {};
+  ClusterConnection cluster(job.target.config_path, /*is_json=*/false);
+  ASSIGN_OR_RETURN(job.directory, cluster.resolve_path(job.directory, FinalSymlink::kFollow));
+  job.target.config_path = cluster.get_config_path();
+  return {};
+}
+
 // The JSON line is always the last one, also after an error.
 Status run_benchmark(const BenchFlags& flags,
                      const std::function<Result<Json>(const bench::JobOptions&)>& run) {
@@ -96,7 +106,7 @@ Status run_benchmark(const BenchFlags& flags,
       progress_bar.show_progress(phase, byte_count, local_bytes);
     }
   };
-  const Result<Json> result = run(job);
+  const Result<Json> result = resolve_directory(job).and_then([&] { return run(job); });
   progress_bar.clear_line();
   if (!result) {
     print_result({{"verified", false}, {"error", result.error().message}}, /*is_json=*/true);
