@@ -9,6 +9,7 @@ latest of those times is the network limit of the same traffic through leasefs.
 """
 
 import argparse
+import concurrent.futures
 import dataclasses
 import json
 import os
@@ -23,6 +24,7 @@ MIB = 1 << 20
 TCP_CONGESTION = socket.TCP_CONGESTION  # type: ignore[attr-defined]  # Missing from mypy 1.0.
 # The size of a message, padded to that of a small leasefs frame. Grants and replies are as long.
 HEADER = struct.Struct("<Q56x")
+CONCURRENT_CONNECT_COUNT = 16
 
 
 @dataclasses.dataclass(slots=True)
@@ -83,6 +85,8 @@ def receive_messages(port: int, stream_count: int, window_size: int) -> dict[str
 def send_messages(streams: list[Stream], start_time: float) -> None:
     selector = selectors.DefaultSelector()
     payload = memoryview(os.urandom(MIB))
+    if time.time() > start_time:
+        raise SystemExit(f"connecting ended {time.time() - start_time:.1f} s after --start-time")
     time.sleep(max(0.0, start_time - time.time()))
     for stream in streams:
         stream.connection.setblocking(False)
@@ -129,9 +133,12 @@ def run_command() -> None:
     if arguments.mode == "send":
         hosts = arguments.hosts * arguments.connections
         random.shuffle(hosts)
-        send_messages([Stream(configure_socket(socket.create_connection((host, arguments.port))),
-                              arguments.message_size, remaining_count=arguments.messages)
-                       for host in hosts], arguments.start_time)
+        with concurrent.futures.ThreadPoolExecutor(CONCURRENT_CONNECT_COUNT) as executor:
+            connections = executor.map(socket.create_connection,
+                                       [(host, arguments.port) for host in hosts])
+        send_messages([Stream(configure_socket(connection), arguments.message_size,
+                              remaining_count=arguments.messages) for connection in connections],
+                      arguments.start_time)
     else:
         totals = receive_messages(arguments.port, arguments.senders * arguments.connections,
                                   arguments.window_kib * 1024)
