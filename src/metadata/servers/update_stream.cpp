@@ -15,6 +15,11 @@ constexpr Duration kRoundIntervalPerServer = 50us;
 // A burst of commits lengthens the interval, by one more multiple for this many in a round.
 constexpr size_t kChangesPerIntervalMultiple = 64;
 constexpr size_t kMaxIntervalMultiple = 4;
+// While rounds coalesce this many commits, they send at most 2,000 updates per second, which leaves
+// the server's network to the clients. The limit is below the time that a READ waits for a version.
+constexpr size_t kMinCoalescedChangeCount = 4;
+constexpr Duration kBusyIntervalPerUpdate = 500us;
+constexpr Duration kMaxBusyInterval = 100ms;
 constexpr size_t kMaxStripeIndexCount = 1024;
 constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
@@ -30,6 +35,17 @@ bool may_have_data(const File& file, uint32_t stripe) {
   return file.stripes[stripe].version > 0 || file.is_restored || !file.writer_ids.empty() ||
          !file.aborted_layout_ids.empty() ||
          count_syncing_replicas(file.placement.stripes[stripe]) > 0;
+}
+
+Duration select_round_interval(size_t server_count, size_t change_count, size_t update_count) {
+  const size_t multiple =
+      std::min(1 + change_count / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
+  const Duration interval =
+      (kMinRoundInterval + kRoundIntervalPerServer * static_cast<int>(server_count)) *
+      static_cast<int>(multiple);
+  if (change_count < kMinCoalescedChangeCount) return interval;
+  return std::max(interval, std::min(kBusyIntervalPerUpdate * static_cast<int>(update_count),
+                                     kMaxBusyInterval));
 }
 
 }  // namespace
@@ -148,8 +164,7 @@ Task<> UpdateStream::distribute_changes() {
         changed_file_ids_.insert(entry.first);
       }
     }
-    const size_t interval_multiple = std::min(
-        1 + std::exchange(change_count_, 0) / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
+    const size_t change_count = std::exchange(change_count_, 0);
     const ClusterTime start_time = term_.get_time();
     ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(changed_file_ids_, {})) {
@@ -159,18 +174,19 @@ Task<> UpdateStream::distribute_changes() {
       if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
     undistributed_time_ = needs_distribution_ ? std::optional(start_time) : std::nullopt;
+    size_t update_count = 0;
     for (ServerId id = 1; id <= streams_.size(); ++id) {
       const RegisteredServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
       if (!stream.has_work() || !server.is_connected()) continue;
+      ++update_count;
       if (std::exchange(stream.sending_channel, server.channel.get()) == server.channel.get()) {
         continue;
       }
       scope_.spawn(send_updates(id, server.channel));
     }
-    const Duration interval =
-        kMinRoundInterval + kRoundIntervalPerServer * static_cast<int>(streams_.size());
-    co_await sleep_for(term_.runtime, interval * static_cast<int>(interval_multiple));
+    co_await sleep_for(term_.runtime,
+                       select_round_interval(streams_.size(), change_count, update_count));
     serialized_records_.clear();
   }
 }
