@@ -1,7 +1,7 @@
 // `leasefs data-server`.
 #include "cli/server_process.h"
 #include "data/data_server.h"
-#include "data/disk/real_disk.h"
+#include "data/disk/real_disk_provider.h"
 #include "rpc/address.h"
 
 namespace leasefs::cli {
@@ -16,7 +16,8 @@ class DataServerCommand {
     using enum Settings::Presence;
     options_.failure_domain = get_host_name();
     server_.add_to(settings_, kMaxDefaultThreadCount);
-    settings_.add_setting("data_dir", disk_.directory, "Directory for the replicas", kRequired);
+    settings_.add_setting("data_dir", directories_, "Directory for the replicas; one for each disk",
+                          kRequired);
     settings_.add_setting("metadata_servers", options_.metadata_addresses,
                           "HOST:PORT of every metadata server", kRequired);
     settings_.add_setting("advertised_address", options_.advertised_address,
@@ -25,10 +26,10 @@ class DataServerCommand {
                           "Servers that can fail together share a domain; mirrors never do");
     settings_.add_size_setting(
         "capacity", options_.capacity_bytes,
-        "Upper limit on the stored bytes; by default the file system's size");
+        "Upper limit on the stored bytes; by default the file systems' size");
     settings_.add_size_setting("index_memory", options_.index_memory_bytes,
                                "Upper limit on the memory for extent indexes");
-    settings_.add_setting("direct_writes", disk_.use_direct_writes,
+    settings_.add_setting("direct_writes", use_direct_writes_,
                           "Write with O_DIRECT instead of through the page cache");
   }
 
@@ -39,20 +40,26 @@ class DataServerCommand {
                         "capacity is {} bytes, below {}; add a unit, as in \"500GiB\"",
                         options_.capacity_bytes, format_size(kMinCapacity));
     }
+    if (std::ranges::any_of(directories_, &std::filesystem::path::empty)) {
+      return make_error(ErrorCode::kInvalidArgument, "data_dir has an empty path");
+    }
     RETURN_IF_ERROR(rpc::check_addresses("metadata_servers", options_.metadata_addresses));
     if (!options_.advertised_address.empty()) {
       RETURN_IF_ERROR(rpc::check_addresses("advertised_address", {options_.advertised_address}));
     }
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(server_));
     RealRuntime& runtime = process->get_runtime();
-    ASSIGN_OR_RETURN(std::unique_ptr<Disk> disk, data::open_real_disk(runtime, disk_));
+    data::RealDiskProvider disks(runtime, use_direct_writes_);
+    for (const std::filesystem::path& directory : directories_) {
+      options_.directories.push_back(std::filesystem::absolute(directory));
+    }
     options_.name = server_.name;
     options_.listen_address = server_.listen_address;
     options_.ticket_key = process->get_ticket_key();
     if (options_.advertised_address.empty()) options_.advertised_address = replace_wildcard_host();
     return process->run_server<data::DataServer>(
         [&] {
-          auto server = data::DataServer::start(runtime, process->get_network(), *disk,
+          auto server = data::DataServer::start(runtime, process->get_network(), disks,
                                                 process->get_metrics(), options_);
           if (server) process->require_success((*server)->wait_until_ready());
           return server;
@@ -71,7 +78,8 @@ class DataServerCommand {
   Settings settings_;
   ServerSettings server_;
   data::DataServerOptions options_;
-  data::RealDiskOptions disk_;
+  std::vector<std::filesystem::path> directories_;
+  bool use_direct_writes_ = true;
 };
 
 }  // namespace

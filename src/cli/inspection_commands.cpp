@@ -14,11 +14,40 @@ struct InspectionOptions {
   bool list_clients = false;
 };
 
+// Turns an enumerator such as IOMODE_WRITE into "write".
+std::string format_enumerator(const std::string& name) {
+  return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
+}
+
+Json describe_disk(const pb::DiskStatus& disk) {
+  return {{"path", disk.path()},
+          {"state", format_enumerator(pb::DiskState_Name(disk.state()))},
+          {"used_bytes", disk.used_bytes()},
+          {"free_bytes", disk.free_bytes()},
+          {"capacity_bytes", disk.capacity_bytes()},
+          {"replica_count", disk.replica_count()},
+          {"error_count", disk.error_count()},
+          {"problem", disk.problem()}};
+}
+
+// A table cannot nest, so the text lists the disks of servers with several in a table of their own.
+void add_disks(const pb::DataServerStatus& server, bool is_json, Json& row, Json& disk_table) {
+  if (is_json) row["disks"] = Json::array();
+  for (const pb::DiskStatus& disk : server.disks()) {
+    if (is_json) {
+      row["disks"].push_back(describe_disk(disk));
+    } else if (server.disks_size() > 1) {
+      disk_table.emplace_back(Json{{"server", server.name()}}).update(describe_disk(disk));
+    }
+  }
+}
+
 Status show_status(ClusterConnection& cluster, const InspectionOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   ASSIGN_OR_RETURN(const auto status, admin_client->get_status(options.list_clients));
   Json result = describe_cluster(status);
   result["data_servers"] = Json::array();
+  Json disk_table = Json::array();
   for (const pb::DataServerStatus& server : status.data_servers()) {
     Json& row = result["data_servers"].emplace_back(describe_server(server));
     row["logical_bytes"] = server.logical_bytes();
@@ -26,7 +55,9 @@ Status show_status(ClusterConnection& cluster, const InspectionOptions& options)
     row["failure_domain"] = server.failure_domain();
     row["maintenance_s"] = convert_to_seconds(Duration(server.maintenance_remaining_ns()));
     row["problem"] = server.problem();
+    add_disks(server, cluster.is_json(), row, disk_table);
   }
+  if (!disk_table.empty()) result["disks"] = std::move(disk_table);
   if (options.list_clients) result["clients"] = Json::array();
   for (const pb::ClientStatus& client : status.clients()) {
     result["clients"].push_back({{"client_id", client.client_id()},
@@ -36,11 +67,6 @@ Status show_status(ClusterConnection& cluster, const InspectionOptions& options)
   }
   cluster.print_result(result);
   return {};
-}
-
-// Turns an enumerator such as IOMODE_WRITE into "write".
-std::string format_enumerator(const std::string& name) {
-  return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
 }
 
 Json describe_stripes(const Placement& placement, const pb::FileView& view,

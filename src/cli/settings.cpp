@@ -61,6 +61,16 @@ CLI::Option* Settings::add_flag(const std::string& name, std::vector<std::string
   return command_.add_option(name, target, text)->delimiter(',');
 }
 
+// A path may contain a comma, so the flag is repeated instead.
+CLI::Option* Settings::add_flag(const std::string& name, std::vector<std::filesystem::path>& target,
+                                const std::string& text) {
+  auto store_paths = [&target](const std::vector<std::string>& values) {
+    target.assign(values.begin(), values.end());
+  };
+  return command_.add_option_function<std::vector<std::string>>(name, store_paths, text)
+      ->type_name("PATH");
+}
+
 CLI::Option* Settings::add_flag(const std::string& name, bool& target, const std::string& text) {
   return command_.add_option(name, target, text)->default_str(target ? "true" : "false");
 }

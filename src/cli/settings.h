@@ -44,6 +44,8 @@ class Settings {
                         const std::string& text);
   CLI::Option* add_flag(const std::string& name, std::vector<std::string>& target,
                         const std::string& text);
+  CLI::Option* add_flag(const std::string& name, std::vector<std::filesystem::path>& target,
+                        const std::string& text);
   CLI::Option* add_flag(const std::string& name, bool& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, uint64_t& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, Duration& target, const std::string& text);

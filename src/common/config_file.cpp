@@ -26,6 +26,12 @@ struct ConfigFile::State {
   std::set<std::string, std::less<>> known_keys;
   Status first_error;
 
+  [[nodiscard]] Result<std::filesystem::path> get_path(const toml::node& node) const {
+    ASSIGN_OR_RETURN(const std::string text, get_string(node));
+    if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
+    return std::filesystem::absolute(path).parent_path() / text;
+  }
+
   template <typename T, typename Convert>
   void read_key(std::string_view key, T& target, Convert convert) {
     known_keys.emplace(key);
@@ -84,10 +90,18 @@ void ConfigFile::read_value(std::string_view key, Duration& target) {
 }
 
 void ConfigFile::read_value(std::string_view key, std::filesystem::path& target) {
-  state_->read_key(key, target, [&](const toml::node& node) -> Result<std::filesystem::path> {
-    ASSIGN_OR_RETURN(const std::string text, get_string(node));
-    if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
-    return std::filesystem::absolute(state_->path).parent_path() / text;
+  state_->read_key(key, target, [&](const toml::node& node) { return state_->get_path(node); });
+}
+
+void ConfigFile::read_value(std::string_view key, std::vector<std::filesystem::path>& target) {
+  using Paths = std::vector<std::filesystem::path>;
+  state_->read_key(key, target, [&](const toml::node& node) -> Result<Paths> {
+    if (!node.is_array()) return state_->get_path(node).map([](auto path) { return Paths{path}; });
+    Paths paths;
+    for (const toml::node& element : *node.as_array()) {
+      ASSIGN_OR_RETURN(paths.emplace_back(), state_->get_path(element));
+    }
+    return paths;
   });
 }
 

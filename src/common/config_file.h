@@ -20,6 +20,8 @@ class ConfigFile {
   void read_value(std::string_view key, Duration& target);
   // A relative path is resolved against the directory of the file.
   void read_value(std::string_view key, std::filesystem::path& target);
+  // Accepts one path or an array of them.
+  void read_value(std::string_view key, std::vector<std::filesystem::path>& target);
   // Accepts an integer, or a string with a size unit.
   void read_value(std::string_view key, uint64_t& target);
 

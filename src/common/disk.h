@@ -43,6 +43,7 @@ struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   std::string file_system_id;  // Equal for the disks that share this space; empty if unknown.
+  bool is_unlinked = false;    // The path by which the directory was opened no longer leads to it.
 };
 
 // Creating, renaming and removing are durable after sync_directory().

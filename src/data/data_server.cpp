@@ -1,11 +1,6 @@
 #include "data/data_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include "data/copy/copy_source.h"
-#include "data/disk/directory.h"
-#include "data/replica/maintenance.h"
-#include "data/replica/reclaimer.h"
 #include "data/service/client_service.h"
 #include "data/service/control_loop.h"
 #include "rpc/server.h"
@@ -13,12 +8,19 @@
 namespace leasefs::data {
 namespace {
 
+constexpr size_t kMaxDirectoryCount = 128;
+
+Task<Status> seal_logs(DiskPointer disk) {
+  co_await disk->get_maintenance().seal_all_logs();
+  co_return Status();
+}
+
 class RunningDataServer final : public DataServer {
  public:
-  RunningDataServer(Runtime& runtime, rpc::Network& network, Disk& disk,
+  RunningDataServer(Runtime& runtime, rpc::Network& network, DiskProvider& disks,
                     prometheus::Registry& metrics, const DataServerOptions& options)
-      : context_{runtime, network, options, Metrics(metrics),
-                 Storage(runtime, disk, options.capacity_bytes)},
+      : context_{runtime, network, options, Metrics(metrics)},
+        disk_manager_(context_, disks, router_),
         startup_finished_(runtime) {}
 
   // The handlers use the services that are declared after them, so they are cancelled first.
@@ -43,22 +45,20 @@ class RunningDataServer final : public DataServer {
   Task<> shut_down() override {
     if (control_loop_) control_loop_->stop_serving();
     co_await context_.admission.drain_all_writes();
-    co_await maintenance_.seal_all_logs();
+    std::vector<Task<Status>> tasks;
+    for (DiskPointer& disk : router_.list_disks()) {
+      if (!disk->is_stalled()) tasks.push_back(seal_logs(std::move(disk)));
+    }
+    std::ignore = co_await wait_for_all(context_.runtime, std::move(tasks));
   }
 
  private:
   Task<> start_services(std::string address) {
-    Result<DirectoryContents> contents =
-        co_await open_directory(context_.storage, context_.options.name);
-    if (!contents) {
-      spdlog::error("cannot open the data directory: {}", contents.error().message);
-      finish_startup(tl::unexpected(contents.error()));
+    if (Status status = co_await disk_manager_.open_disks(); !status) {
+      finish_startup(std::move(status));
       co_return;
     }
-    context_.replicas.add_stored_logs(contents->files);
-    co_await context_.storage.refresh_space();
-    context_.is_directory_open = true;
-    control_loop_.emplace(context_, copier_, std::move(contents->identity), std::move(address),
+    control_loop_.emplace(context_, router_, disk_manager_, std::move(address),
                           [this](Status status) { finish_startup(std::move(status)); });
   }
 
@@ -67,16 +67,15 @@ class RunningDataServer final : public DataServer {
     startup_finished_.notify_all();
   }
 
-  ServerContext context_;
+  SharedContext context_;
+  DiskRouter router_{context_};
+  DiskManager disk_manager_;
   std::optional<Status> startup_status_;
   Condition startup_finished_;
   std::unique_ptr<rpc::Dispatcher> dispatcher_ = std::make_unique<rpc::Dispatcher>();
   std::optional<rpc::Server> rpc_server_{std::in_place, context_.runtime, *dispatcher_};
-  ClientService client_service_{context_, *dispatcher_};
-  CopySource copy_source_{context_, *dispatcher_};
-  Copier copier_{context_};
-  Maintenance maintenance_{context_};
-  Reclaimer reclaimer_{context_};
+  ClientService client_service_{context_, router_, *dispatcher_};
+  CopySource copy_source_{context_, router_, *dispatcher_};
   std::optional<ControlLoop> control_loop_;
   TaskScope scope_;
 };
@@ -84,7 +83,8 @@ class RunningDataServer final : public DataServer {
 }  // namespace
 
 Result<std::unique_ptr<DataServer>> DataServer::start(Runtime& runtime, rpc::Network& network,
-                                                      Disk& disk, prometheus::Registry& metrics,
+                                                      DiskProvider& disks,
+                                                      prometheus::Registry& metrics,
                                                       DataServerOptions options) {
   if (options.name.empty() || options.name.size() > kMaxNameLength) {
     return make_error(ErrorCode::kInvalidArgument, "the server name has {} bytes; expected 1 to {}",
@@ -93,7 +93,12 @@ Result<std::unique_ptr<DataServer>> DataServer::start(Runtime& runtime, rpc::Net
   if (options.metadata_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "no metadata server address is configured");
   }
-  auto server = std::make_unique<RunningDataServer>(runtime, network, disk, metrics, options);
+  if (options.directories.empty() || options.directories.size() > kMaxDirectoryCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data_dir lists {} directories; expected 1 to {}", options.directories.size(),
+                      kMaxDirectoryCount);
+  }
+  auto server = std::make_unique<RunningDataServer>(runtime, network, disks, metrics, options);
   RETURN_IF_ERROR(server->start_listening());
   return server;
 }

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "common/disk.h"
+#include "data/disk/disk_provider.h"
 #include "protocol/ticket.h"
 #include "rpc/network.h"
 
@@ -20,24 +20,28 @@ struct DataServerOptions {
   std::string failure_domain;      // Empty: the name.
   std::vector<std::string> metadata_addresses;
   TicketKey ticket_key{};
-  uint64_t capacity_bytes = 0;  // 0: whatever the disk has.
+  std::vector<std::string> directories;  // The disks get equal shares of the following two limits.
+  uint64_t capacity_bytes = 0;           // 0: whatever the disks have.
   // For the indexes of the loaded replicas. The default holds about 67 million extents.
   uint64_t index_memory_bytes = 4 * kGiB;
   // A replica is compacted once it has been idle this long and holds this much garbage.
   Duration compaction_delay = 5s;
   uint64_t compaction_min_garbage_bytes = kMiB;
+  // Of several disks, one that completes no operation for this long has failed.
+  Duration disk_timeout = 30s;
 };
 
 // Destroying the server is equivalent to a crash.
 class DataServer {
  public:
   static Result<std::unique_ptr<DataServer>> start(Runtime& runtime, rpc::Network& network,
-                                                   Disk& disk, prometheus::Registry& metrics,
+                                                   DiskProvider& disks,
+                                                   prometheus::Registry& metrics,
                                                    DataServerOptions options);
   virtual ~DataServer() = default;
 
-  // Completes when the server first serves clients. Fails if it never will, because its directory
-  // is unreadable or belongs to another server or cluster.
+  // Completes when the server first serves clients. Fails if it never will, because no directory
+  // is readable, or one belongs to another server or cluster.
   virtual Task<Status> wait_until_ready() = 0;
   // Refuses new writes and completes those admitted.
   virtual Task<> shut_down() = 0;

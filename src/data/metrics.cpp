@@ -1,6 +1,7 @@
 #include "data/metrics.h"
 
 #include "common/metric_factory.h"
+#include "protocol/control.pb.h"
 
 namespace leasefs::data {
 namespace {
@@ -51,7 +52,27 @@ Metrics::Metrics(prometheus::Registry& registry)
           kFactory.add_gauge(registry, "disk_stall_seconds",
                              "Time for which no running disk operation has completed")),
       replicas(kFactory.add_gauge(registry, "replicas", "Replicas known to the server")),
-      loaded_replicas(
-          kFactory.add_gauge(registry, "loaded_replicas", "Replicas with an open log")) {}
+      loaded_replicas(kFactory.add_gauge(registry, "loaded_replicas", "Replicas with an open log")),
+      disk_up_(kFactory.add_gauge_family(registry, "disk_up",
+                                         "0 if the disk has stalled or failed, else 1")),
+      disk_capacity_bytes_(
+          kFactory.add_gauge_family(registry, "disk_capacity_bytes", "Capacity of the disk")),
+      disk_used_bytes_(
+          kFactory.add_gauge_family(registry, "disk_used_bytes", "Size of the disk's replicas")),
+      disk_free_bytes_(kFactory.add_gauge_family(registry, "disk_free_bytes",
+                                                 "Space on the disk for file data")),
+      disk_replicas_(kFactory.add_gauge_family(registry, "disk_replicas", "Replicas on the disk")),
+      disk_errors_(kFactory.add_gauge_family(registry, "disk_errors",
+                                             "I/O errors since the disk was opened")) {}
+
+void Metrics::update_disk_gauges(const pb::DiskStatus& disk) {
+  const prometheus::Labels labels{{"directory", disk.path()}};
+  disk_up_.Add(labels).Set(disk.state() == pb::DISK_UP || disk.state() == pb::DISK_FULL ? 1 : 0);
+  disk_capacity_bytes_.Add(labels).Set(disk.capacity_bytes());
+  disk_used_bytes_.Add(labels).Set(disk.used_bytes());
+  disk_free_bytes_.Add(labels).Set(disk.free_bytes());
+  disk_replicas_.Add(labels).Set(disk.replica_count());
+  disk_errors_.Add(labels).Set(disk.error_count());
+}
 
 }  // namespace leasefs::data

@@ -6,6 +6,10 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+namespace leasefs::pb {
+class DiskStatus;
+}
+
 namespace leasefs::data {
 
 struct Metrics {
@@ -30,6 +34,17 @@ struct Metrics {
   prometheus::Gauge& disk_stall_seconds;
   prometheus::Gauge& replicas;
   prometheus::Gauge& loaded_replicas;
+
+  void update_disk_gauges(const pb::DiskStatus& disk);
+
+ private:
+  // Each has the label "directory".
+  prometheus::Family<prometheus::Gauge>& disk_up_;
+  prometheus::Family<prometheus::Gauge>& disk_capacity_bytes_;
+  prometheus::Family<prometheus::Gauge>& disk_used_bytes_;
+  prometheus::Family<prometheus::Gauge>& disk_free_bytes_;
+  prometheus::Family<prometheus::Gauge>& disk_replicas_;
+  prometheus::Family<prometheus::Gauge>& disk_errors_;
 };
 
 }  // namespace leasefs::data

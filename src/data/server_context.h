@@ -10,25 +10,30 @@
 
 namespace leasefs::data {
 
-struct ServerContext {
+// What is independent of the disks.
+struct SharedContext {
   Runtime& runtime;
   rpc::Network& network;
   const DataServerOptions options;
   Metrics metrics;
-  Storage storage;
   Admission admission{runtime, options.ticket_key};
   WriteLoad write_load{runtime};
   TransferScheduler write_scheduler{runtime, &write_load};
   TransferScheduler local_write_scheduler{runtime, &write_load, TransferScheduler::Path::kLoopback};
+  Condition heartbeat_urgent{runtime};  // Notified when the next heartbeat should not wait.
+};
+
+// The server as the replicas of one disk see it.
+struct ServerContext {
+  SharedContext& shared;
+  const DataServerOptions options;  // With the disk's share of each limit.
+  Storage storage;
+  Runtime& runtime = shared.runtime;
+  rpc::Network& network = shared.network;
+  Metrics& metrics = shared.metrics;
+  WriteLoad& write_load = shared.write_load;
   ReplicaTable replicas{storage};
   CompactionState compaction{runtime};
-  bool is_directory_open = false;
-
-  // Fails until `replicas` knows the stored logs; before that, a replica's absence means nothing.
-  [[nodiscard]] Status check_directory() const {
-    if (is_directory_open) return {};
-    return make_error(ErrorCode::kNotReady, "{} has not opened its data directory", options.name);
-  }
 };
 
 }  // namespace leasefs::data

@@ -43,6 +43,8 @@ class SimulatedDisk : public Disk {
   // Returns the files as the process sees them now.
   [[nodiscard]] Snapshot take_snapshot() const;
   [[nodiscard]] uint64_t get_used_bytes() const;
+  [[nodiscard]] bool has_file(const std::string& name) const { return directory_.contains(name); }
+  [[nodiscard]] bool has_operations() const { return !operations_.empty(); }
   // `offset` must lie in a written block of the file `name`.
   void flip_bit(const std::string& name, uint64_t offset, int bit_index = 0);
   // Flips a bit of a random non-zero byte. Returns the file's name, or nullopt if it finds none.

@@ -63,7 +63,8 @@ Task<Status> decompress_batches(Storage& storage, std::vector<uint32_t> stored_s
 
 }  // namespace
 
-CopySource::CopySource(ServerContext& server, rpc::Dispatcher& dispatcher) : server_(server) {
+CopySource::CopySource(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher)
+    : server_(server), router_(router) {
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_open_copy);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_list_batches);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_batches);
@@ -73,12 +74,14 @@ CopySource::CopySource(ServerContext& server, rpc::Dispatcher& dispatcher) : ser
 }
 
 Status CopySource::check_request(const pb::OpenCopy::Request& request) const {
-  RETURN_IF_ERROR(server_.check_directory());
+  RETURN_IF_ERROR(router_.check_started());
   if (request.server_name() != server_.options.name) {
     return make_error(ErrorCode::kNotReady, "the address of {} now belongs to {}",
                       request.server_name(), server_.options.name);
   }
-  if (server_.storage.get_stall_duration() > kMaxDiskStall) {
+  const DiskPointer disk = router_.find_replica({request.file_id(), request.stripe()}).disk;
+  if ((disk ? disk->get_storage().get_stall_duration() : router_.get_stall_duration()) >
+      kMaxDiskStall) {
     return make_error(ErrorCode::kNotReady, "the disk of {} has stalled", server_.options.name);
   }
   if (sessions_.size() >= kMaxSessionCount) {
@@ -97,8 +100,8 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   co_await server_.admission.drain_writes(fence);
 
   pb::OpenCopy::Reply reply;
-  const ReplicaPointer replica =
-      server_.replicas.find_replica({request.file_id(), request.stripe()});
+  const RoutedReplica source = router_.find_replica({request.file_id(), request.stripe()});
+  const ReplicaPointer& replica = source.replica;
   if (!replica) co_return reply;
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->wait_for_version(
                                                     request.desired_version(), kVersionTimeout));
@@ -113,12 +116,12 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const Assignment& assignment = replica->get_assignment();
   reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
                           assignment.epoch < request.epoch());
-  reply.set_session_id(add_session(store, image));
+  reply.set_session_id(add_session(source.disk, store, image));
   co_return reply;
 }
 
-uint64_t CopySource::add_session(StorePointer store, const ReplicaImage& image) {
-  Session session{.store = std::move(store), .index = image.index};
+uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image) {
+  Session session{.disk = std::move(disk), .store = std::move(store), .index = image.index};
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
     if (session.store->is_intact(*batch->payload)) session.batches.push_back(batch);
   }
@@ -133,6 +136,10 @@ Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) {
     return make_error(ErrorCode::kBadHandle, "copy session {} is unknown", session_id);
+  }
+  if (const Status status = found->second.disk->check_responsive(); !status) {
+    sessions_.erase(found);
+    return tl::unexpected(status.error());
   }
   found->second.expiry =
       Timer(server_.runtime, kSessionTimeout, [this, session_id] { sessions_.erase(session_id); });
@@ -176,6 +183,7 @@ CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
 CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     rpc::Call<pb::FetchBatches> call) {
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  const DiskPointer disk = session->disk;
   pb::FetchBatches::Reply reply;
   DiskReadPlan plan;
   std::vector<uint32_t> stored_sizes;
@@ -197,7 +205,7 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
   rpc::Response<pb::FetchBatches> response(std::move(reply), std::move(data.buffers));
   if (data.pieces && !call.request.accepts_blocks()) {
     CO_RETURN_IF_ERROR(
-        co_await decompress_batches(server_.storage, std::move(stored_sizes), response));
+        co_await decompress_batches(disk->get_storage(), std::move(stored_sizes), response));
   }
   co_return response;
 }
@@ -219,8 +227,10 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   StoredExtents missing;
   for (const StoredExtent& extent : requested)
     session->index->match_extent(extent, present, missing);
+  const DiskPointer disk = session->disk;
   const StorePointer store = session->store;
-  if (!missing.empty()) co_await match_batches(server_.storage, session->batches, present, missing);
+  if (!missing.empty())
+    co_await match_batches(disk->get_storage(), session->batches, present, missing);
   pb::FetchExtents::Reply reply;
   if (missing.empty()) {
     DiskReadPlan plan;

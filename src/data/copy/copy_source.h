@@ -2,19 +2,20 @@
 #pragma once
 
 #include "data/copy/peer.pb.h"
-#include "data/server_context.h"
+#include "data/service/disk_router.h"
 
 namespace leasefs::data {
 
 class CopySource {
  public:
-  CopySource(ServerContext& server, rpc::Dispatcher& dispatcher);
+  CopySource(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher);
 
  private:
   template <typename M>
   using Outcome = Task<Result<rpc::Response<M>>>;
 
   struct Session {
+    DiskPointer disk;
     StorePointer store;
     std::vector<BatchPointer> batches;
     std::shared_ptr<const ExtentIndex> index;
@@ -29,7 +30,7 @@ class CopySource {
   Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
 
   [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
-  uint64_t add_session(StorePointer store, const ReplicaImage& image);
+  uint64_t add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image);
   // Postpones the session's expiry. The pointer is valid until the next suspension.
   Result<Session*> use_session(uint64_t session_id);
   // Each target limits its own rate, but a draining server is the source for many of them.
@@ -37,7 +38,8 @@ class CopySource {
   static Task<Result<ChecksummedData>> read_transfer(StorePointer store, DiskReadPlan plan,
                                                      OutputForm form);
 
-  ServerContext& server_;
+  SharedContext& server_;
+  DiskRouter& router_;
   std::map<uint64_t, Session> sessions_;
 };
 

@@ -6,7 +6,6 @@
 namespace leasefs::data {
 namespace {
 
-constexpr std::string_view kIdentityName = "identity";
 // One block each, so that one corrupt block does not keep the server from starting.
 constexpr size_t kIdentityCopyCount = 2;
 

@@ -6,6 +6,8 @@
 
 namespace leasefs::data {
 
+inline constexpr std::string_view kIdentityName = "identity";
+
 struct DirectoryContents {
   pb::DiskIdentity identity;  // With a cluster_id of 0 until the server has registered.
   std::vector<DiskEntry> files;

@@ -324,8 +324,13 @@ class RealDisk final : public Disk {
       struct stat directory{};
       RETURN_IF_ERROR(
           check_call(fstat(directory_->buffered, &directory), "stat", directory_->name));
+      struct stat current{};
+      const bool is_unlinked =
+          stat(options_.directory.c_str(), &current) == 0
+              ? current.st_dev != directory.st_dev || current.st_ino != directory.st_ino
+              : errno == ENOENT;
       return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize,
-                       get_file_system_id(directory.st_dev)};
+                       get_file_system_id(directory.st_dev), is_unlinked};
     });
   }
 
@@ -380,7 +385,9 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
   directory->buffered = open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   RETURN_IF_ERROR(check_call(directory->buffered, "open", directory->name));
   if (flock(directory->buffered, LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kExists, "another data server is using {}", directory->name);
+    return make_error(ErrorCode::kExists,
+                      "another data server, or another entry of data_dir, is using {}",
+                      directory->name);
   }
   struct statfs file_system{};
   const bool is_in_memory =

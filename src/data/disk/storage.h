@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/arithmetic.h"
 #include "common/disk.h"
 #include "data/disk/write_throttle.h"
 #include "data/log/log_recycler.h"
@@ -29,10 +30,13 @@ class Storage {
     const absl::Cleanup finish = [this] { --running_operation_count_; };
     T result = co_await operation;
     last_progress_time_ = runtime_.get_time();
+    if (has_error(result, ErrorCode::kIo)) ++error_count_;
     co_return result;
   }
   // How long operations have been running with none completing.
   [[nodiscard]] Duration get_stall_duration() const;
+  // The operations that have failed with kIo.
+  [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
 
   // Makes earlier directory changes durable. Concurrent callers share one sync.
   Future<Status> sync_directory();
@@ -71,6 +75,11 @@ class Storage {
   [[nodiscard]] uint64_t get_free_bytes() const { return get_unreserved_bytes(1); }
   // The free space of the disk itself, regardless of `capacity_bytes`.
   [[nodiscard]] uint64_t get_disk_free_bytes() const { return disk_space_.free_bytes; }
+  // The same without the reserve.
+  [[nodiscard]] uint64_t get_file_system_free_bytes() const {
+    return subtract_saturating(disk_space_.free_bytes,
+                               get_reserve_bytes(disk_space_.capacity_bytes));
+  }
   [[nodiscard]] const DiskSpace& get_disk_space() const { return disk_space_; }
   // True while the last write that check_space() refused would still be refused.
   [[nodiscard]] bool is_full() const { return get_free_bytes() < refused_bytes_; }
@@ -90,6 +99,7 @@ class Storage {
   uint64_t granted_bytes_ = 0;
   bool is_copy_blocked_ = false;
   size_t running_operation_count_ = 0;
+  uint64_t error_count_ = 0;
   LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;
   TaskScope directory_sync_scope_;

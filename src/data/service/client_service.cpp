@@ -135,8 +135,11 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
   });
 }
 
-ClientService::ClientService(ServerContext& server, rpc::Dispatcher& dispatcher)
-    : server_(server), read_budget_(server.runtime), reply_scheduler_(server.runtime, nullptr) {
+ClientService::ClientService(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher)
+    : server_(server),
+      router_(router),
+      read_budget_(server.runtime),
+      reply_scheduler_(server.runtime, nullptr) {
   add_ticket_handler(dispatcher, &ClientService::handle_write);
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
@@ -174,45 +177,46 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
-  const Admission::WriteGuard guard(server_.admission, ticket);
+  // A later incarnation may lack the disk.
+  const uint64_t incarnation = server_.admission.get_incarnation();
+  const ReplicaKey key{ticket.file_id(), call.request.stripe()};
+  CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
+  CO_RETURN_IF_ERROR(target.disk->admit_write(key));
+  ServerContext& disk = target.disk->get_context();
   const uint64_t byte_count = call.payload.size();
   const auto& lengths = call.request.batch().lengths();
   const uint64_t original_size = std::accumulate(lengths.begin(), lengths.end(), uint64_t{0});
-  const LocalTime start_time = server_.runtime.get_time();
-  server_.write_load.start_write(*call.channel, byte_count);
-  const Status status = co_await store_batch(ticket, call, std::move(extents));
-  const Duration latency = server_.runtime.get_time() - start_time;
-  server_.write_load.finish_write(byte_count, latency);
-  server_.write_scheduler.record_completion();
-  server_.local_write_scheduler.record_completion();
-  CO_RETURN_IF_ERROR(postpone_full_disk(server_, status));
+  DiskStore::RunningWrite write(*target.disk, key, ticket, *call.channel, byte_count);
+  const Status status =
+      co_await store_batch(disk, *target.replica, ticket, call, std::move(extents));
+  CO_ASSIGN_OR_RETURN(const Duration latency, write.finish_write());
+  CO_RETURN_IF_ERROR(postpone_full_disk(disk, status));
   server_.metrics.written_bytes.Increment(byte_count);
   server_.metrics.original_written_bytes.Increment(original_size);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
-  reply.set_incarnation(server_.admission.get_incarnation());
+  reply.set_incarnation(incarnation);
   reply.set_unreserved_bytes(get_write_scheduler(*call.channel).get_unreserved_bytes());
   co_return reply;
 }
 
-Task<Status> ClientService::store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
+Task<Status> ClientService::store_batch(ServerContext& disk, Replica& replica,
+                                        const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
                                         std::vector<Extent> extents) {
   pb::Batch& batch = *call.request.mutable_batch();
-  const ReplicaPointer replica =
-      server_.replicas.find_or_add_replica({ticket.file_id(), call.request.stripe()});
-  if (server_.compaction.paused_key == replica->get_key()) {
-    CO_RETURN_IF_ERROR(co_await server_.compaction.wait_until_resumed());
+  if (disk.compaction.paused_key == replica.get_key()) {
+    CO_RETURN_IF_ERROR(co_await disk.compaction.wait_until_resumed());
   }
-  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, true));
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
-  if (!store->has_batch(get_batch_id(batch)) && !check_index_size(server_, *store)) {
+  CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  if (!store->has_batch(get_batch_id(batch)) && !check_index_size(disk, *store)) {
     // Overwritten extents count until the index is built.
     std::ignore = co_await store->capture_image();
-    CO_RETURN_IF_ERROR(check_index_size(server_, *store));
+    CO_RETURN_IF_ERROR(check_index_size(disk, *store));
   }
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   if (store->has_batch(get_batch_id(batch))) co_return Status();
-  CO_RETURN_IF_ERROR(server_.storage.check_space(call.payload.size()));
+  CO_RETURN_IF_ERROR(disk.storage.check_space(call.payload.size()));
   store->get_log().get_size_estimate().record_batch(extents,
                                                     {ticket.stripe_unit(), ticket.stripe_count()});
   co_return co_await store->append_batch(std::move(batch), std::move(extents),
@@ -226,10 +230,13 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (request.transaction() == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "CONFIRM has transaction 0");
   }
-  const ReplicaPointer replica =
-      server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
+  const uint64_t incarnation = server_.admission.get_incarnation();
+  const ReplicaKey key{ticket.file_id(), request.stripe()};
+  CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
+  CO_RETURN_IF_ERROR(target.disk->admit_write(key));
+  const ReplicaPointer& replica = target.replica;
   if (replica->get_assignment().epoch < ticket.epoch()) {
-    server_.replicas.request_update(ticket.file_id());
+    target.disk->get_replicas().request_update(ticket.file_id());
   }
   const double copied_bytes = server_.metrics.copied_bytes.Value();
   Status status =
@@ -244,7 +251,7 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *replica->get_store()));
   pb::Confirm::Reply reply;
-  reply.set_incarnation(server_.admission.get_incarnation());
+  reply.set_incarnation(incarnation);
   co_return reply;
 }
 
@@ -256,11 +263,13 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                       server_.admission.admit_ticket(request.ticket(), request.stripe()));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
   server_.write_scheduler.record_read(byte_count);
-  server_.storage.get_write_throttle().record_read(byte_count,
-                                                   server_.write_load.get_bytes_per_second());
-  const ReplicaPointer replica =
-      server_.replicas.find_or_add_replica({ticket.file_id(), request.stripe()});
-  CO_RETURN_IF_ERROR(check_total_index_memory(server_, *replica, false));
+  CO_ASSIGN_OR_RETURN(const RoutedReplica target,
+                      router_.find_or_add_replica({ticket.file_id(), request.stripe()}));
+  CO_RETURN_IF_ERROR(target.disk->check_responsive());
+  const ReplicaPointer& replica = target.replica;
+  target.disk->get_storage().get_write_throttle().record_read(
+      byte_count, server_.write_load.get_bytes_per_second() / router_.get_disk_count());
+  CO_RETURN_IF_ERROR(check_total_index_memory(target.disk->get_context(), *replica, false));
   CO_ASSIGN_OR_RETURN(const StorePointer store,
                       co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
   if (store->get_version() < request.min_version()) {
@@ -325,18 +334,20 @@ ClientService::Outcome<pb::Ping> ClientService::handle_ping(rpc::Call<pb::Ping> 
 
 ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica(
     rpc::Call<pb::InspectReplica> call) {
-  CO_RETURN_IF_ERROR(server_.check_directory());
+  CO_RETURN_IF_ERROR(router_.check_started());
   pb::InspectReplica::Reply reply;
-  const ReplicaPointer replica =
-      server_.replicas.find_replica({call.request.file_id(), call.request.stripe()});
+  const RoutedReplica target =
+      router_.find_replica({call.request.file_id(), call.request.stripe()});
+  const ReplicaPointer& replica = target.replica;
   if (!replica) co_return reply;
+  CO_RETURN_IF_ERROR(target.disk->check_responsive());
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
   const ReplicaStore::View view = co_await store->get_view();
   reply.set_exists(replica->has_log() || view.version > 0);
   reply.set_readable_version(view.version);
   reply.set_end_offset(view.index->get_end_offset());
   const auto digest = std::make_shared<uint32_t>();
-  co_await server_.storage.process_extents(
+  co_await target.disk->get_storage().process_extents(
       view.index->get_extent_count(),
       [digest, index = view.index] { *digest = index->compute_digest(); });
   reply.set_index_digest(*digest);
@@ -346,8 +357,8 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
 
 ClientService::Outcome<pb::ListStoredFiles> ClientService::handle_list_stored_files(
     rpc::Call<pb::ListStoredFiles> call) {
-  CO_RETURN_IF_ERROR(server_.check_directory());
-  const std::vector<FileId> file_ids = server_.replicas.list_files(
+  CO_RETURN_IF_ERROR(router_.check_started());
+  const std::vector<FileId> file_ids = router_.list_files(
       call.request.start_after(), kFileIdPageSize, ReplicaTable::FileFilter::kStored);
   pb::ListStoredFiles::Reply reply;
   reply.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());

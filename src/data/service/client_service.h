@@ -1,7 +1,7 @@
 // The methods of data.proto, and the operator methods that inspect stored replicas.
 #pragma once
 
-#include "data/server_context.h"
+#include "data/service/disk_router.h"
 #include "data/service/read_budget.h"
 #include "protocol/admin.pb.h"
 
@@ -9,7 +9,7 @@ namespace leasefs::data {
 
 class ClientService {
  public:
-  ClientService(ServerContext& server, rpc::Dispatcher& dispatcher);
+  ClientService(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher);
 
  private:
   template <typename M>
@@ -32,10 +32,11 @@ class ClientService {
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
 
   TransferScheduler& get_write_scheduler(const rpc::Channel& channel);
-  Task<Status> store_batch(const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
-                           std::vector<Extent> extents);
+  static Task<Status> store_batch(ServerContext& disk, Replica& replica, const pb::Ticket& ticket,
+                                  rpc::Call<pb::Write>& call, std::vector<Extent> extents);
 
-  ServerContext& server_;
+  SharedContext& server_;
+  DiskRouter& router_;
   ReadBudget read_budget_;
   TransferScheduler reply_scheduler_;
 };

@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/disk/directory.h"
-#include "data/replica/scrubber.h"
-
 namespace leasefs::data {
 namespace {
 
@@ -24,19 +21,19 @@ constexpr size_t kListingPageSize = 128;
 constexpr Duration kListingInterval = 10s;
 
 constexpr Duration kFencePruningInterval = 10s;
+constexpr Duration kScrubPollInterval = 50ms;
 
 }  // namespace
 
-ControlLoop::ControlLoop(ServerContext& server, Copier& copier, pb::DiskIdentity identity,
+ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
                          std::string address, std::function<void(Status)> on_startup)
     : server_(server),
-      copier_(copier),
-      identity_(std::move(identity)),
-      identity_mutex_(server.runtime, 1),
+      router_(router),
+      disks_(disks),
       address_(std::move(address)),
       on_startup_(std::move(on_startup)),
       boot_id_(server.runtime.generate_random()),
-      requested_scrub_id_(identity_.completed_scrub_id()),
+      requested_scrub_id_(disks.get_identity().completed_scrub_id()),
       scrub_requested_(server.runtime) {
   scrub_progress_.set_scrub_id(requested_scrub_id_);
   scrub_progress_.set_is_done(true);
@@ -49,6 +46,7 @@ ControlLoop::ControlLoop(ServerContext& server, Copier& copier, pb::DiskIdentity
                     .on_connect = [this](rpc::ChannelPointer channel, uint64_t /*term*/) {
                       return register_server(std::move(channel));
                     }});
+  disks_.set_change_observer([this] { start_incarnation(); });
   scope_.spawn(run_heartbeats());
   scope_.spawn(prune_fences_periodically());
   scope_.spawn(run_scrubs());
@@ -59,19 +57,29 @@ void ControlLoop::stop_serving() {
   server_.admission.stop_serving();
 }
 
+void ControlLoop::start_incarnation() {
+  boot_id_ = server_.runtime.generate_random();
+  has_listing_ = is_ready_ = false;
+  server_.admission.stop_serving();
+  server_.admission.record_startup_progress();
+  channel_.reset();
+  link_->reconnect();
+}
+
 Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   channel_ = channel;
   last_update_number_ = 0;
   listing_ = {};
   const DataServerOptions& options = server_.options;
+  const pb::DiskIdentity& identity = disks_.get_identity();
   pb::Register::Request request;
   request.set_name(options.name);
   request.set_address(address_);
   request.set_failure_domain(options.failure_domain.empty() ? options.name
                                                             : options.failure_domain);
   request.set_boot_id(boot_id_);
-  request.set_cluster_id(identity_.cluster_id());
-  *request.mutable_restore() = identity_.restore();
+  request.set_cluster_id(identity.cluster_id());
+  *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
   const auto response = co_await channel->call<pb::Register>(request, kCallTimeout);
   if (!response) {
@@ -86,27 +94,14 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   }
   last_refusal_.clear();
   incarnation_ = response->reply.incarnation();
-  if (identity_.cluster_id() == 0 || identity_.restore().id() != response->reply.restore().id()) {
+  if (identity.cluster_id() == 0 || identity.restore().id() != response->reply.restore().id()) {
     pb::DiskIdentity changes;
     changes.set_cluster_id(response->reply.cluster_id());
     *changes.mutable_restore() = response->reply.restore();
-    CO_RETURN_IF_ERROR(co_await update_identity(changes));
+    CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
   }
-  server_.replicas.get_context().report_urgent.notify_all();
+  server_.heartbeat_urgent.notify_all();
   co_return Status();
-}
-
-Task<Status> ControlLoop::update_identity(pb::DiskIdentity changes) {
-  const auto permit = co_await identity_mutex_.acquire();
-  pb::DiskIdentity identity = identity_;
-  identity.MergeFrom(changes);
-  Status status = co_await save_identity(server_.storage, identity);
-  if (status) {
-    identity_ = std::move(identity);
-  } else {
-    spdlog::error("cannot save the server's identity: {}", status.error().message);
-  }
-  co_return status;
 }
 
 ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(
@@ -121,19 +116,18 @@ ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(
 ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
     rpc::Call<pb::UpdateReplicas> call) {
   // No log may exist before the identity that names its cluster.
-  while (identity_.cluster_id() == 0 && call.channel->is_open()) {
+  while (disks_.get_identity().cluster_id() == 0 && call.channel->is_open()) {
     co_await sleep_for(server_.runtime, kMinHeartbeatInterval);
   }
-  if (call.channel != channel_.lock() || identity_.cluster_id() == 0) {
+  if (call.channel != channel_.lock() || disks_.get_identity().cluster_id() == 0) {
     co_return make_error(ErrorCode::kNotReady, "the channel has been replaced");
   }
   if (call.request.update_number() <= last_update_number_) co_return pb::UpdateReplicas::Reply();
   last_update_number_ = call.request.update_number();
   for (const pb::FileUpdate& update : call.request.files()) {
     server_.admission.raise_epoch(update.file_id(), update.epoch());
-    copier_.update_peers(update);
     const bool is_latest = update.epoch() == server_.admission.get_epoch(update.file_id());
-    CO_RETURN_IF_ERROR(server_.replicas.apply_update(update, is_latest));
+    CO_RETURN_IF_ERROR(router_.apply_update(update, is_latest));
   }
   if (!has_listing_) server_.admission.record_startup_progress();
   has_listing_ |= call.request.is_listing_complete();
@@ -141,7 +135,6 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
 }
 
 Task<> ControlLoop::run_heartbeats() {
-  ReplicaContext& replicas = server_.replicas.get_context();
   while (true) {
     if (rpc::ChannelPointer channel = link_->get_channel()) {
       link_->request_probe(kMaxProbeAge);
@@ -150,12 +143,12 @@ Task<> ControlLoop::run_heartbeats() {
     update_gauges();
     const LocalTime start_time = server_.runtime.get_time();
     const bool is_starting = !is_ready_ && link_->get_channel();
-    if (is_starting && !server_.replicas.is_reconciled() &&
-        server_.storage.get_stall_duration() < kHeartbeatInterval) {
+    if (is_starting && !router_.is_reconciled() &&
+        router_.get_stall_duration() < kHeartbeatInterval) {
       server_.admission.record_startup_progress();
     }
-    co_await replicas.report_urgent.wait(is_starting ? 2 * kMinHeartbeatInterval
-                                                     : kHeartbeatInterval);
+    co_await server_.heartbeat_urgent.wait(is_starting ? 2 * kMinHeartbeatInterval
+                                                       : kHeartbeatInterval);
     const Duration elapsed = server_.runtime.get_time() - start_time;
     if (elapsed < kMinHeartbeatInterval) {
       co_await sleep_for(server_.runtime, kMinHeartbeatInterval - elapsed);
@@ -172,44 +165,46 @@ Task<> ControlLoop::prune_fences_periodically() {
 
 Task<> ControlLoop::send_heartbeat(rpc::ChannelPointer channel) {
   const pb::Heartbeat::Request request = make_heartbeat();
+  const uint64_t boot_id = boot_id_;
   unacknowledged_report_count_ += request.reports_size();
   const auto response = co_await channel->call<pb::Heartbeat>(request, kCallTimeout);
   unacknowledged_report_count_ -= request.reports_size();
   if (!response) {
     for (const pb::ReplicaReport& report : request.reports()) {
-      server_.replicas.get_context().unreported.insert({report.file_id(), report.stripe()});
+      const ReplicaKey key{report.file_id(), report.stripe()};
+      if (const DiskPointer disk = router_.find_replica(key).disk) {
+        disk->get_replicas().get_context().unreported.insert(key);
+      }
     }
     if (!request.stored_replicas().empty()) listing_ = {};
     co_return;
   }
   apply_heartbeat_reply(response->reply);
-  if (!request.is_ready() || is_stopping_) co_return;
+  if (!request.is_ready() || is_stopping_ || boot_id != boot_id_) co_return;
   server_.admission.start_serving(*link_, incarnation_);
   if (std::exchange(is_ready_, true)) co_return;
-  spdlog::info("serving {} replicas at {}", server_.replicas.get_replica_count(), address_);
+  spdlog::info("serving {} replicas at {}", router_.count_replicas(), address_);
   on_startup_({});
 }
 
 pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   pb::Heartbeat::Request request;
-  add_reports(request);
+  disks_.encode_disks(request);
+  const bool has_all_reports = add_reports(request);
   add_stored_files(request);
-  request.set_is_ready(is_ready_ || (has_listing_ && server_.replicas.is_reconciled() &&
-                                     server_.replicas.get_context().unreported.empty() &&
-                                     unacknowledged_report_count_ == 0));
-  const Storage& storage = server_.storage;
-  request.set_capacity_bytes(storage.get_capacity_bytes());
-  request.set_used_bytes(storage.get_used_bytes());
-  request.set_free_bytes(storage.get_free_bytes());
-  request.set_is_full(storage.is_full() && !server_.compaction.is_running());
+  request.set_is_ready(is_ready_ ||
+                       (has_listing_ && router_.get_disk_count() > 0 && router_.is_reconciled() &&
+                        has_all_reports && unacknowledged_report_count_ == 0));
   space_monitor_.encode_report(*request.mutable_space());
-  request.set_disk_stall_ns(storage.get_stall_duration().count());
   *request.mutable_scrub() = scrub_progress_;
   request.set_written_bytes(server_.metrics.written_bytes.Value());
   request.set_read_bytes(server_.metrics.read_bytes.Value());
   request.set_copied_bytes(server_.metrics.copied_bytes.Value());
   request.set_backlog_bytes(server_.write_load.get_backlog_bytes());
-  request.set_copy_backlog_bytes(copier_.get_backlog_bytes());
+  for (const DiskPointer& disk : router_.list_disks()) {
+    request.set_copy_backlog_bytes(request.copy_backlog_bytes() +
+                                   disk->get_copier().get_backlog_bytes());
+  }
   const TransferScheduler& scheduler = server_.write_scheduler;
   pb::FlowStatus& flow = *request.mutable_flow();
   flow.set_waiting_bytes(scheduler.get_waiting_bytes());
@@ -221,34 +216,46 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   return request;
 }
 
-void ControlLoop::add_reports(pb::Heartbeat::Request& request) {
-  auto& keys = server_.replicas.get_context().unreported;
-  auto key = keys.begin();
-  for (size_t count = 0; key != keys.end() && count < kMaxReportCount; ++key, ++count) {
-    const ReplicaPointer replica = server_.replicas.find_replica(*key);
-    if (auto report = replica ? replica->make_report() : std::nullopt) {
-      report->set_report_number(++last_report_number_);
-      *request.add_reports() = std::move(*report);
+bool ControlLoop::add_reports(pb::Heartbeat::Request& request) {
+  bool has_all_reports = true;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    auto& keys = disk->get_replicas().get_context().unreported;
+    const size_t max_count = kMaxReportCount / router_.get_disk_count();
+    auto key = keys.begin();
+    for (size_t count = 0; key != keys.end() && count < max_count; ++key, ++count) {
+      const RoutedReplica found = router_.find_replica(*key);
+      if (found.disk != disk) continue;
+      if (auto report = disk->make_report(*found.replica, !request.is_full())) {
+        report->set_report_number(++last_report_number_);
+        *request.add_reports() = std::move(*report);
+      }
     }
+    keys.erase(keys.begin(), key);
+    has_all_reports &= keys.empty();
   }
-  keys.erase(keys.begin(), key);
+  return has_all_reports;
 }
 
 void ControlLoop::add_stored_files(pb::Heartbeat::Request& request) {
-  for (const FileId file_id : server_.replicas.take_update_requests()) {
-    request.add_stored_file_ids(file_id);
+  const std::vector<DiskPointer> disks = router_.list_disks();
+  for (const DiskPointer& disk : disks) {
+    for (const FileId file_id : disk->get_replicas().take_update_requests()) {
+      request.add_stored_file_ids(file_id);
+    }
   }
   const LocalTime now = server_.runtime.get_time();
   const bool is_first_pass = !listing_.next_page_time;
   if (!is_first_pass && now < listing_.next_page_time) return;
   const size_t page_size = is_first_pass ? kFirstListingPageSize : kListingPageSize;
-  const std::vector<FileId> page = server_.replicas.list_files(listing_.last_file_id, page_size,
-                                                               ReplicaTable::FileFilter::kKnown);
+  const std::vector<FileId> page =
+      router_.list_files(listing_.last_file_id, page_size, ReplicaTable::FileFilter::kKnown);
   for (const FileId file_id : page) {
     if (request.stored_replicas_size() >= kMaxListedReplicaCount) return;
     listing_.last_file_id = file_id;
     if (is_first_pass) {
-      server_.replicas.encode_replicas(file_id, *request.mutable_stored_replicas());
+      for (const DiskPointer& disk : disks) {
+        disk->get_replicas().encode_replicas(file_id, *request.mutable_stored_replicas());
+      }
     } else {
       request.add_stored_file_ids(file_id);
     }
@@ -275,27 +282,53 @@ Task<> ControlLoop::run_scrubs() {
     while (scrub_progress_.scrub_id() == requested_scrub_id_) co_await scrub_requested_.wait();
     scrub_progress_ = {};
     scrub_progress_.set_scrub_id(requested_scrub_id_);
-    co_await scrub_replicas(server_, scrub_progress_);
+    for (const DiskPointer& disk : router_.list_disks()) disk->start_scrub();
+    while (!sum_scrub_progress()) co_await sleep_for(server_.runtime, kScrubPollInterval);
     pb::DiskIdentity changes;
     changes.set_completed_scrub_id(scrub_progress_.scrub_id());
     // After a failure the scrub is merely repeated at the next start.
-    std::ignore = co_await update_identity(changes);
+    std::ignore = co_await disks_.update_identity(changes);
     scrub_progress_.set_is_done(true);
   }
 }
 
+bool ControlLoop::sum_scrub_progress() {
+  pb::ScrubProgress sum;
+  sum.set_scrub_id(scrub_progress_.scrub_id());
+  bool is_done = true;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    const pb::ScrubProgress& part = disk->get_scrub_progress();
+    sum.set_checked_bytes(sum.checked_bytes() + part.checked_bytes());
+    sum.set_total_bytes(sum.total_bytes() + part.total_bytes());
+    sum.set_corrupt_count(sum.corrupt_count() + part.corrupt_count());
+    sum.set_repaired_count(sum.repaired_count() + part.repaired_count());
+    is_done &= part.is_done();
+  }
+  scrub_progress_ = std::move(sum);
+  return is_done;
+}
+
 void ControlLoop::update_gauges() {
   Metrics& metrics = server_.metrics;
-  metrics.used_bytes.Set(server_.storage.get_used_bytes());
-  metrics.free_bytes.Set(server_.storage.get_free_bytes());
+  pb::Heartbeat::Request space;
+  disks_.encode_disks(space);
+  for (const pb::DiskStatus& disk : space.disks()) metrics.update_disk_gauges(disk);
+  metrics.used_bytes.Set(space.used_bytes());
+  metrics.free_bytes.Set(space.free_bytes());
   metrics.backlog_bytes.Set(server_.write_load.get_backlog_bytes());
   const TransferScheduler& scheduler = server_.write_scheduler;
   metrics.waiting_bytes.Set(scheduler.get_waiting_bytes());
   metrics.receive_window_bytes.Set(scheduler.get_window().get_size());
   metrics.queue_delay_seconds.Set(convert_to_seconds(scheduler.get_window().get_queue_delay()));
-  metrics.disk_stall_seconds.Set(convert_to_seconds(server_.storage.get_stall_duration()));
-  metrics.replicas.Set(server_.replicas.get_replica_count());
-  metrics.loaded_replicas.Set(server_.replicas.get_context().loaded.size());
+  Duration stall_duration{};
+  size_t loaded_count = 0;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    stall_duration = std::max(stall_duration, disk->get_storage().get_stall_duration());
+    loaded_count += disk->get_replicas().get_context().loaded.size();
+  }
+  metrics.disk_stall_seconds.Set(convert_to_seconds(stall_duration));
+  metrics.replicas.Set(router_.count_replicas());
+  metrics.loaded_replicas.Set(loaded_count);
 }
 
 }  // namespace leasefs::data

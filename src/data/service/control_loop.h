@@ -1,9 +1,7 @@
 // The data server's side of control.proto.
 #pragma once
 
-#include "data/copy/copier.h"
-#include "data/log/storage.pb.h"
-#include "data/server_context.h"
+#include "data/service/disk_manager.h"
 #include "data/service/space_monitor.h"
 
 namespace leasefs::data {
@@ -11,7 +9,7 @@ namespace leasefs::data {
 class ControlLoop {
  public:
   // `on_startup` is invoked when the server starts to serve clients, or is refused for good.
-  ControlLoop(ServerContext& server, Copier& copier, pb::DiskIdentity identity, std::string address,
+  ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks, std::string address,
               std::function<void(Status)> on_startup);
   ~ControlLoop() { stop_serving(); }
 
@@ -29,8 +27,8 @@ class ControlLoop {
   };
 
   Task<Status> register_server(rpc::ChannelPointer channel);
-  // Durably overwrites the fields of the identity that are not zero in `changes`.
-  Task<Status> update_identity(pb::DiskIdentity changes);
+  // Registers like a restarted process, so that the metadata server learns what the disks lack.
+  void start_incarnation();
   Outcome<pb::ApplyFences> handle_apply_fences(rpc::Call<pb::ApplyFences> call);
   Outcome<pb::UpdateReplicas> handle_update_replicas(rpc::Call<pb::UpdateReplicas> call);
 
@@ -38,16 +36,18 @@ class ControlLoop {
   Task<> prune_fences_periodically();
   Task<> send_heartbeat(rpc::ChannelPointer channel);
   pb::Heartbeat::Request make_heartbeat();
-  void add_reports(pb::Heartbeat::Request& request);
+  // Returns true if no report is left.
+  bool add_reports(pb::Heartbeat::Request& request);
   void add_stored_files(pb::Heartbeat::Request& request);
   void apply_heartbeat_reply(const pb::Heartbeat::Reply& reply);
   Task<> run_scrubs();
+  // Returns true if every disk has finished.
+  bool sum_scrub_progress();
   void update_gauges();
 
-  ServerContext& server_;
-  Copier& copier_;
-  pb::DiskIdentity identity_;
-  Semaphore identity_mutex_;
+  SharedContext& server_;
+  DiskRouter& router_;
+  DiskManager& disks_;
   std::string address_;
   std::function<void(Status)> on_startup_;
   uint64_t boot_id_;
@@ -64,7 +64,7 @@ class ControlLoop {
   uint64_t requested_scrub_id_;
   pb::ScrubProgress scrub_progress_;
   Condition scrub_requested_;
-  SpaceMonitor space_monitor_{server_};
+  SpaceMonitor space_monitor_{server_, router_};
   rpc::Dispatcher dispatcher_;
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;

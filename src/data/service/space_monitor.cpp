@@ -1,6 +1,8 @@
 #include "data/service/space_monitor.h"
 
-#include "common/arithmetic.h"
+#include <algorithm>
+
+#include "common/task_group.h"
 #include "data/replica/reclaimer.h"
 
 namespace leasefs::data {
@@ -14,28 +16,13 @@ constexpr Duration kShortageSampleInterval = 30ms;
 constexpr uint64_t kMaxSharedFreeBytes = 4 * kGiB;
 // Several heartbeats repeat a replica's size, in case one is lost.
 constexpr Duration kSizeReportDuration = 1s;
+// A disk that does not answer in this time is about to count as stalled.
+constexpr Duration kSampleTimeout = 2s;
 
-}  // namespace
-
-SpaceMonitor::SpaceMonitor(ServerContext& server)
-    : server_(server), reply_received_(server.runtime) {
-  scope_.spawn(run_sampling());
-}
-
-void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
-  report.set_sample_time(sample_time_);
-  // The reported free space includes the allocations since the sample.
-  report.set_is_reclaiming(is_reclaiming_ || is_reclaiming_space(server_));
-  report.set_is_copy_blocked(server_.storage.take_blocked_copy());
-  const DiskSpace& disk = server_.storage.get_disk_space();
-  if (disk.free_bytes < kMaxSharedFreeBytes) {
-    report.set_file_system_id(disk.file_system_id);
-    report.set_file_system_free_bytes(
-        subtract_saturating(disk.free_bytes, Storage::get_reserve_bytes(disk.capacity_bytes)));
-  }
-  const LocalTime now = server_.runtime.get_time();
-  for (const ReplicaKey key : server_.replicas.get_context().loaded) {
-    const ReplicaPointer replica = server_.replicas.find_replica(key);
+void encode_resized_replicas(ServerContext& disk, pb::SpaceReport& report) {
+  const LocalTime now = disk.runtime.get_time();
+  for (const ReplicaKey key : disk.replicas.get_context().loaded) {
+    const ReplicaPointer replica = disk.replicas.find_replica(key);
     if (!replica || now - replica->get_last_change_time() > kSizeReportDuration) continue;
     pb::ReplicaSize& size = *report.add_resized_replicas();
     size.set_file_id(key.file_id);
@@ -44,11 +31,64 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
   }
 }
 
+Task<Status> refresh_space(DiskPointer disk) {
+  co_await disk->get_storage().refresh_space();
+  co_return Status();
+}
+
+}  // namespace
+
+SpaceMonitor::SpaceMonitor(SharedContext& server, DiskRouter& router)
+    : server_(server), router_(router), reply_received_(server.runtime) {
+  scope_.spawn(run_sampling());
+}
+
+bool SpaceMonitor::is_any_disk_reclaiming() const {
+  return std::ranges::any_of(router_.list_disks(), [](const DiskPointer& disk) {
+    return !disk->is_stalled() && is_reclaiming_space(disk->get_context());
+  });
+}
+
+void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
+  report.set_sample_time(sample_time_);
+  // The reported free space includes the allocations since the sample.
+  report.set_is_reclaiming(is_reclaiming_ || is_any_disk_reclaiming());
+  const std::vector<DiskPointer> disks = router_.list_disks();
+  if (disks.empty()) return;
+  const Storage& first = disks.front()->get_storage();
+  bool has_one_file_system = true;
+  for (const DiskPointer& disk : disks) {
+    if (disk->get_storage().take_blocked_copy()) report.set_is_copy_blocked(true);
+    has_one_file_system &= disk->get_storage().get_disk_space().file_system_id ==
+                           first.get_disk_space().file_system_id;
+    encode_resized_replicas(disk->get_context(), report);
+  }
+  if (has_one_file_system && first.get_disk_free_bytes() < kMaxSharedFreeBytes) {
+    report.set_file_system_id(first.get_disk_space().file_system_id);
+    report.set_file_system_free_bytes(first.get_file_system_free_bytes());
+  }
+  if (disks.size() > 1) encode_disk_limits(report);
+}
+
+void SpaceMonitor::encode_disk_limits(pb::SpaceReport& report) const {
+  report.set_min_disk_free_bytes(router_.get_min_free_bytes());
+  report.set_is_unbalanced(router_.is_unbalanced());
+  for (const FileId file_id : granted_file_ids_) {
+    pb::FileFreeSpace& limit = *report.add_file_limits();
+    limit.set_file_id(file_id);
+    limit.set_free_bytes(router_.get_min_free_bytes(file_id));
+  }
+}
+
 void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   if (reply.space_time() < reply_time_ && reply.space_time() != 0) return;
   reply_time_ = reply.space_time();
-  server_.storage.set_granted_bytes(reply.granted_bytes());
-  server_.compaction.is_short_of_space = reply.is_short_of_space();
+  is_short_of_space_ = reply.is_short_of_space();
+  granted_file_ids_.assign(reply.granted_file_ids().begin(), reply.granted_file_ids().end());
+  for (const DiskPointer& disk : router_.list_disks()) {
+    disk->get_storage().set_granted_bytes(reply.granted_bytes());
+    disk->get_context().compaction.is_short_of_space = is_short_of_space_;
+  }
   reply_received_.notify_all();
 }
 
@@ -56,13 +96,21 @@ Task<> SpaceMonitor::run_sampling() {
   while (true) {
     co_await reply_received_.wait(kMaxSampleInterval);
     const ClusterTime sample_time = reply_time_;
-    const bool is_reclaiming = is_reclaiming_space(server_);
-    co_await server_.storage.refresh_space();
+    const bool is_reclaiming = is_any_disk_reclaiming();
+    {
+      TaskGroup tasks(server_.runtime);
+      for (DiskPointer& disk : router_.list_disks()) {
+        if (!disk->is_stalled()) tasks.spawn_task(refresh_space(std::move(disk)));
+      }
+      const Duration timeout = router_.get_disk_count() > 1 ? kSampleTimeout : kNoTimeout;
+      while (tasks.is_running() && co_await tasks.wait_for_task(timeout)) {
+      }
+    }
     sample_time_ = sample_time;
     is_reclaiming_ = is_reclaiming;
-    if (!server_.compaction.is_short_of_space) continue;
+    if (!is_short_of_space_) continue;
     co_await sleep_for(server_.runtime, kShortageSampleInterval);
-    server_.replicas.get_context().report_urgent.notify_all();
+    server_.heartbeat_urgent.notify_all();
   }
 }
 

@@ -28,9 +28,13 @@ void WriteLoad::start_write(rpc::Channel& channel, uint64_t byte_count) {
   ++window_.channel_count;
 }
 
-void WriteLoad::finish_write(uint64_t byte_count, Duration latency) {
+void WriteLoad::cancel_write(uint64_t byte_count) {
   advance_time();
   backlog_bytes_ -= byte_count;
+}
+
+void WriteLoad::finish_write(uint64_t byte_count, Duration latency) {
+  cancel_write(byte_count);
   durable_bytes_.add_value(byte_count, runtime_.get_time());
   ++window_.write_count;
   window_.written_bytes += byte_count;

@@ -16,6 +16,8 @@ class WriteLoad {
   // Uses the owner id of `channel` to count the active connections.
   void start_write(rpc::Channel& channel, uint64_t byte_count);
   void finish_write(uint64_t byte_count, Duration latency);
+  // Instead of finish_write(), for bytes that do not count as written.
+  void cancel_write(uint64_t byte_count);
 
   // The connections that have written recently; at least 1.
   [[nodiscard]] uint64_t get_channel_count() const;

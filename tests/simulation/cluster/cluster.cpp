@@ -7,6 +7,7 @@ namespace {
 
 constexpr TicketKey kTicketKey{1, 2, 3};
 constexpr Duration kRestartDelay = 1s;
+constexpr Duration kDiskReplacementInterval = 20s;
 
 std::vector<std::string> make_names(std::string_view prefix, size_t count) {
   std::vector<std::string> names(count);
@@ -65,15 +66,39 @@ void MetadataMachine::destroy_process(CrashKind /*kind*/) {
 }
 
 DataMachine::DataMachine(Simulator& simulator, SimulatedNetwork& network,
-                         data::DataServerOptions options)
+                         data::DataServerOptions options, size_t disk_count)
     : Machine(simulator, network, options.name, rpc::Role::kServer),
-      disk_(get_node()),
-      options_(std::move(options)) {}
+      disks_(get_node(), disk_count),
+      options_(std::move(options)) {
+  options_.directories = disks_.list_paths();
+}
+
+std::vector<SimulatedDisk*> DataMachine::list_disks() {
+  std::vector<SimulatedDisk*> disks(disks_.get_disk_count());
+  for (size_t index = 0; index < disks.size(); ++index) disks[index] = &get_disk(index);
+  return disks;
+}
+
+void DataMachine::wipe_disks() {
+  for (SimulatedDisk* disk : list_disks()) disk->wipe_files();
+}
 
 void DataMachine::create_process() {
-  server_ = data::DataServer::start(get_node(), get_network(), disk_, metrics_.emplace(), options_)
+  server_ = data::DataServer::start(get_node(), get_network(), disks_, metrics_.emplace(), options_)
                 .value();
   scope_.spawn(supervise_startup());
+  if (disks_.get_disk_count() > 1) scope_.spawn(replace_corrupt_disks());
+}
+
+Task<> DataMachine::replace_corrupt_disks() {
+  while (true) {
+    co_await sleep_for(get_node(), kDiskReplacementInterval);
+    for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+      if (!disks_.is_open(index) && get_disk(index).get_flipped_bit_count() > 1) {
+        get_disk(index).wipe_files();
+      }
+    }
+  }
 }
 
 void DataMachine::begin_shutdown() {
@@ -91,10 +116,10 @@ Task<> DataMachine::supervise_startup() {
   if (status) co_return;
   // A server survives one flipped bit. After more, the operator may have to replace its disk.
   const bool needs_new_disk =
-      has_error(status, ErrorCode::kCorrupt) && disk_.get_flipped_bit_count() > 1;
+      has_error(status, ErrorCode::kCorrupt) && get_disk().get_flipped_bit_count() > 1;
   restart_timer_ = Timer(get_node(), kRestartDelay, [this, needs_new_disk] {
     crash_process();
-    if (needs_new_disk) disk_.wipe_files();
+    if (needs_new_disk) get_disk().wipe_files();
     start_process();
   });
 }
@@ -102,10 +127,12 @@ Task<> DataMachine::supervise_startup() {
 void DataMachine::destroy_process(CrashKind kind) {
   scope_.cancel_all();
   server_.reset();
-  if (kind == CrashKind::kKill) {
-    disk_.kill_process();
-  } else {
-    disk_.lose_power();
+  for (SimulatedDisk* disk : list_disks()) {
+    if (kind == CrashKind::kKill) {
+      disk->kill_process();
+    } else {
+      disk->lose_power();
+    }
   }
 }
 
@@ -168,7 +195,9 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
     if (const size_t count = options_.failure_domain_count) {
       server_options.failure_domain = fmt::format("rack{}", data_machines_.size() % count);
     }
-    data_machines_.emplace_back(std::make_unique<DataMachine>(simulator, network_, server_options))
+    data_machines_
+        .emplace_back(
+            std::make_unique<DataMachine>(simulator, network_, server_options, options_.disk_count))
         ->start_process();
   }
 }

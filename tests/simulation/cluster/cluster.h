@@ -10,7 +10,7 @@
 #include "rpc/metadata_link.h"
 #include "simulation/checkers/fence_checker.h"
 #include "simulation/checkers/replica_checker.h"
-#include "simulation/disk.h"
+#include "simulation/disk_provider.h"
 #include "simulation/store.h"
 
 namespace leasefs::simulation {
@@ -18,6 +18,7 @@ namespace leasefs::simulation {
 struct ClusterOptions {
   size_t metadata_server_count = 3;
   size_t data_server_count = 4;
+  size_t disk_count = 1;            // Of each data server.
   size_t failure_domain_count = 0;  // 0: one for each data server.
   // The Cluster fills in the names, addresses and keys of the following.
   metadata::MetadataServerOptions metadata{.stripe_unit = 256};
@@ -72,9 +73,13 @@ class MetadataMachine : public Machine {
 // Like a service manager, it restarts a server that exits because it cannot start.
 class DataMachine : public Machine {
  public:
-  DataMachine(Simulator& simulator, SimulatedNetwork& network, data::DataServerOptions options);
+  DataMachine(Simulator& simulator, SimulatedNetwork& network, data::DataServerOptions options,
+              size_t disk_count = 1);
 
-  SimulatedDisk& get_disk() { return disk_; }
+  SimulatedDisk& get_disk(size_t index = 0) { return disks_.get_disk(index); }
+  SimulatedDiskProvider& get_disk_provider() { return disks_; }
+  std::vector<SimulatedDisk*> list_disks();
+  void wipe_disks();
   // As SIGTERM: the process exits once the server has shut down.
   void begin_shutdown();
 
@@ -82,9 +87,11 @@ class DataMachine : public Machine {
   void create_process() override;
   void destroy_process(CrashKind kind) override;
   Task<> supervise_startup();
+  // The server runs without a disk whose identity is corrupt, until the operator replaces it.
+  Task<> replace_corrupt_disks();
   Task<> shut_down_server();
 
-  SimulatedDisk disk_;
+  SimulatedDiskProvider disks_;
   data::DataServerOptions options_;
   std::optional<prometheus::Registry> metrics_;
   std::unique_ptr<data::DataServer> server_;

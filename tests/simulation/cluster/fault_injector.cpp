@@ -76,6 +76,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
       FAULT(start_scrub),
   };
   if (!options_.is_tolerable) all_faults.push_back(FAULT(evict_client));
+  if (cluster.get_options().disk_count > 1) {
+    all_faults.insert(all_faults.end(), 3, FAULT(swap_disk));
+    all_faults.push_back(FAULT(restart_without_disk));
+  }
 #undef FAULT
   const double probability = random_.draw_value({0.1, 0.3, 1.0});
   while (faults_.empty()) {
@@ -149,6 +153,11 @@ T& FaultInjector::draw_machine(const std::vector<std::unique_ptr<T>>& machines) 
 
 DataMachine& FaultInjector::draw_unreliable_machine() {
   return *random_.draw_element(unreliable_machines_);
+}
+
+SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
+  const std::vector<SimulatedDisk*> disks = machine.list_disks();
+  return disks.size() == 1 ? *disks.front() : *random_.draw_element(disks);
 }
 
 Task<> FaultInjector::run_fault(Fault fault) {
@@ -309,40 +318,45 @@ Task<> FaultInjector::block_data_server_from_clients() {
 
 Task<> FaultInjector::hang_disk() {
   DataMachine& machine = draw_data_machine();
+  SimulatedDisk& disk = draw_disk(machine);
   spdlog::info("the disk of {} hangs", machine.get_name());
-  machine.get_disk().set_hanging(true);
+  disk.set_hanging(true);
   co_await sleep_for_fault_duration();
-  machine.get_disk().set_hanging(false);
+  disk.set_hanging(false);
 }
 
 Task<> FaultInjector::slow_down_disk() {
   DataMachine& machine = draw_data_machine();
+  SimulatedDisk& disk = draw_disk(machine);
   spdlog::info("the disk of {} is slow", machine.get_name());
-  machine.get_disk().get_options().latency = {100ms, 400ms};
+  disk.get_options().latency = {100ms, 400ms};
   co_await sleep_for_fault_duration();
-  machine.get_disk().get_options().latency = DiskOptions().latency;
+  disk.get_options().latency = DiskOptions().latency;
 }
 
 Task<> FaultInjector::fill_disk() {
   DataMachine& machine = draw_data_machine();
+  SimulatedDisk& disk = draw_disk(machine);
   spdlog::info("the disk of {} is full", machine.get_name());
-  machine.get_disk().get_options().capacity_bytes = machine.get_disk().get_used_bytes();
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
   co_await sleep_for_fault_duration();
-  machine.get_disk().get_options().capacity_bytes = DiskOptions().capacity_bytes;
+  disk.get_options().capacity_bytes = DiskOptions().capacity_bytes;
 }
 
 Task<> FaultInjector::fail_disk_operations() {
   DataMachine& machine = draw_unreliable_machine();
+  SimulatedDisk& disk = draw_disk(machine);
   spdlog::info("the disk of {} returns errors", machine.get_name());
-  machine.get_disk().get_options().error_probability = random_.draw_value({0.02, 0.2, 1.0});
+  disk.get_options().error_probability = random_.draw_value({0.02, 0.2, 1.0});
   co_await sleep_for_fault_duration();
-  machine.get_disk().get_options().error_probability = 0;
+  disk.get_options().error_probability = 0;
 }
 
 Task<> FaultInjector::flip_bits() {
   DataMachine& machine = draw_unreliable_machine();
+  SimulatedDisk& disk = draw_disk(machine);
   for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
-    const auto name = machine.get_disk().flip_random_bit();
+    const auto name = disk.flip_random_bit();
     spdlog::info("flipped a bit in {} on {}", name.value_or("no file"), machine.get_name());
   }
   // After a restart the server also reads its own structures from the disk.
@@ -350,21 +364,55 @@ Task<> FaultInjector::flip_bits() {
 }
 
 Task<> FaultInjector::wipe_disk() {
-  return replace_disk(draw_unreliable_machine(), {});
+  DataMachine& machine = draw_unreliable_machine();
+  return replace_disk(machine, draw_disk(machine), {});
 }
 
 Task<> FaultInjector::restore_old_disk() {
   DataMachine& machine = draw_unreliable_machine();
-  SimulatedDisk::Snapshot snapshot = machine.get_disk().take_snapshot();
+  SimulatedDisk& disk = draw_disk(machine);
+  SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
   co_await sleep_for_fault_duration();
-  co_await replace_disk(machine, std::move(snapshot));
+  co_await replace_disk(machine, disk, std::move(snapshot));
 }
 
-Task<> FaultInjector::replace_disk(DataMachine& machine, SimulatedDisk::Snapshot snapshot) {
+Task<> FaultInjector::replace_disk(DataMachine& machine, SimulatedDisk& disk,
+                                   SimulatedDisk::Snapshot snapshot) {
   machine.crash_process(draw_crash_kind());
-  machine.get_disk().restore_snapshot(snapshot);
+  disk.restore_snapshot(snapshot);
   co_await sleep_for_fault_duration();
   machine.start_process();
+}
+
+// The disk fails while its server runs, and returns as it was, empty or old.
+Task<> FaultInjector::swap_disk() {
+  DataMachine& machine = draw_unreliable_machine();
+  const size_t index = random_.draw_integer(0, cluster_.get_options().disk_count - 1);
+  SimulatedDisk& disk = machine.get_disk(index);
+  const SimulatedDisk::Snapshot snapshot =
+      random_.draw_boolean() ? disk.take_snapshot() : SimulatedDisk::Snapshot();
+  co_await sleep_for_fault_duration();
+  spdlog::info("disk {} of {} fails", index, machine.get_name());
+  disk.get_options().error_probability = 1;
+  co_await sleep_for(node_, 2500ms);
+  co_await sleep_for_fault_duration();
+  if (!machine.get_disk_provider().is_open(index) && random_.draw_boolean(0.6)) {
+    spdlog::info("disk {} of {} is replaced", index, machine.get_name());
+    cluster_.get_report().increment_counter("disks replaced without a restart");
+    disk.restore_snapshot(snapshot);
+  }
+  disk.get_options().error_probability = 0;
+}
+
+Task<> FaultInjector::restart_without_disk() {
+  DataMachine& machine = draw_unreliable_machine();
+  const size_t index = random_.draw_integer(0, cluster_.get_options().disk_count - 1);
+  spdlog::info("disk {} of {} is not mounted", index, machine.get_name());
+  machine.crash_process(draw_crash_kind());
+  machine.get_disk_provider().set_mounted(index, false);
+  machine.start_process();
+  co_await sleep_for_fault_duration();
+  machine.get_disk_provider().set_mounted(index, true);
 }
 
 Task<> FaultInjector::crash_client() {

@@ -46,6 +46,7 @@ class FaultInjector {
   template <typename T>
   T& draw_machine(const std::vector<std::unique_ptr<T>>& machines);
   DataMachine& draw_unreliable_machine();
+  SimulatedDisk& draw_disk(DataMachine& machine);
   Task<> run_fault(Fault fault);
   Task<> sleep_for_fault_duration();
   Machine& draw_metadata_machine();
@@ -57,7 +58,7 @@ class FaultInjector {
   Task<> pause_machine(Machine& machine);
   Task<> isolate_machine(Machine& machine);
   Task<> block_paths(Machine& machine, std::vector<Machine*> peers);
-  Task<> replace_disk(DataMachine& machine, SimulatedDisk::Snapshot snapshot);
+  Task<> replace_disk(DataMachine& machine, SimulatedDisk& disk, SimulatedDisk::Snapshot snapshot);
   template <typename M>
   Task<> run_operator_call(typename M::Request request);
   template <typename M>
@@ -84,6 +85,8 @@ class FaultInjector {
   Task<> flip_bits();
   Task<> wipe_disk();
   Task<> restore_old_disk();
+  Task<> swap_disk();
+  Task<> restart_without_disk();
   Task<> crash_client();
   Task<> pause_client();
   Task<> isolate_client();

@@ -18,6 +18,7 @@ struct RunKind {
   bool has_large_files;
   // Runs of equally spaced writes, which obtain stamp leases.
   bool has_regular_writes;
+  size_t disk_count;  // Of each data server.
   // Until the faults end, the disks are so small that writes wait for space grants or fail.
   bool has_small_disks = false;
 };
@@ -36,6 +37,8 @@ ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
   options.metadata_server_count = random.draw_integer(1, 3);
   options.data_server_count =
       metadata.mirror_count + random.draw_integer(kind.is_tolerable ? 2 : 0, 3);
+  options.disk_count = kind.disk_count;
+  options.data.disk_timeout = 5s;
   options.data.compaction_delay = random.draw_value<Duration>({50ms, 1s, 5s});
   options.data.compaction_min_garbage_bytes = random.draw_value<uint64_t>({1, 8 * kKiB, kMiB});
   options.session.write_buffer_bytes = random.draw_value({16 * kKiB, kMiB, 128 * kMiB});
@@ -87,7 +90,9 @@ void draw_latencies(Cluster& cluster, Random& random, bool is_tolerable) {
   store.delay.max = random.draw_value<Duration>({1ms, 20ms});
   store.timeout_probability = is_tolerable ? 0 : random.draw_value({0.0, 0.02});
   for (const auto& machine : cluster.get_data_machines()) {
-    machine->get_disk().get_options().latency.max = random.draw_value<Duration>({500us, 20ms});
+    for (SimulatedDisk* disk : machine->list_disks()) {
+      disk->get_options().latency.max = random.draw_value<Duration>({500us, 20ms});
+    }
   }
 }
 
@@ -96,7 +101,8 @@ class RandomRun {
   explicit RandomRun(uint64_t seed)
       : simulator_(seed),
         random_(simulator_.get_random()),
-        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1},
+        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1,
+              seed % 7 < 2 ? 2 + seed % 7 : 1},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_)) {
@@ -164,7 +170,9 @@ class RandomRun {
     cluster_.get_network().set_options({});
     cluster_.get_store().get_options() = {};
     for (const auto& machine : cluster_.get_data_machines()) {
-      machine->get_disk().get_options().capacity_bytes = DiskOptions().capacity_bytes;
+      for (SimulatedDisk* disk : machine->list_disks()) {
+        disk->get_options().capacity_bytes = DiskOptions().capacity_bytes;
+      }
     }
     workload_.stop_applications();
     return {};
@@ -174,8 +182,9 @@ class RandomRun {
     const uint64_t max_bytes =
         kind_.has_large_files ? 16 * kMiB : random_.draw_value({kMiB, 4 * kMiB});
     for (const auto& machine : cluster_.get_data_machines()) {
-      machine->get_disk().get_options().capacity_bytes =
-          random_.draw_integer(max_bytes / 4, max_bytes);
+      for (SimulatedDisk* disk : machine->list_disks()) {
+        disk->get_options().capacity_bytes = random_.draw_integer(max_bytes / 4, max_bytes);
+      }
     }
   }
 
@@ -219,7 +228,7 @@ class RandomRun {
   Status check_loss_of_further_server() {
     DataMachine& machine = *random_.draw_element(cluster_.get_data_machines());
     machine.crash_process();
-    if (random_.draw_boolean()) machine.get_disk().wipe_files();
+    if (random_.draw_boolean()) machine.wipe_disks();
     const RecordedSession session{recorder_, *get_first_client().get_session()};
     for (const auto& [path, history] : recorder_.get_histories()) {
       RETURN_IF_ERROR(simulator_.run_task(read_whole_file(session, path)));

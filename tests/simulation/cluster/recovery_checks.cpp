@@ -15,7 +15,9 @@ constexpr Duration kTimeout = 120s;
 constexpr uint64_t kMaxEmptyDiskBytes = 2 * kBlockSize;
 
 bool is_empty(DataMachine& machine) {
-  return machine.get_disk().get_used_bytes() <= kMaxEmptyDiskBytes;
+  return std::ranges::all_of(machine.list_disks(), [](const SimulatedDisk* disk) {
+    return disk->get_used_bytes() <= kMaxEmptyDiskBytes;
+  });
 }
 
 Status set_draining(Cluster& cluster, const DataMachine& machine, bool is_draining) {
@@ -125,7 +127,7 @@ Status replace_all_disks(Cluster& cluster) {
   Random& random = cluster.get_simulator().get_random();
   for (const auto& machine : cluster.get_data_machines()) {
     machine->crash_process(random.draw_value({CrashKind::kKill, CrashKind::kPowerLoss}));
-    machine->get_disk().wipe_files();
+    machine->wipe_disks();
     machine->start_process();
     if (Machine* active = cluster.find_active_server(); active && random.draw_boolean(0.1)) {
       cluster.get_simulator().run_for(random.draw_duration({0s, 100ms}));
@@ -165,8 +167,8 @@ Status wait_until_empty(Cluster& cluster) {
   for (const auto& machine : cluster.get_data_machines()) {
     if (is_empty(*machine)) continue;
     std::map<std::string, uint64_t> sizes;
-    for (const auto& [name, image] : machine->get_disk().take_snapshot()) {
-      sizes[name] = image.get_size();
+    for (const SimulatedDisk* disk : machine->list_disks()) {
+      for (const auto& [name, image] : disk->take_snapshot()) sizes[name] += image.get_size();
     }
     return make_error(ErrorCode::kTimeout, "{} still stores {}", machine->get_name(), sizes);
   }

@@ -25,8 +25,9 @@ ServerFixture::ServerFixture() {
 
 Status ServerFixture::start_server(size_t host) {
   Host& target = hosts_[host];
+  target.options.directories = target.disks.list_paths();
   target.metrics = std::make_unique<prometheus::Registry>();
-  ASSIGN_OR_RETURN(target.server, DataServer::start(target.node, target.network, target.disk,
+  ASSIGN_OR_RETURN(target.server, DataServer::start(target.node, target.network, target.disks,
                                                     *target.metrics, target.options));
   return simulator_.run_task(target.server->wait_until_ready());
 }
@@ -34,7 +35,9 @@ Status ServerFixture::start_server(size_t host) {
 void ServerFixture::cut_power(size_t host) {
   hosts_[host].server.reset();
   hosts_[host].node.crash();
-  hosts_[host].disk.lose_power();
+  simulation::SimulatedDiskProvider& disks = hosts_[host].disks;
+  for (size_t index = 0; index < disks.get_disk_count(); ++index)
+    disks.get_disk(index).lose_power();
   simulator_.run_for(10ms);
 }
 

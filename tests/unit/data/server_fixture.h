@@ -5,7 +5,7 @@
 
 #include "data/data_server.h"
 #include "protocol/admin.pb.h"
-#include "simulation/disk.h"
+#include "simulation/disk_provider.h"
 #include "simulation/network.h"
 #include "unit/data/fake_metadata_server.h"
 #include "unit/data/test_data.h"
@@ -22,11 +22,12 @@ class ServerFixture : public testing::Test {
 
   struct Host {
     Host(simulation::Node& host_node, rpc::Network& host_network)
-        : node(host_node), network(host_network), disk(node) {}
+        : node(host_node), network(host_network), disks(node, 1) {}
 
     simulation::Node& node;
     rpc::Network& network;
-    simulation::SimulatedDisk disk;
+    simulation::SimulatedDiskProvider disks;
+    simulation::SimulatedDisk& disk = disks.get_disk(0);
     DataServerOptions options;
     std::unique_ptr<prometheus::Registry> metrics;
     std::unique_ptr<DataServer> server;

@@ -1,0 +1,39 @@
+// Keeps the identity file of one disk current, and finds out whether the disk still works.
+#pragma once
+
+#include "data/disk/storage.h"
+#include "data/log/storage.pb.h"
+
+namespace leasefs::data {
+
+class DiskProbe {
+ public:
+  explicit DiskProbe(Storage& storage) : storage_(storage), mutex_(storage.get_runtime(), 1) {}
+
+  void set_stored_identity(pb::DiskIdentity identity) { stored_identity_ = std::move(identity); }
+  [[nodiscard]] const pb::DiskIdentity& get_stored_identity() const { return stored_identity_; }
+  // Stores the value that `identity` has once earlier calls have finished.
+  Task<Status> store_identity(const pb::DiskIdentity& identity);
+
+  // Probes the disk each second, and stores `identity` whenever it has changed.
+  void start_probes(const pb::DiskIdentity& identity) { scope_.spawn(run_probes(identity)); }
+  // An error once the disk has failed for good.
+  [[nodiscard]] const Status& get_status() const { return status_; }
+  // How long the present probe has been running.
+  [[nodiscard]] Duration get_running_time() const;
+
+ private:
+  Task<> run_probes(const pb::DiskIdentity& identity);
+  // Fails with kNotFound if the directory or its identity is gone.
+  Task<Status> probe_disk(const pb::DiskIdentity& identity);
+
+  Storage& storage_;
+  pb::DiskIdentity stored_identity_;
+  Semaphore mutex_;
+  uint64_t checked_error_count_ = 0;  // Of the storage, before the last successful write.
+  std::optional<LocalTime> start_time_;
+  Status status_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,85 @@
+#include "data/disk/real_disk_provider.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "data/disk/directory.h"
+#include "data/disk/real_disk.h"
+
+namespace leasefs::data {
+namespace {
+
+// Returns `path` or its nearest ancestor that is the root of a mount or of a file system.
+Result<std::filesystem::path> find_mount_point(std::filesystem::path path) {
+  std::filesystem::path child;
+  std::optional<std::pair<uint32_t, uint32_t>> child_device;
+  for (; path != child; child = std::exchange(path, path.parent_path())) {
+    struct statx status{};
+    if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0) {
+      if (errno == ENOENT) continue;
+      return make_system_error(errno, "cannot stat " + path.string());
+    }
+    const std::pair device(status.stx_dev_major, status.stx_dev_minor);
+    if (child_device && child_device != device) return child;
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) break;
+    child_device = device;
+  }
+  return path;
+}
+
+Result<DirectoryLocation> find_location(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+  if (error) return make_system_error(error.value(), "cannot resolve " + path.string());
+  if (!canonical_path.has_filename()) canonical_path = canonical_path.parent_path();
+  ASSIGN_OR_RETURN(const std::filesystem::path mount_point, find_mount_point(canonical_path));
+  const bool has_identity = std::filesystem::exists(canonical_path / kIdentityName, error);
+  if (error) return make_system_error(error.value(), "cannot search " + path.string());
+  const auto depth = static_cast<uint32_t>(std::ranges::distance(mount_point.relative_path()));
+  return DirectoryLocation{canonical_path, depth, has_identity};
+}
+
+}  // namespace
+
+// A thread that opens a disk for a cancelled task starts another one to close it.
+RealDiskProvider::~RealDiskProvider() {
+  std::list<std::future<void>> threads;
+  do {
+    threads.clear();
+    runtime_.run_locked([&] { threads.swap(threads_); });
+  } while (!threads.empty());
+}
+
+void RealDiskProvider::start_thread(Callback work) {
+  threads_.remove_if(
+      [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });
+  threads_.push_back(std::async(std::launch::async, std::move(work)));
+}
+
+template <typename Function, typename T>
+Future<T> RealDiskProvider::run_blocking(Function function) {
+  Promise<T> promise(runtime_);
+  Future<T> future = promise.get_future();
+  start_thread([this, promise = std::move(promise), function = std::move(function)]() mutable {
+    T result = function();
+    runtime_.run_locked([&] { Promise<T>(std::move(promise)).set_value(std::move(result)); });
+  });
+  return future;
+}
+
+Future<Result<DirectoryLocation>> RealDiskProvider::locate_directory(std::string path) {
+  return run_blocking([path = std::move(path)] { return find_location(path); });
+}
+
+Future<Result<std::shared_ptr<Disk>>> RealDiskProvider::open_disk(std::string path) {
+  return run_blocking([this, path = std::move(path)]() -> Result<std::shared_ptr<Disk>> {
+    ASSIGN_OR_RETURN(std::unique_ptr<Disk> disk,
+                     open_real_disk(runtime_, {path, use_direct_writes_}));
+    return std::shared_ptr<Disk>(
+        disk.release(), [this](Disk* released) { start_thread([released] { delete released; }); });
+  });
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,295 @@
+#include "data/service/disk_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "common/checksum.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kStallTimeout = 2s;
+constexpr Duration kRetryDelay = 1s;
+// Each return of a disk makes the server register again.
+constexpr Duration kMaxReuseDelay = 10min;
+
+// The server starts without a disk that has any other error.
+bool is_configuration_error(const Status& status) {
+  return !status && !has_error(status, ErrorCode::kIo) && !has_error(status, ErrorCode::kCorrupt) &&
+         !has_error(status, ErrorCode::kNotFound) && !has_error(status, ErrorCode::kNoSpace);
+}
+
+bool is_same_cluster(const pb::DiskIdentity& left, const pb::DiskIdentity& right) {
+  return left.cluster_id() == right.cluster_id() && left.restore().id() == right.restore().id();
+}
+
+}  // namespace
+
+DiskManager::DiskManager(SharedContext& shared, DiskProvider& provider, DiskRouter& router)
+    : shared_(shared), provider_(provider), router_(router), slot_changed_(shared.runtime) {
+  identity_.set_server_name(shared.options.name);
+  for (const std::string& path : shared.options.directories) slots_.push_back({.path = path});
+}
+
+Task<Status> DiskManager::open_disks() {
+  for (Slot& slot : slots_) scope_.spawn(run_slot(slot));
+  co_await wait_for_slots(&Slot::is_attempted);
+  auto failed = std::ranges::find_if(slots_, is_configuration_error, &Slot::open_status);
+  if (failed == slots_.end() && router_.get_disk_count() == 0) failed = slots_.begin();
+  if (failed != slots_.end()) {
+    const Error error = failed->open_status.error();
+    scope_.cancel_all();
+    if (slots_.size() == 1) co_return tl::unexpected(error);
+    co_return make_error(error.code, "cannot use the data directory {}: {}", failed->path,
+                         error.message);
+  }
+  // A directory that is added to the server must name the cluster before it stores a replica.
+  if (identity_.cluster_id() != 0) CO_RETURN_IF_ERROR(co_await update_identity({}));
+  durable_identity_ = identity_;
+  is_started_ = true;
+  router_.finish_startup();
+  co_return Status();
+}
+
+Task<> DiskManager::wait_for_slots(bool Slot::* is_done) {
+  const LocalTime deadline = shared_.runtime.get_time() + shared_.options.disk_timeout;
+  while (!std::ranges::all_of(slots_, is_done) &&
+         (shared_.runtime.get_time() < deadline || std::ranges::none_of(slots_, is_done))) {
+    co_await slot_changed_.wait(kRetryDelay);
+  }
+}
+
+Task<> DiskManager::run_slot(Slot& slot) {
+  while (true) {
+    Status status = co_await attach_disk(slot);
+    if (!status && slots_.size() > 1 &&
+        (slot.open_status || slot.open_status.error().message != status.error().message)) {
+      spdlog::error("cannot use the data directory {}: {}", slot.path, status.error().message);
+    }
+    slot.open_status = std::move(status);
+    slot.is_identity_read = slot.is_attempted = true;
+    slot_changed_.notify_all();
+    // With a single disk, the metadata server's failure detector is in charge.
+    if (slots_.size() == 1) co_return;
+    if (slot.disk) detach_disk(slot, co_await monitor_disk(*slot.disk));
+    co_await sleep_for(shared_.runtime, kRetryDelay);
+  }
+}
+
+Task<Result<DirectoryLocation>> DiskManager::locate_directory(Slot& slot) {
+  CO_ASSIGN_OR_RETURN(DirectoryLocation location, co_await provider_.locate_directory(slot.path));
+  for (const Slot& other : slots_) {
+    if (&other == &slot || other.canonical_path != location.canonical_path) continue;
+    co_return make_error(ErrorCode::kInvalidArgument, "data_dir also lists it as {}", other.path);
+  }
+  slot.canonical_path = location.canonical_path;
+  if (location.has_identity) co_return location;
+  // The other disks tell an empty disk from the empty mount point of a missing one.
+  slot.is_identity_read = true;
+  slot_changed_.notify_all();
+  if (!slot.is_attempted) co_await wait_for_slots(&Slot::is_identity_read);
+  CO_RETURN_IF_ERROR(check_mount_point(slot, location));
+  slot.reuse_delay = 0s;
+  co_return location;
+}
+
+Status DiskManager::check_mount_point(const Slot& slot, const DirectoryLocation& location) const {
+  const auto record = std::ranges::find(identity_.directories(), compute_crc32c(slot.path),
+                                        &pb::DirectoryRecord::path_checksum);
+  if (record == identity_.directories().end() || record->mount_depth() <= location.mount_depth) {
+    return {};
+  }
+  std::filesystem::path mount_point = location.canonical_path;
+  while (std::ranges::distance(mount_point.relative_path()) > record->mount_depth()) {
+    mount_point = mount_point.parent_path();
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "no file system is mounted at {}; mount one, or change the path in data_dir",
+                    mount_point.string());
+}
+
+Task<Status> DiskManager::attach_disk(Slot& slot) {
+  CO_ASSIGN_OR_RETURN(const DirectoryLocation location, co_await locate_directory(slot));
+  if (shared_.runtime.get_time() < slot.failure_time + slot.reuse_delay) co_return slot.failure;
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> opened, co_await provider_.open_disk(slot.path));
+  const auto disk = std::make_shared<DiskStore>(shared_, slot.path, std::move(opened));
+  CO_RETURN_IF_ERROR(co_await disk->load_directory());
+  DiskProbe& probe = disk->get_probe();
+  CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
+  record_mount_depth(compute_crc32c(slot.path), location.mount_depth);
+  slot.is_identity_read = true;
+  slot_changed_.notify_all();
+  // The write also proves that a disk which has failed works again.
+  if (is_started_ && identity_.cluster_id() != 0) {
+    const Status status = co_await probe.store_identity(identity_);
+    if (!has_error(status, ErrorCode::kNoSpace)) CO_RETURN_IF_ERROR(status);
+  }
+  co_await router_.add_disk(disk);
+  if (is_started_ && identity_.cluster_id() != 0 &&
+      !is_same_cluster(probe.get_stored_identity(), identity_)) {
+    router_.remove_disk(*disk);
+    observer_();
+    scope_.spawn(release_disk(disk));
+    co_return make_error(ErrorCode::kIo, "it has not stored the cluster's identity");
+  }
+  slot.disk = disk;
+  slot.failure = {};
+  if (slots_.size() > 1) probe.start_probes(identity_);
+  if (!is_started_) co_return Status();
+  const size_t replica_count = disk->get_replicas().get_replica_count();
+  spdlog::info("the data directory {} is in use, with {} replicas", slot.path, replica_count);
+  if (replica_count > 0) observer_();
+  co_return Status();
+}
+
+Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
+  if (stored.cluster_id() == 0) return {};
+  if (identity_.cluster_id() != stored.cluster_id() &&
+      (identity_.cluster_id() != 0 || is_started_)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it belongs to cluster {:016x}, and the other directories to cluster {:016x}",
+                      stored.cluster_id(), identity_.cluster_id());
+  }
+  const uint32_t restore_number = identity_.restore().number();
+  if (stored.restore().number() > restore_number && !is_started_) {
+    *identity_.mutable_restore() = stored.restore();
+  } else if (stored.restore().number() >= restore_number &&
+             stored.restore().id() != identity_.restore().id()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it belongs to another restore of the metadata than the other directories");
+  }
+  identity_.set_cluster_id(stored.cluster_id());
+  if (is_started_) return {};
+  identity_.set_completed_scrub_id(
+      std::max(identity_.completed_scrub_id(), stored.completed_scrub_id()));
+  for (const pb::DirectoryRecord& record : stored.directories()) {
+    const uint32_t checksum = record.path_checksum();
+    const auto has_path = [&](const Slot& slot) { return compute_crc32c(slot.path) == checksum; };
+    if (std::ranges::any_of(slots_, has_path) &&
+        std::ranges::count(identity_.directories(), checksum,
+                           &pb::DirectoryRecord::path_checksum) == 0) {
+      record_mount_depth(checksum, record.mount_depth());
+    }
+  }
+  return {};
+}
+
+void DiskManager::record_mount_depth(uint32_t path_checksum, uint32_t mount_depth) {
+  if (slots_.size() == 1) return;
+  auto& records = *identity_.mutable_directories();
+  const auto found = std::ranges::find(records, path_checksum, &pb::DirectoryRecord::path_checksum);
+  pb::DirectoryRecord& record = found != records.end() ? *found : *records.Add();
+  record.set_path_checksum(path_checksum);
+  record.set_mount_depth(mount_depth);
+  std::ranges::sort(records, {}, &pb::DirectoryRecord::path_checksum);
+}
+
+// Stalls are counted in checks, so that a pause of the process is not one.
+Task<Status> DiskManager::monitor_disk(DiskStore& disk) {
+  Duration stall_duration{};
+  Duration probe_duration{};
+  while (disk.get_probe().get_status()) {
+    co_await sleep_for(shared_.runtime, kCheckInterval);
+    stall_duration =
+        std::min(stall_duration + kCheckInterval, disk.get_storage().get_stall_duration());
+    probe_duration = std::min(probe_duration + kCheckInterval, disk.get_probe().get_running_time());
+    if (const bool is_stalled = stall_duration >= kStallTimeout; is_stalled != disk.is_stalled()) {
+      spdlog::warn("disk {} {}", disk.get_path(), is_stalled ? "has stalled" : "works again");
+      disk.set_stalled(is_stalled);
+    }
+    const auto is_other_responsive = [&](const DiskPointer& other) {
+      return other.get() != &disk && !other->is_stalled() &&
+             other->get_probe().get_running_time() < kStallTimeout;
+    };
+    if (std::max(stall_duration, probe_duration) >= shared_.options.disk_timeout &&
+        std::ranges::any_of(router_.list_disks(), is_other_responsive)) {
+      co_return make_error(ErrorCode::kIo, "no operation has completed for {} s",
+                           convert_to_seconds(shared_.options.disk_timeout));
+    }
+  }
+  co_return disk.get_probe().get_status();
+}
+
+void DiskManager::detach_disk(Slot& slot, Status failure) {
+  spdlog::error("disk {} has failed, with {} replicas: {}", slot.path,
+                slot.disk->get_replicas().get_replica_count(), failure.error().message);
+  slot.open_status = slot.failure = std::move(failure);
+  slot.failure_time = shared_.runtime.get_time();
+  slot.reuse_delay = std::clamp(2 * slot.reuse_delay, kRetryDelay, kMaxReuseDelay);
+  slot.disk->set_stalled(true);
+  router_.remove_disk(*slot.disk);
+  scope_.spawn(release_disk(std::move(slot.disk)));
+  observer_();
+}
+
+// Destroys the store outside the tasks that still use it.
+Task<> DiskManager::release_disk(DiskPointer disk) {
+  do {
+    co_await sleep_for(shared_.runtime, kCheckInterval);
+  } while (disk.use_count() > 1);
+}
+
+Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
+  identity_.MergeFrom(changes);
+  for (const DiskPointer& disk : router_.list_disks()) {
+    DiskProbe& probe = disk->get_probe();
+    // With several disks, the probes store the other fields.
+    const bool is_deferred = slots_.size() > 1 || changes.completed_scrub_id() == 0;
+    if (is_deferred && is_same_cluster(probe.get_stored_identity(), identity_)) continue;
+    const Status status = co_await probe.store_identity(identity_);
+    if (status) continue;
+    spdlog::error("cannot save the identity in {}: {}", disk->get_path(), status.error().message);
+    co_return status;
+  }
+  durable_identity_ = identity_;
+  co_return Status();
+}
+
+// Directories on one file system each see all of its space.
+void DiskManager::encode_disks(pb::Heartbeat::Request& request) const {
+  const auto get_key = [](const Slot& slot) {
+    const std::string& id = slot.disk->get_storage().get_disk_space().file_system_id;
+    return id.empty() ? slot.path : id;
+  };
+  std::map<std::string, size_t> disk_counts;
+  for (const Slot& slot : slots_) {
+    if (slot.disk) ++disk_counts[get_key(slot)];
+  }
+  request.set_is_full(!disk_counts.empty());
+  for (const Slot& slot : slots_) {
+    pb::DiskStatus& status = *request.add_disks();
+    status.set_path(slot.path);
+    if (!slot.disk) {
+      status.set_state(pb::DISK_FAILED);
+      const std::string& message = slot.open_status.error().message;
+      const bool has_other_cause = !slot.failure && slot.failure.error().message != message;
+      status.set_problem(has_other_cause ? slot.failure.error().message + "; " + message : message);
+      continue;
+    }
+    const Storage& storage = slot.disk->get_storage();
+    const DiskSpace& space = storage.get_disk_space();
+    const size_t disk_count = disk_counts[get_key(slot)];
+    const bool is_full = storage.is_full() && !slot.disk->get_context().compaction.is_running();
+    status.set_state(slot.disk->is_stalled() ? pb::DISK_STALLED
+                     : is_full               ? pb::DISK_FULL
+                                             : pb::DISK_UP);
+    status.set_capacity_bytes(
+        std::min(storage.get_capacity_bytes(), space.capacity_bytes / disk_count));
+    status.set_free_bytes(
+        std::min(storage.get_free_bytes(), storage.get_file_system_free_bytes() / disk_count));
+    status.set_used_bytes(storage.get_used_bytes());
+    status.set_replica_count(slot.disk->get_replicas().get_replica_count());
+    status.set_error_count(storage.get_error_count());
+    request.set_capacity_bytes(request.capacity_bytes() + status.capacity_bytes());
+    request.set_free_bytes(request.free_bytes() + status.free_bytes());
+    request.set_used_bytes(request.used_bytes() + status.used_bytes());
+    request.set_is_full(request.is_full() && is_full);
+  }
+  request.set_disk_stall_ns(router_.get_stall_duration().count());
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,68 @@
+// Opens the configured directories, takes a failed disk out of use, and puts its replacement into
+// use. docs/data-server.md has the states of a disk.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "data/disk/disk_provider.h"
+#include "data/service/disk_router.h"
+
+namespace leasefs::data {
+
+class DiskManager {
+ public:
+  DiskManager(SharedContext& shared, DiskProvider& provider, DiskRouter& router);
+
+  // Fails if no directory can be used, or if one is configured wrongly.
+  Task<Status> open_disks();
+  // `observer` is invoked as soon as stored replicas have left or entered the router.
+  void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+  // Its cluster_id is 0 until every disk has stored that.
+  [[nodiscard]] const pb::DiskIdentity& get_identity() const { return durable_identity_; }
+  // Durably overwrites the fields of the identity that are not zero in `changes`.
+  Task<Status> update_identity(pb::DiskIdentity changes);
+
+  // Sets the fields of `request` on space and disks.
+  void encode_disks(pb::Heartbeat::Request& request) const;
+
+ private:
+  struct Slot {
+    std::string path;
+    std::string canonical_path;
+    DiskPointer disk;  // Null unless it is in the router.
+    Status failure;    // Why the last disk was taken out of use.
+    Status open_status = make_error(ErrorCode::kIo, "it is being opened");
+    bool is_identity_read = false;  // The first attempt knows the identity, or that there is none.
+    bool is_attempted = false;
+    Duration reuse_delay{};  // Doubles with each failure, until the disk is replaced.
+    LocalTime failure_time;
+  };
+
+  Task<> run_slot(Slot& slot);
+  Task<Status> attach_disk(Slot& slot);
+  Task<Result<DirectoryLocation>> locate_directory(Slot& slot);
+  [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;
+  Status merge_identity(const pb::DiskIdentity& stored);
+  void record_mount_depth(uint32_t path_checksum, uint32_t mount_depth);
+  // Returns the failure of the slot's disk.
+  Task<Status> monitor_disk(DiskStore& disk);
+  void detach_disk(Slot& slot, Status failure);
+  Task<> release_disk(DiskPointer disk);
+  // Returns once `is_done` holds for every slot, or after `disk_timeout` if it holds for some.
+  Task<> wait_for_slots(bool Slot::* is_done);
+
+  SharedContext& shared_;
+  DiskProvider& provider_;
+  DiskRouter& router_;
+  std::deque<Slot> slots_;
+  pb::DiskIdentity identity_;  // What each disk should store.
+  pb::DiskIdentity durable_identity_;
+  bool is_started_ = false;
+  std::function<void()> observer_ = [] {};
+  Condition slot_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,237 @@
+#include "data/service/disk_router.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace leasefs::data {
+namespace {
+
+// A disk gets new replicas while no other has this many times its free space.
+constexpr uint64_t kMaxFreeSpaceRatio = 4;
+
+// Of two copies of a replica, the one with the higher rank has more of its data.
+using CopyRank = std::pair<uint64_t, size_t>;
+
+Task<std::optional<CopyRank>> load_rank(ReplicaPointer replica) {
+  const Result<StorePointer> store = co_await replica->load_store();
+  if (!store) co_return std::nullopt;
+  co_return CopyRank((*store)->get_version(),
+                     (*store)->get_state().get_uncommitted_batches().size());
+}
+
+bool is_complete(const Replica& replica) {
+  return replica.get_assignment().epoch > 0 && replica.is_reconciled() &&
+         !replica.is_incomplete() && !replica.has_failed();
+}
+
+ReplicaKey get_next_key(ReplicaKey key) {
+  return {key.file_id, key.stripe + 1};
+}
+
+size_t count_file_replicas(DiskStore& disk, FileId file_id) {
+  size_t count = 0;
+  for (ReplicaKey key{file_id, 0};; ++count) {
+    const ReplicaPointer replica = disk.get_replicas().find_next_replica(key);
+    if (!replica || replica->get_key().file_id != file_id) return count;
+    key = get_next_key(replica->get_key());
+  }
+}
+
+}  // namespace
+
+ReplicaPointer DiskRouter::Entry::find_replica(ReplicaKey key) const {
+  return superseded_keys.contains(key) ? nullptr : disk->get_replicas().find_replica(key);
+}
+
+// The server may take writes and updates while the ranks load, so the choice is made afterwards.
+Task<> DiskRouter::add_disk(DiskPointer disk) {
+  const auto permit = co_await mutex_.acquire();
+  const ReplicaTable& added = disk->get_replicas();
+  absl::btree_set<ReplicaKey> outranked_keys;
+  for (ReplicaKey key; const ReplicaPointer replica = added.find_next_replica(key);) {
+    key = get_next_key(replica->get_key());
+    const RoutedReplica other = find_replica(replica->get_key());
+    if (!other.replica || !other.replica->has_log() || is_complete(*other.replica) ||
+        other.disk->is_stalled()) {
+      continue;
+    }
+    const std::optional<CopyRank> rank = co_await load_rank(replica);
+    if (rank < co_await load_rank(other.replica)) outranked_keys.insert(replica->get_key());
+  }
+  Entry entry{disk};
+  for (ReplicaKey key; const ReplicaPointer replica = added.find_next_replica(key);) {
+    key = replica->get_key();
+    for (Entry& other : entries_) {
+      const ReplicaPointer copy = other.find_replica(key);
+      if (!copy) continue;
+      const bool is_preferred =
+          copy->has_log() && (is_complete(*copy) || outranked_keys.contains(key));
+      (is_preferred ? entry : other).superseded_keys.insert(key);
+    }
+    key = get_next_key(key);
+  }
+  entries_.push_back(std::move(entry));
+}
+
+void DiskRouter::remove_disk(const DiskStore& disk) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.disk.get() == &disk; });
+}
+
+std::vector<DiskPointer> DiskRouter::list_disks() const {
+  std::vector<DiskPointer> disks;
+  disks.reserve(entries_.size());
+  for (const Entry& entry : entries_) disks.push_back(entry.disk);
+  return disks;
+}
+
+Status DiskRouter::check_started() const {
+  if (is_started_ && !entries_.empty()) return {};
+  return make_error(ErrorCode::kNotReady, "{} has no open data directory", shared_.options.name);
+}
+
+RoutedReplica DiskRouter::find_replica(ReplicaKey key) const {
+  for (const Entry& entry : entries_) {
+    if (ReplicaPointer replica = entry.find_replica(key)) return {entry.disk, std::move(replica)};
+  }
+  return {};
+}
+
+Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key) {
+  if (RoutedReplica found = find_replica(key); found.replica) return found;
+  RETURN_IF_ERROR(check_started());
+  Entry& entry = select_disk(key.file_id);
+  entry.superseded_keys.erase(key);
+  return RoutedReplica{entry.disk, entry.disk->get_replicas().find_or_add_replica(key)};
+}
+
+uint64_t DiskRouter::get_min_eligible_free_bytes() const {
+  uint64_t max_free_bytes = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.disk->is_stalled()) continue;
+    max_free_bytes = std::max(max_free_bytes, entry.disk->get_storage().get_free_bytes());
+  }
+  return max_free_bytes / kMaxFreeSpaceRatio;
+}
+
+// Each disk gets a share of the replicas, and of those of each file, in proportion to its free
+// space. So concurrent writes use all disks, and the disks become full together.
+DiskRouter::Entry& DiskRouter::select_disk(FileId file_id) {
+  if (entries_.size() == 1) return entries_.front();
+  struct Candidate {
+    Entry* entry;
+    double weight;
+    size_t replica_count;
+  };
+  const uint64_t min_free_bytes = get_min_eligible_free_bytes();
+  std::vector<Candidate> candidates;
+  double total_weight = 0;
+  size_t total_count = 1;
+  for (Entry& entry : entries_) {
+    const uint64_t free_bytes = entry.disk->get_storage().get_free_bytes();
+    if (entry.disk->is_stalled() || free_bytes < min_free_bytes) continue;
+    candidates.push_back({&entry, free_bytes + 1.0, count_file_replicas(*entry.disk, file_id)});
+    total_weight += candidates.back().weight;
+    total_count += candidates.back().replica_count;
+  }
+  Entry* selected = &entries_.front();
+  std::optional<std::pair<bool, double>> best_score;
+  for (const auto& [entry, weight, replica_count] : candidates) {
+    const double share = weight / total_weight;
+    entry->credit += share;
+    // The margin keeps a disk from a further replica for a slightly larger free space.
+    const bool is_below_share = replica_count == 0 || replica_count + 0.1 < total_count * share;
+    const std::pair score(is_below_share, entry->credit);
+    if (score <= best_score) continue;
+    best_score = score;
+    selected = entry;
+  }
+  if (best_score) selected->credit -= 1;
+  return *selected;
+}
+
+Status DiskRouter::apply_update(const pb::FileUpdate& update, bool may_remove) {
+  RETURN_IF_ERROR(check_started());
+  for (const Entry& entry : entries_) entry.disk->get_copier().update_peers(update);
+  if (entries_.size() > 1 || !entries_.front().superseded_keys.empty()) {
+    return split_update(update, may_remove);
+  }
+  return entries_.front().disk->get_replicas().apply_update(update, may_remove);
+}
+
+Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
+  const FileId file_id = update.file_id();
+  for (const pb::ReplicaUpdate& replica : update.replicas()) {
+    if (replica.version() == 0 && replica.state() != pb::REPLICA_SYNCING) continue;
+    RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}));
+  }
+  for (Entry& entry : entries_) {
+    ReplicaTable& replicas = entry.disk->get_replicas();
+    for (auto key = entry.superseded_keys.lower_bound({file_id, 0});
+         key != entry.superseded_keys.end() && key->file_id == file_id;) {
+      key = replicas.find_replica(*key) ? std::next(key) : entry.superseded_keys.erase(key);
+    }
+    pb::FileUpdate part;
+    part.set_file_id(file_id);
+    part.set_epoch(update.epoch());
+    for (const pb::ReplicaUpdate& replica : update.replicas()) {
+      if (entry.find_replica({file_id, replica.stripe()})) *part.add_replicas() = replica;
+    }
+    for (const uint32_t stripe : update.unprotected_stripes()) {
+      if (entry.find_replica({file_id, stripe})) part.add_unprotected_stripes(stripe);
+    }
+    RETURN_IF_ERROR(replicas.apply_update(part, may_remove));
+  }
+  return {};
+}
+
+std::vector<FileId> DiskRouter::list_files(FileId start_after, size_t max_count,
+                                           ReplicaTable::FileFilter filter) const {
+  std::vector<FileId> file_ids;
+  for (const Entry& entry : entries_) {
+    std::vector<FileId> merged_ids;
+    std::ranges::set_union(file_ids,
+                           entry.disk->get_replicas().list_files(start_after, max_count, filter),
+                           std::back_inserter(merged_ids));
+    merged_ids.resize(std::min(merged_ids.size(), max_count));
+    file_ids = std::move(merged_ids);
+  }
+  return file_ids;
+}
+
+bool DiskRouter::is_reconciled() const {
+  return std::ranges::all_of(
+      entries_, [](const Entry& entry) { return entry.disk->get_replicas().is_reconciled(); });
+}
+
+size_t DiskRouter::count_replicas() const {
+  size_t count = 0;
+  for (const Entry& entry : entries_) count += entry.disk->get_replicas().get_replica_count();
+  return count;
+}
+
+Duration DiskRouter::get_stall_duration() const {
+  Duration duration = entries_.empty() ? 0s : Duration::max();
+  for (const Entry& entry : entries_) {
+    duration = std::min(duration, entry.disk->get_storage().get_stall_duration());
+  }
+  return duration;
+}
+
+uint64_t DiskRouter::get_min_free_bytes(std::optional<FileId> file_id) const {
+  const uint64_t min_eligible_bytes = get_min_eligible_free_bytes();
+  uint64_t min_bytes = entries_.empty() ? 0 : UINT64_MAX;
+  for (const Entry& entry : entries_) {
+    const uint64_t free_bytes = entry.disk->get_storage().get_free_bytes();
+    if (!file_id || free_bytes >= min_eligible_bytes ||
+        count_file_replicas(*entry.disk, *file_id) > 0) {
+      min_bytes = std::min(min_bytes, free_bytes);
+    }
+  }
+  return min_bytes;
+}
+
+bool DiskRouter::is_unbalanced() const {
+  return get_min_free_bytes() < get_min_eligible_free_bytes();
+}
+
+}  // namespace leasefs::data

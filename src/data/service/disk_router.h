@@ -1,0 +1,68 @@
+// The working disks of a server, and the disk of each replica. A replica lies on one disk, so a
+// failed disk costs only its own replicas. See journal/several-disks.md.
+#pragma once
+
+#include "data/service/disk_store.h"
+
+namespace leasefs::data {
+
+// Keeps the disk alive for as long as the replica is held.
+struct RoutedReplica {
+  DiskPointer disk;
+  ReplicaPointer replica;  // Null if the replica is unknown.
+};
+
+class DiskRouter {
+ public:
+  explicit DiskRouter(SharedContext& shared) : shared_(shared), mutex_(shared.runtime, 1) {}
+
+  // Of a replica that is also on another disk, only the better copy is used from now on. The next
+  // update of its file removes the other one. The disk is in use as soon as the task completes.
+  Task<> add_disk(DiskPointer disk);
+  void remove_disk(const DiskStore& disk);
+  [[nodiscard]] std::vector<DiskPointer> list_disks() const;
+  [[nodiscard]] size_t get_disk_count() const { return entries_.size(); }
+
+  // Until then, the absence of a replica means nothing.
+  void finish_startup() { is_started_ = true; }
+  [[nodiscard]] Status check_started() const;
+
+  [[nodiscard]] RoutedReplica find_replica(ReplicaKey key) const;
+  // Fails with kNotReady if no disk works.
+  Result<RoutedReplica> find_or_add_replica(ReplicaKey key);
+  // The following equal those of ReplicaTable, for all disks.
+  Status apply_update(const pb::FileUpdate& update, bool may_remove);
+  [[nodiscard]] std::vector<FileId> list_files(FileId start_after, size_t max_count,
+                                               ReplicaTable::FileFilter filter) const;
+  [[nodiscard]] bool is_reconciled() const;
+  [[nodiscard]] size_t count_replicas() const;
+
+  // The shortest of all disks, so that only a stall of every disk makes the server count as down.
+  [[nodiscard]] Duration get_stall_duration() const;
+  // The free space that writes to the file's replicas, present or future, can all use. Without
+  // `file_id`, it holds for every file.
+  [[nodiscard]] uint64_t get_min_free_bytes(std::optional<FileId> file_id = {}) const;
+  // True if a disk is so much fuller than another that it gets no new replicas.
+  [[nodiscard]] bool is_unbalanced() const;
+
+ private:
+  struct Entry {
+    DiskPointer disk;
+    absl::btree_set<ReplicaKey> superseded_keys;  // Another disk has the copy that is in use.
+    double credit = 0;                            // For the weighted round robin of new replicas.
+
+    [[nodiscard]] ReplicaPointer find_replica(ReplicaKey key) const;
+  };
+
+  // A disk with less free space gets no new replicas.
+  [[nodiscard]] uint64_t get_min_eligible_free_bytes() const;
+  Entry& select_disk(FileId file_id);
+  Status split_update(const pb::FileUpdate& update, bool may_remove);
+
+  SharedContext& shared_;
+  std::vector<Entry> entries_;
+  bool is_started_ = false;
+  Semaphore mutex_;  // Held by add_disk().
+};
+
+}  // namespace leasefs::data

@@ -1,0 +1,131 @@
+#include "data/service/disk_store.h"
+
+#include "data/disk/directory.h"
+#include "data/replica/scrubber.h"
+
+namespace leasefs::data {
+namespace {
+
+DataServerOptions divide_limits(DataServerOptions options) {
+  options.capacity_bytes /= options.directories.size();
+  options.index_memory_bytes /= options.directories.size();
+  return options;
+}
+
+}  // namespace
+
+DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket,
+                                      rpc::Channel& channel, uint64_t byte_count)
+    : disk_(disk),
+      key_(key),
+      byte_count_(byte_count),
+      start_time_(disk.context_.runtime.get_time()),
+      guard_(std::in_place, disk.context_.shared.admission, ticket),
+      position_(disk.running_writes_.insert(disk.running_writes_.end(), this)) {
+  disk.context_.write_load.start_write(channel, byte_count);
+}
+
+void DiskStore::RunningWrite::release_counts() {
+  if (!guard_) return;
+  guard_.reset();
+  disk_.running_writes_.erase(position_);
+  disk_.context_.write_load.cancel_write(byte_count_);
+}
+
+Result<Duration> DiskStore::RunningWrite::finish_write() {
+  if (!guard_) return make_error(ErrorCode::kNotReady, "disk {} had stalled", disk_.path_);
+  guard_.reset();
+  disk_.running_writes_.erase(position_);
+  SharedContext& shared = disk_.context_.shared;
+  const Duration latency = shared.runtime.get_time() - start_time_;
+  shared.write_load.finish_write(byte_count_, latency);
+  shared.write_scheduler.record_completion();
+  shared.local_write_scheduler.record_completion();
+  return latency;
+}
+
+DiskStore::DiskStore(SharedContext& shared, std::string path, std::shared_ptr<Disk> disk)
+    : path_(std::move(path)),
+      disk_(std::move(disk)),
+      context_{shared, divide_limits(shared.options),
+               Storage(shared.runtime, *disk_, divide_limits(shared.options).capacity_bytes)} {
+  scrub_progress_.set_is_done(true);
+  scope_.spawn(forward_urgent_reports());
+}
+
+Task<Status> DiskStore::load_directory() {
+  CO_ASSIGN_OR_RETURN(DirectoryContents contents,
+                      co_await open_directory(context_.storage, context_.options.name));
+  probe_.set_stored_identity(std::move(contents.identity));
+  context_.replicas.add_stored_logs(contents.files);
+  co_await context_.storage.refresh_space();
+  co_return Status();
+}
+
+Task<> DiskStore::forward_urgent_reports() {
+  while (true) {
+    co_await context_.replicas.get_context().report_urgent.wait();
+    context_.shared.heartbeat_urgent.notify_all();
+  }
+}
+
+void DiskStore::set_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  if (!is_stalled) {
+    context_.replicas.get_context().unreported.insert(refused_keys_.begin(), refused_keys_.end());
+    refused_keys_.clear();
+    return;
+  }
+  while (!running_writes_.empty()) {
+    record_refused_write(running_writes_.front()->key_);
+    running_writes_.front()->release_counts();
+  }
+  context_.shared.write_scheduler.record_completion();
+  context_.shared.local_write_scheduler.record_completion();
+}
+
+void DiskStore::record_refused_write(ReplicaKey key) {
+  if (!refused_keys_.insert(key).second) return;
+  context_.replicas.get_context().unreported.insert(key);
+  context_.shared.heartbeat_urgent.notify_all();
+}
+
+Status DiskStore::check_responsive() const {
+  if (!is_stalled_) return {};
+  return make_error(ErrorCode::kNotReady, "disk {} of {} has stalled", path_,
+                    context_.options.name);
+}
+
+Status DiskStore::admit_write(ReplicaKey key) {
+  if (is_stalled_) record_refused_write(key);
+  return check_responsive();
+}
+
+std::optional<pb::ReplicaReport> DiskStore::make_report(const Replica& replica,
+                                                        bool has_other_space) const {
+  std::optional<pb::ReplicaReport> report = replica.make_report();
+  const ReplicaKey key = replica.get_key();
+  // The metadata server knows only whether the whole server can complete a copy.
+  const bool is_copy_blocked = report && report->is_incomplete() &&
+                               (is_stalled_ || (has_other_space && context_.storage.is_full()));
+  if (!is_copy_blocked && !refused_keys_.contains(key)) return report;
+  if (!report) {
+    report.emplace().set_file_id(key.file_id);
+    report->set_stripe(key.stripe);
+    report->set_epoch(replica.get_assignment().epoch);
+  }
+  report->set_has_failed(true);
+  return report;
+}
+
+void DiskStore::start_scrub() {
+  scrub_progress_ = {};
+  scope_.spawn(run_scrub());
+}
+
+Task<> DiskStore::run_scrub() {
+  co_await scrub_replicas(context_, scrub_progress_);
+  scrub_progress_.set_is_done(true);
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,177 @@
+// Server 0 has three disks.
+#include "unit/data/server_fixture.h"
+
+namespace leasefs::data {
+namespace {
+
+class SeveralDisksTest : public ServerFixture {
+ protected:
+  static constexpr size_t kDiskCount = 3;
+
+  SeveralDisksTest() {
+    cut_power(0);
+    while (disks_.get_disk_count() < kDiskCount) disks_.add_disk();
+    get_value(start_server(0));
+    commit_bytes(0, 10'000);
+    trim_records();
+  }
+
+  std::vector<size_t> find_disks_with_log() {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < kDiskCount; ++index) {
+      if (disks_.get_disk(index).has_file(kLogName)) indexes.push_back(index);
+    }
+    return indexes;
+  }
+  const pb::DiskStatus& get_disk_status(size_t index) {
+    return get_state(0).heartbeat.disks(static_cast<int>(index));
+  }
+  [[nodiscard]] bool wait_for_state(size_t index, pb::DiskState state) {
+    return simulator_.run_until(
+        [&] {
+          return get_state(0).heartbeat.is_ready() && get_disk_status(index).state() == state;
+        },
+        60s);
+  }
+  // Returns the index of the disk that had the replica.
+  size_t fail_disk_with_log() {
+    const size_t index = find_disks_with_log().at(0);
+    disks_.get_disk(index).get_options().error_probability = 1;
+    EXPECT_TRUE(wait_for_state(index, pb::DISK_FAILED));
+    return index;
+  }
+  Status write_to_file(FileId file_id) {
+    pb::Ticket ticket = make_ticket();
+    ticket.set_file_id(file_id);
+    return write_batch(0, batch_, ticket);
+  }
+
+  simulation::SimulatedDiskProvider& disks_ = hosts_[0].disks;
+  const TestBatch batch_{{1, 1, 0}, 0, generate_bytes(1000, 7), 1000};
+};
+
+TEST_F(SeveralDisksTest, SpreadsReplicasInProportionToFreeSpace) {
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    disks_.get_disk(index).get_options().capacity_bytes = (index + 1) * 100 * kGiB;
+  }
+  simulator_.run_for(1s);
+  for (FileId file_id = 100; file_id < 160; ++file_id) get_value(write_to_file(file_id));
+  simulator_.run_for(1s);
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    EXPECT_NEAR(get_disk_status(index).replica_count(), 10 * (index + 1), 2);
+  }
+  EXPECT_EQ(get_state(0).heartbeat.capacity_bytes(), 600 * kGiB);
+  EXPECT_EQ(get_state(0).heartbeat.space().min_disk_free_bytes(), get_disk_status(0).free_bytes());
+}
+
+TEST_F(SeveralDisksTest, CopiesReplicaOfFailedDiskToAnother) {
+  const uint64_t incarnation =
+      get_value(simulator_.run_task(start_write(0, batch_))).reply.incarnation();
+  get_value(write_batch(1, batch_));
+  fail_disk_with_log();
+  ASSERT_TRUE(wait_until_complete(0));
+  EXPECT_EQ(get_value(read_content(0)), content_);
+  // The new incarnation makes the client confirm the batch that the failed disk acknowledged.
+  get_value(confirm_batches(0, {1, 1, 0}, 1));
+  EXPECT_GT(get_value(simulator_.run_task(start_write(0, batch_))).reply.incarnation(),
+            incarnation);
+}
+
+TEST_F(SeveralDisksTest, RefusesReadOfLostReplicaUntilItsDiskReturns) {
+  cut_power(1);
+  const size_t index = fail_disk_with_log();
+  EXPECT_TRUE(get_state(0).report->is_incomplete());
+  EXPECT_FALSE(read_content(0));
+  disks_.get_disk(index).get_options().error_probability = 0;
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  ASSERT_TRUE(wait_until_complete(0));
+  EXPECT_EQ(get_value(read_content(0)), content_);
+}
+
+TEST_F(SeveralDisksTest, RemovesOldCopyOfReturningDisk) {
+  const size_t index = fail_disk_with_log();
+  ASSERT_TRUE(wait_until_complete(0));
+  commit_bytes(100, 5000);
+  trim_records();
+  cut_power(1);
+  disks_.get_disk(index).get_options().error_probability = 0;
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_value(read_content(0)), content_);
+  EXPECT_FALSE(disks_.get_disk(index).has_file(kLogName));
+}
+
+TEST_F(SeveralDisksTest, StartsWithNewerOfTwoCopies) {
+  const size_t index = fail_disk_with_log();
+  ASSERT_TRUE(wait_until_complete(0));
+  commit_bytes(100, 5000);
+  trim_records();
+  cut_power(0);
+  cut_power(1);
+  disks_.get_disk(index).get_options().error_probability = 0;
+  ASSERT_EQ(find_disks_with_log().size(), 2);
+  get_value(start_server(0));
+  EXPECT_EQ(get_value(read_content(0)), content_);
+  simulator_.run_for(1s);
+  EXPECT_EQ(find_disks_with_log().size(), 1);
+}
+
+TEST_F(SeveralDisksTest, UsesEmptyReplacementWithoutRestart) {
+  const size_t index = fail_disk_with_log();
+  ASSERT_TRUE(simulator_.run_until([&] { return !disks_.is_open(index); }, 10s));
+  disks_.get_disk(index).wipe_files();
+  disks_.get_disk(index).get_options().error_probability = 0;
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  for (FileId file_id = 100; file_id < 106; ++file_id) get_value(write_to_file(file_id));
+  simulator_.run_for(1s);
+  EXPECT_GT(get_disk_status(index).replica_count(), 0);
+}
+
+TEST_F(SeveralDisksTest, StalledDiskDelaysNeitherOtherWritesNorFences) {
+  const size_t index = find_disks_with_log().at(0);
+  disks_.get_disk(index).set_hanging(true);
+  auto hung_write = start_write(0, batch_);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_STALLED));
+  EXPECT_EQ(get_state(0).heartbeat.disk_stall_ns(), 0);
+  EXPECT_TRUE(get_state(0).report->has_failed());
+  for (FileId file_id = 100; file_id < 106; ++file_id) get_value(write_to_file(file_id));
+  pb::ApplyFences::Request request;
+  pb::Fence& fence = *request.add_fences();
+  fence.set_file_id(kFileId);
+  fence.set_epoch(++metadata_.epoch);
+  get_value(simulator_.run_task(get_state(0).channel->call<pb::ApplyFences>(request, 1s)));
+
+  disks_.get_disk(index).set_hanging(false);
+  EXPECT_EQ(get_error_code(simulator_.run_task(std::move(hung_write))), ErrorCode::kNotReady);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  EXPECT_FALSE(get_state(0).report->has_failed());
+}
+
+TEST_F(SeveralDisksTest, IdleDiskThatHangsFailsAfterTimeout) {
+  const size_t index = find_disks_with_log().at(0);
+  disks_.get_disk(index).set_hanging(true);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_FAILED));
+  ASSERT_TRUE(wait_until_complete(0));
+  EXPECT_EQ(get_value(read_content(0)), content_);
+}
+
+TEST_F(SeveralDisksTest, StartsWithoutDiskThatIsNotMounted) {
+  cut_power(0);
+  disks_.set_mounted(1, false);
+  get_value(start_server(0));
+  EXPECT_EQ(get_disk_status(1).problem(),
+            "no file system is mounted at /disk1; mount one, or change the path in data_dir");
+  disks_.set_mounted(1, true);
+  EXPECT_TRUE(wait_for_state(1, pb::DISK_UP));
+}
+
+TEST_F(SeveralDisksTest, RefusesDirectoryOfAnotherServer) {
+  cut_power(0);
+  disks_.get_disk(2).restore_snapshot(hosts_[1].disk.take_snapshot());
+  EXPECT_EQ(start_server(0).error().message,
+            "cannot use the data directory /disk2: the data directory belongs to server 'ds1', not "
+            "to 'ds0'");
+}
+
+}  // namespace
+}  // namespace leasefs::data
