@@ -232,6 +232,23 @@ def test_netcdf_gets_no_lost_bytes_if_the_mount_cannot_recognize_it(machines, tm
     assert is_saved
 
 
+def test_directory_with_an_incomplete_file_at_any_depth_cannot_be_renamed(machines):
+    root = machines.paths[1]
+    for name in ["new/step/ranks", "other", "linked/inner"]:
+        (root / name).mkdir(parents=True)
+    (root / "file").touch()
+    lose_write(machines, "file", 0, "lost")
+    for name in ["new/step/ranks/file", "linked/inner/file"]:
+        os.link(root / "file", root / name)
+    (root / "file").unlink()
+    for name in ["new", "new/step", "linked"]:
+        with expect_error(errno.EIO):
+            (root / name).rename(root / "latest")
+    (root / "other").rename(root / "previous")
+    (root / "new/step/ranks/file").unlink()
+    (root / "new").rename(root / "latest")
+
+
 @needs_root
 def test_unidentified_process_cannot_read_an_incomplete_file(machines):
     (machines.paths[1] / "file").write_bytes(b"saved")

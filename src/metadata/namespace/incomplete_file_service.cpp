@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/state/lost_ranges.h"
@@ -11,6 +14,16 @@ namespace {
 
 // Thousands of clients may mark one file at once, and thousands of others hold layouts on it.
 constexpr Duration kMinAnnouncementInterval = 500ms;
+
+bool has_name_below(const State& state, FileId file_id, FileId ancestor_id) {
+  for (auto link = state.file_links.lower_bound({file_id, 0});
+       link != state.file_links.end() && link->first.file_id == file_id; ++link) {
+    for (FileId id = link->first.directory_id; id > kRootId; id = state.inodes.at(id).parent_id) {
+      if (id == ancestor_id) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -114,15 +127,18 @@ std::vector<const File*> IncompleteFileService::find_source_files(
       !check_entry_removal(caller.credentials, *source->directory, *source->inode)) {
     return files;
   }
-  const auto add_file = [&](FileId file_id) {
-    if (state.incomplete_file_ids.contains(file_id) || state.written_file_ids.contains(file_id)) {
-      files.push_back(state.find_file(file_id));
-    }
-  };
-  add_file(source->inode->get_id());
-  for (size_t count = 0; const auto& [name, file_id] : source->inode->entries) {
-    if (++count > kMaxCheckedEntryCount) break;
-    add_file(file_id);
+  const FileId source_id = source->inode->get_id();
+  if (!source->inode->is_directory()) {
+    if (state.incomplete_file_ids.contains(source_id) || state.written_file_ids.contains(source_id))
+      files.push_back(state.find_file(source_id));
+    return files;
+  }
+  // There are far fewer such files than a directory tree can have entries.
+  std::vector<FileId> file_ids;
+  std::ranges::set_union(state.incomplete_file_ids, state.written_file_ids,
+                         std::back_inserter(file_ids));
+  for (const FileId file_id : file_ids) {
+    if (has_name_below(state, file_id, source_id)) files.push_back(state.find_file(file_id));
   }
   return files;
 }

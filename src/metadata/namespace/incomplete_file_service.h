@@ -11,9 +11,6 @@ inline constexpr std::string_view kIncompleteAttributeName = "user.leasefs.incom
 
 class IncompleteFileService {
  public:
-  // The rename of a directory checks this many of its own entries, and no subdirectory.
-  static constexpr size_t kMaxCheckedEntryCount = 65'536;
-
   IncompleteFileService(Term& term, Sessions& sessions, Recalls& recalls, NamespaceService& names)
       : term_(term), sessions_(sessions), recalls_(recalls), names_(names) {}
 
