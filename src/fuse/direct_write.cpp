@@ -103,7 +103,11 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
       write.piece.bytes.size() < kMinFullRequestSize &&
       !handle.inode->append_tracker.may_continue_call()) {
     ASSIGN_OR_RETURN(const bool is_written, request.run_task(write_at_end(*handle.file, write)));
-    if (is_written) return {};
+    if (is_written) {
+      handle.inode->unchecked_write_size = write.piece.bytes.size();
+      handle.inode->unchecked_write_end = write.piece.offset + write.piece.bytes.size();
+      return {};
+    }
   }
   ASSIGN_OR_RETURN(const WriteKind kind, classify_write(request, handle, write, is_at_kernel_size));
   if (kind == WriteKind::kAmbiguous) return write_ambiguous_request(request, handle, write);

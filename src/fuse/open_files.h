@@ -21,6 +21,9 @@ struct OpenInode {
   std::atomic<size_t> handle_count = 0;
   std::atomic<size_t> writer_count = 0;  // Of writable handles.
   AppendTracker append_tracker;
+  // The latest write at the end of the file whose flags the mount has not looked at.
+  std::atomic<uint64_t> unchecked_write_end = 0;
+  std::atomic<uint64_t> unchecked_write_size = 0;
   KernelSize kernel_size;
   PageDigests page_digests;
   // Set once a handle that allows a writable shared mapping has been opened.

@@ -10,7 +10,8 @@ namespace leasefs::fuse {
 enum class WriteKind {
   kPositional,
   kAppend,
-  // The request is at the kernel's cached size, and the flags of its call are hidden.
+  // The request is at the kernel's cached size, and may belong there or at the end of the file: the
+  // flags of its call are hidden, or the mount cannot tell whether it starts an append.
   kAmbiguous,
 };
 

@@ -124,6 +124,24 @@ def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other
     assert is_contiguous
 
 
+def test_append_of_the_only_writer_stays_contiguous_when_a_second_one_opens(cluster):
+    path, other_path = [cluster.mount().path / "log" for _ in range(2)]
+    source_mount = cluster.mount()
+    (source_mount.path / "tail").write_bytes(b"t" * 4096)
+    with (open_descriptor(path) as descriptor,
+          open_descriptor(source_mount.path / "tail", os.O_RDONLY) as source,
+          mmap.mmap(source, 0, prot=mmap.PROT_READ) as mapped_tail,
+          ThreadPoolExecutor(1) as executor):
+        with pause_process(source_mount.process.pid):
+            append = executor.submit(os.pwritev, descriptor, [b"h"] * 256 + [mapped_tail], 0,
+                                     os.RWF_APPEND)
+            wait_until(lambda: other_path.stat().st_size > 0, "the first request is committed")
+            with open(other_path, "ab") as other_file:
+                other_file.write(b"other")
+        assert append.result() == 256
+    assert other_path.read_bytes() == b"h" * 256 + b"other"
+
+
 def test_locks_survive_failover(cluster):
     first, second = cluster.mount().path, cluster.mount().path
     active_server = cluster.get_active_metadata_server()
