@@ -24,8 +24,9 @@ pb::Open::Request encode_open(const Request& request, pb::Location location, int
 
 Task<Result<std::shared_ptr<client::File>>> open_with_attributes(client::Session& session,
                                                                  pb::Open::Request message,
+                                                                 client::OpenOptions options,
                                                                  pb::Attributes& attributes) {
-  auto file = co_await session.open(std::move(message));
+  auto file = co_await session.open(std::move(message), options);
   if (file) attributes = (*file)->get_attributes();
   co_return file;
 }
@@ -35,8 +36,12 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
                                    fuse_file_info& info) {
   FileSystem& file_system = request.get_file_system();
   pb::Attributes attributes;
-  ASSIGN_OR_RETURN(
-      auto file, request.run_task(open_with_attributes(file_system.session, message, attributes)));
+  client::OpenOptions options;
+  if (const auto& path = request.get_prefetched_path()) {
+    options.prefetched_layout_id = path->reply.layout().layout_id();
+  }
+  ASSIGN_OR_RETURN(auto file, request.run_task(open_with_attributes(file_system.session, message,
+                                                                    options, attributes)));
   if (message.create()) file_system.open_files.record_reported_size(attributes);
   FuseHandle& handle =
       file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());

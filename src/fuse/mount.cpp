@@ -73,6 +73,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
   file_system.lost_locks.set_device(root.device);
+  file_system.path_prefetcher.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();
   InterruptMonitor interrupt_monitor(fuse_session_fd(session), operation_timeout, [&] {
     uint64_t count = 0;
@@ -125,6 +126,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   config.session.job.clear();  // Each request names that of its caller.
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
+  config.session.caches_names = true;
   config.session.data_cache_bytes = config.mount_cache_bytes;
   const Duration operation_timeout = config.session.operation_timeout;
   client::Context context(std::move(config));

@@ -17,12 +17,18 @@ constexpr uint64_t kChunkSize = 512;
 struct PathArgument {
   size_t index = 0;
   bool changes_entry = false;
+  bool opens_for_reading = false;
 };
+
+PathArgument describe_open(size_t index, uint64_t flags) {
+  constexpr uint64_t kOtherUses = O_ACCMODE | O_CREAT | O_TRUNC | O_DIRECTORY | O_PATH;
+  return {index, (flags & O_CREAT) != 0, (flags & kOtherUses) == O_RDONLY};
+}
 
 std::optional<PathArgument> find_path_argument(const SystemCall& call) {
   switch (call.number) {
     case SYS_openat:
-      return PathArgument{1, (call.arguments[2] & O_CREAT) != 0};
+      return describe_open(1, call.arguments[2]);
     case SYS_mkdirat:
     case SYS_mknodat:
     case SYS_unlinkat:
@@ -42,7 +48,7 @@ std::optional<PathArgument> find_path_argument(const SystemCall& call) {
       return PathArgument{1};
 #ifdef SYS_open  // Newer architectures have only the calls above.
     case SYS_open:
-      return PathArgument{0, (call.arguments[1] & O_CREAT) != 0};
+      return describe_open(0, call.arguments[1]);
     case SYS_creat:
     case SYS_mkdir:
     case SYS_rmdir:
@@ -99,7 +105,8 @@ std::optional<PathCall> read_path_call(pid_t thread_id) {
   if (!call || !argument) return std::nullopt;
   std::optional<std::string> path = read_string(thread_id, call->arguments.at(argument->index));
   if (!path) return std::nullopt;
-  return PathCall{*call, std::move(*path), argument->changes_entry};
+  return PathCall{*call, std::move(*path), argument->changes_entry, argument->opens_for_reading,
+                  argument->index == 0 ? AT_FDCWD : static_cast<int>(call->arguments[0])};
 }
 
 }  // namespace leasefs::fuse

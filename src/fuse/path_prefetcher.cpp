@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "fuse/process_inspection.h"
 #include "fuse/request.h"
 
 namespace leasefs::fuse {
@@ -67,7 +68,9 @@ std::optional<pb::Attributes> PathPrefetcher::get_directory(const Request& reque
     relative_path.remove_prefix(mount_prefix_.size());
   }
   std::vector<std::string> names = split_path(relative_path);
-  path = fetch_path(request, directory_id, std::move(*call), std::move(names));
+  const bool is_whole_path =
+      !names.empty() && is_start_of_path(*call, request.get_thread_id(), directory_id);
+  path = fetch_path(request, directory_id, std::move(*call), std::move(names), is_whole_path);
   if (!path) return std::nullopt;
   store_path(request, path);
   return path->reply.steps(0);
@@ -86,7 +89,7 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
     const auto position = std::find(names.rbegin(), names.rend(), name);
     if (position == names.rbegin() || position == names.rend()) return std::nullopt;
     names.erase(names.begin(), std::prev(position.base()));
-    path = fetch_path(request, directory_id, std::move(*call), std::move(names));
+    path = fetch_path(request, directory_id, std::move(*call), std::move(names), false);
     if (!path) return std::nullopt;
   }
   const pb::Attributes* step = find_step(*path, ++path->lookup_count);
@@ -110,15 +113,32 @@ void PathPrefetcher::record_change(FileId directory_id, std::string_view name) {
   }
 }
 
+// False if the kernel may have reached the directory in another way, such as by a symbolic link.
+bool PathPrefetcher::is_start_of_path(const PathCall& call, pid_t thread_id,
+                                      FileId directory_id) const {
+  if (call.path.starts_with('/')) return true;
+  const std::string link =
+      call.directory_descriptor == AT_FDCWD
+          ? fmt::format("/proc/{}/cwd", thread_id)
+          : fmt::format("/proc/{}/fd/{}", thread_id, call.directory_descriptor);
+  return get_cached_identity(link.c_str()) == FileIdentity{device_, directory_id};
+}
+
 // Returns null after any error, which the STAT of the kernel's own request then reports.
 std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& request,
                                                            FileId directory_id, PathCall call,
-                                                           std::vector<std::string> names) {
-  names.erase(std::ranges::find(names, ".."), names.end());
+                                                           std::vector<std::string> names,
+                                                           bool is_whole_path) {
+  const auto parent_name = std::ranges::find(names, "..");
+  const bool has_parent_name = parent_name != names.end();
+  names.erase(parent_name, names.end());
   if (names.empty()) return nullptr;
   const uint64_t change_count = change_count_;
   pb::StatPath::Request message;
   *message.mutable_location() = make_location(directory_id, absl::StrJoin(names, "/"));
+  message.set_opens_last_step(call.opens_for_reading && !has_parent_name);
+  // The cache lacks the times of directories, so none of them may be the result of the call.
+  message.set_needs_leases(is_whole_path && !has_parent_name && !call.changes_entry);
   auto reply = request.call(std::move(message));
   if (!reply || reply->steps().empty()) return nullptr;
   return std::make_shared<PrefetchedPath>(

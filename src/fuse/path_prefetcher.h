@@ -34,6 +34,8 @@ class PathPrefetcher {
   explicit PathPrefetcher(const std::filesystem::path& mount_point)
       : mount_prefix_((mount_point / "").native()) {}
 
+  // Call it before the first request.
+  void set_device(dev_t device) { device_ = device; }
   // Call it at the start of each request. The result may be null.
   std::shared_ptr<PrefetchedPath> take_path(pid_t thread_id) {
     return paths_.take_value(thread_id).value_or(nullptr);
@@ -51,11 +53,15 @@ class PathPrefetcher {
 
  private:
   std::shared_ptr<PrefetchedPath> fetch_path(const Request& request, FileId directory_id,
-                                             PathCall call, std::vector<std::string> names);
+                                             PathCall call, std::vector<std::string> names,
+                                             bool is_whole_path);
+  [[nodiscard]] bool is_start_of_path(const PathCall& call, pid_t thread_id,
+                                      FileId directory_id) const;
   void store_path(const Request& request, std::shared_ptr<PrefetchedPath> path);
   std::atomic<uint64_t>& get_last_change(FileId directory_id, std::string_view name);
 
   std::string mount_prefix_;
+  dev_t device_ = 0;
   // The lifetime only bounds the wait between two requests of one system call.
   NextRequestCache<std::shared_ptr<PrefetchedPath>> paths_{50ms};
   std::atomic<uint64_t> change_count_ = 0;

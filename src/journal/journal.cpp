@@ -153,6 +153,10 @@ bool Journal::has_leader_lease() const {
   return implementation_->get_leader().has_leader_lease();
 }
 
+LocalTime Journal::get_leader_lease_end() const {
+  return implementation_->get_leader().get_leader_lease_end();
+}
+
 uint64_t Journal::get_pending_bytes() const {
   return implementation_->get_leader().get_pending_bytes();
 }

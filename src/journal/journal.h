@@ -67,6 +67,8 @@ class Journal {
   void run_when_durable(Callback callback);
   // True if no other node can have led since the last stored record.
   [[nodiscard]] bool has_leader_lease() const;
+  // No other node starts a term before this time.
+  [[nodiscard]] LocalTime get_leader_lease_end() const;
   // The size of the records that are not stored yet, for overload control.
   [[nodiscard]] uint64_t get_pending_bytes() const;
   [[nodiscard]] StoreUsage get_store_usage() const;

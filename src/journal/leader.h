@@ -28,6 +28,9 @@ class Leader {
   [[nodiscard]] bool has_leader_lease() const {
     return is_satisfied({.record_count = 0, .call_time = runtime_.get_time()});
   }
+  [[nodiscard]] LocalTime get_leader_lease_end() const {
+    return last_append_time_ + options_.leader_lease;
+  }
   [[nodiscard]] uint64_t get_pending_bytes() const { return pending_bytes_; }
 
  private:

@@ -130,7 +130,7 @@ void ActiveService::add_handlers() {
   constexpr Policy kServer{.role = rpc::Role::kServer};
 
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
-  add_handler<pb::StatPath>(kDurableRead, attributes_, &AttributeService::stat_path);
+  add_handler<pb::StatPath>(kDurableRead, paths_, &PathService::stat_path);
   add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
   add_handler<pb::GetExtendedAttributes>(kNewWork, attributes_,
                                          &AttributeService::get_extended_attributes);

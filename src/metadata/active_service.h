@@ -7,12 +7,14 @@
 #include "metadata/layout/commit_service.h"
 #include "metadata/layout/layout_service.h"
 #include "metadata/layout/lock_service.h"
+#include "metadata/layout/soft_layout_service.h"
 #include "metadata/layout/sync_read_service.h"
 #include "metadata/namespace/attribute_service.h"
 #include "metadata/namespace/confinement.h"
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/namespace_service.h"
+#include "metadata/namespace/path_service.h"
 #include "metadata/operator_service.h"
 #include "metadata/quota/quota_service.h"
 #include "metadata/servers/control_service.h"
@@ -73,6 +75,8 @@ class ActiveService {
   ConflictQueue conflict_queue_{term_, recalls_, fences_};
   StampLeases stamp_leases_{term_, sessions_, grace_};
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
+  UnlinkedFileGuard unlinked_file_guard_{term_, grace_};
+  DirectoryLeases directory_leases_{term_, recalls_.get_view_leases()};
   ReplicaTracker tracker_{term_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};
@@ -81,11 +85,13 @@ class ActiveService {
 
   ActivityService activity_{term_};
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
-  NamespaceService names_{term_, sessions_, servers_};
-  AttributeService attributes_{term_, sessions_, servers_, conflict_queue_};
+  NamespaceService names_{term_, sessions_, servers_, directory_leases_};
+  PathService paths_{term_, sessions_, encoder_, directory_leases_};
+  AttributeService attributes_{term_, sessions_, servers_, conflict_queue_, directory_leases_};
   IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_};
   LockService locks_{term_, sessions_};
-  LayoutService layouts_{term_, sessions_, servers_, grace_, conflict_queue_, encoder_, repair_};
+  LayoutService layouts_{term_,           sessions_, servers_, grace_,
+                         conflict_queue_, encoder_,  repair_,  directory_leases_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_};
   QuotaGrants quota_grants_{term_, sessions_, space_};
@@ -95,7 +101,7 @@ class ActiveService {
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};
-  OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_};
+  OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_, grace_};
   TaskScope scope_;
 };
 

@@ -19,6 +19,10 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
     co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) is empty", range.offset,
                          range.end);
   }
+  // The client's soft layouts are unknown until it has reclaimed them.
+  while (!grace_.has_reclaimed(request.client_id())) {
+    co_await sleep_for(term_.runtime, kRemovalPollInterval);
+  }
   CO_ASSIGN_OR_RETURN(const absl::btree_set<FileId> file_ids, find_recalled_files(request));
   pb::Recall::Reply reply;
   std::vector<Task<Status>> recalls;
@@ -43,6 +47,9 @@ Result<absl::btree_set<FileId>> OperatorService::find_recalled_files(
   if (request.client_id() != 0) {
     ASSIGN_OR_RETURN(const Client* client, get_client(request.client_id()));
     for (LayoutId id : client->layout_ids) file_ids.insert(term_.state.layouts.at(id).file_id);
+    for (const Layout* layout : term_.soft_layouts.list_client_layouts(request.client_id())) {
+      file_ids.insert(layout->file_id);
+    }
     return file_ids;
   }
   const pb::Credentials superuser;

@@ -11,13 +11,14 @@ namespace leasefs::metadata {
 class OperatorService {
  public:
   OperatorService(Term& term, DataServers& servers, Fences& fences, ConflictQueue& conflict_queue,
-                  LeaseService& leases, Repair& repair)
+                  LeaseService& leases, Repair& repair, const Grace& grace)
       : term_(term),
         servers_(servers),
         fences_(fences),
         conflict_queue_(conflict_queue),
         leases_(leases),
-        repair_(repair) {}
+        repair_(repair),
+        grace_(grace) {}
 
   Task<Result<pb::Recall::Reply>> recall_layouts(const Caller& caller,
                                                  const pb::Recall::Request& request);
@@ -49,6 +50,7 @@ class OperatorService {
   ConflictQueue& conflict_queue_;
   LeaseService& leases_;
   Repair& repair_;
+  const Grace& grace_;
 };
 
 }  // namespace leasefs::metadata

@@ -111,6 +111,7 @@ void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64
 
 Result<const Layout*> Sessions::get_own_layout(const Caller& caller, LayoutId layout_id) const {
   const Layout* layout = term_.state.find_layout(layout_id);
+  if (layout == nullptr) layout = term_.soft_layouts.find_layout(layout_id);
   if (layout != nullptr && layout->client_id == caller.client_id) return layout;
   RETURN_IF_ERROR(check_caller(caller));
   return make_error(ErrorCode::kBadStateid, "layout {} of client {} is unknown, closed or revoked",

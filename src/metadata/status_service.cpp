@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
 
@@ -27,7 +28,7 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_unreclaimed_client_count(grace_.get_unreclaimed_count());
   reply.set_grace_duration_ns(grace_.get_duration().count());
   reply.set_client_count(leases_.count_clients());
-  reply.set_layout_count(term_.state.layouts.size());
+  reply.set_layout_count(term_.state.layouts.size() + term_.soft_layouts.get_count());
   reply.set_inode_count(term_.state.inodes.size());
   reply.set_degraded_stripe_count(replicas.count_degraded_stripes(is_up));
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
@@ -109,7 +110,7 @@ void StatusService::list_clients(pb::GetStatus::Reply& reply) const {
     pb::ClientStatus& status = *reply.add_clients();
     status.set_client_id(client_id);
     status.set_name(client.identity.name());
-    status.set_layout_count(client.layout_ids.size());
+    status.set_layout_count(count_layouts(term_, client));
     status.set_has_reclaimed(sessions_.get_session(client_id).channel != nullptr);
   }
 }
@@ -128,13 +129,14 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   *reply.mutable_placement() = encode_placement(file->placement);
   *reply.mutable_view() = encode_view(*file);
   reply.set_mirror_count(file->mirror_count);
-  for (LayoutId layout_id : file->layout_ids) {
-    const Layout& layout = state.layouts.at(layout_id);
+  std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
+  std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
+  for (const Layout* layout : layouts) {
     pb::LayoutHolder& holder = *reply.add_holders();
-    holder.set_client_id(layout.client_id);
-    holder.set_client_name(state.clients.at(layout.client_id).identity.name());
-    holder.set_layout_id(layout_id);
-    layout.segments.encode_segments(*holder.mutable_segments());
+    holder.set_client_id(layout->client_id);
+    holder.set_client_name(state.clients.at(layout->client_id).identity.name());
+    holder.set_layout_id(layout->id);
+    layout->segments.encode_segments(*holder.mutable_segments());
   }
   return reply;
 }
@@ -148,7 +150,7 @@ void StatusService::update_gauges() {
   set_gauge(metrics.term, term_.number);
   set_gauge(metrics.in_grace, grace_.get_unreclaimed_count() > 0 ? 1 : 0);
   set_gauge(metrics.clients, leases_.count_clients());
-  set_gauge(metrics.layouts, term_.state.layouts.size());
+  set_gauge(metrics.layouts, term_.state.layouts.size() + term_.soft_layouts.get_count());
   set_gauge(metrics.inodes, term_.state.inodes.size());
   set_gauge(metrics.incomplete_files, term_.state.incomplete_file_ids.size());
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));

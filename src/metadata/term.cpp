@@ -46,6 +46,7 @@ Term::Term(Runtime& runtime, journal::Journal& journal, State& state,
 }
 
 void Term::write_record(stored::Record record) {
+  for (const auto& preparer : preparers_) preparer(record);
   record.set_format_version(kFormatVersion);
   record.set_wall_time_ns(runtime.get_wall_time_ns());
   record.set_ticket_horizon(get_ticket_horizon());

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "metadata/layout/soft_layouts.h"
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
 #include "metadata/placement/server_ring.h"
@@ -27,9 +28,14 @@ class Term {
   [[nodiscard]] uint64_t get_pending_bytes() const { return journal_.get_pending_bytes(); }
   [[nodiscard]] journal::StoreUsage get_store_usage() const { return journal_.get_store_usage(); }
   [[nodiscard]] bool has_leader_lease() const { return journal_.has_leader_lease(); }
+  [[nodiscard]] LocalTime get_leader_lease_end() const { return journal_.get_leader_lease_end(); }
   // Returns null unless the leader lease holds, so that the durable state is the current one.
   [[nodiscard]] const PendingChanges* find_pending_changes() const {
     return has_leader_lease() ? &pending_changes_ : nullptr;
+  }
+  // `preparer` is called before each record, and may write records that allocate no id.
+  void add_preparer(std::function<void(const stored::Record&)> preparer) {
+    preparers_.push_back(std::move(preparer));
   }
   // `observer` is called after each record and must not write one.
   void add_observer(std::function<void(const Effects&)> observer) {
@@ -67,6 +73,7 @@ class Term {
   const uint64_t number;
   ServerRing server_ring;  // Not journaled.
   SpaceLedger space_ledger;
+  SoftLayouts soft_layouts{number};
 
  private:
   journal::Journal& journal_;
@@ -75,6 +82,7 @@ class Term {
   const LocalTime start_time_;
   const ClusterTime first_time_;
   const ClusterTime inherited_expiry_;
+  std::vector<std::function<void(const stored::Record&)>> preparers_;
   std::vector<std::function<void(const Effects&)>> observers_;
 };
 

@@ -5,6 +5,19 @@
 
 namespace leasefs {
 
+// Set in the id of a layout that was granted without a journal record.
+inline constexpr uint64_t kSoftLayoutBit = uint64_t{1} << 63;
+
+inline bool is_soft_layout_id(uint64_t layout_id) {
+  return (layout_id & kSoftLayoutBit) != 0;
+}
+
+// True if `request` needs only the permission to read, and changes no existing file.
+inline bool is_read_only(const pb::Open::Request& request) {
+  return request.read() && !request.write() && !request.truncate() && !request.execute() &&
+         !request.must_create() && request.iomode() == pb::IOMODE_READ;
+}
+
 // False if a second execution would discard what others have written since the first, or would
 // fail on the file that the first has created.
 inline bool is_repeatable(const pb::Open::Request& request) {

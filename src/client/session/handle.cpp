@@ -101,7 +101,7 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
     if (!own_writes_.is_file_private() || !layout_.use_view_lease()) {
       CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
     }
-  } else if (!layout_.use_view_lease()) {
+  } else if (!use_any_view_lease()) {
     // The view is fetched beside the read, unless it is likely to have changed.
     const uint64_t change_count = file_->view.get_change_count();
     std::optional<Result<uint64_t>> result;
@@ -113,6 +113,22 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
     if (result && !was_view_outdated_) co_return std::move(*result);
   }
   co_return co_await read_committed(pieces);
+}
+
+// For a read-only handle. Returns true if its own view lease, that of this client's only writer or
+// a directory lease shows that the view is current.
+bool Handle::use_any_view_lease() {
+  if (layout_.use_view_lease()) return true;
+  const pb::Attributes* attributes =
+      layout_.get_lease()->get_name_cache().find_file(layout_.get_file_id());
+  if (attributes != nullptr) return attributes->change_count() == file_->view.get_change_count();
+  const auto writer = std::ranges::find_if(
+      file_->handles, [](const Handle* handle) { return handle->own_writes_.is_file_private(); });
+  if (writer == file_->handles.end()) return false;
+  Layout& writable_layout = (*writer)->layout_;
+  if (writable_layout.use_view_lease()) return true;
+  writable_layout.request_refresh();
+  return false;
 }
 
 // Reads at the current view or a later one.

@@ -73,6 +73,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<> flush_range(ByteRange range);
 
  private:
+  bool use_any_view_lease();
   Task<Result<uint64_t>> read_committed(std::span<const ReadPiece> pieces);
   Task<Result<std::optional<uint64_t>>> read_without_commit(std::span<const ReadPiece> pieces);
   Task<Status> commit_and_truncate(pb::SetAttributes::Request request);

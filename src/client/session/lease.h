@@ -7,6 +7,7 @@
 
 #include "client/links/data_server_pool.h"
 #include "client/read/extent_cache.h"
+#include "client/session/name_cache.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
 #include "client/write/pattern_cache.h"
@@ -23,6 +24,7 @@ class Lease {
     // After each CONNECT and RENEW, with the time at which the request was sent.
     std::function<void(const Lease&, pb::Lease& state, LocalTime request_time)> on_renewed;
     std::function<void(const Lease&)> on_expired;
+    std::function<void(const Lease&, pb::Connect::Request&)> add_reclaims;
     std::function<std::optional<pb::ActivityReport>()> take_activity_report;
   };
 
@@ -40,6 +42,7 @@ class Lease {
   SpaceGrantTable& get_space_grants() { return space_grants_; }
   // It ends with the lease, because a restore from a backup reuses file ids and change counts.
   ExtentCache& get_data_cache() { return data_cache_; }
+  NameCache& get_name_cache() { return name_cache_; }
   // Limits the concurrent LAYOUTGET calls of idle layouts.
   Semaphore& get_refresh_permits() { return refresh_permits_; }
 
@@ -127,6 +130,7 @@ class Lease {
   PatternCache pattern_cache_;
   SpaceGrantTable space_grants_;
   ExtentCache data_cache_{options_.data_cache_bytes};
+  NameCache name_cache_{runtime_};
   rpc::MetadataLink link_;
   StampClock clock_;
   Semaphore refresh_permits_;

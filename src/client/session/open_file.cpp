@@ -40,7 +40,7 @@ pb::Open::Request make_reopen_request(pb::Open::Request request, FileId file_id)
 class OpenFile final : public File {
  public:
   OpenFile(SessionState& session, pb::Open::Request request, OpenOptions options,
-           ActivityLabel label, SessionState::OpenResult opened)
+           ActivityLabel label, OpenResult opened)
       : session_(session),
         label_(std::move(label)),
         reopen_request_(make_reopen_request(std::move(request), opened.attributes.file_id())),
@@ -51,6 +51,7 @@ class OpenFile final : public File {
         lock_loss_count_(file_->lock_loss_count),
         reopen_mutex_(session.get_runtime(), 1) {}
   ~OpenFile() override {
+    if (is_closed_ && !reopen_request_.write()) return;  // The handle may be in use again.
     handle_->get_layout().end({ErrorCode::kBadHandle, "the handle was released without close"});
   }
 
@@ -144,8 +145,7 @@ class OpenFile final : public File {
     if (reopen_request_.write()) {
       CO_RETURN_IF_ERROR(co_await commit_handle(handle_, Writer::CommitMode::kClose));
     } else {
-      // The Session closes the layout in the background. Its journal record changes no result.
-      handle_->get_layout().end({ErrorCode::kBadHandle, "the handle is closed"});
+      session_.close_read_only({handle_, attributes_}, reopen_request_);
     }
     co_return check_locks();
   }

@@ -44,6 +44,11 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
+    if (const pb::Attributes* attributes = state_.find_leased_file(request.location())) {
+      pb::Stat::Reply reply;
+      *reply.mutable_attributes() = *attributes;
+      co_return reply;
+    }
     for (bool has_waited = false;;) {
       CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::Stat>(request));
       const auto file = state_.find_file(reply.attributes().file_id());
@@ -59,7 +64,7 @@ class ConnectedSession final : public Session {
     return state_.call<pb::Stat>(std::move(request));
   }
   Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) override {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::StatPath>(std::move(request)));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.stat_path(std::move(request)));
     if (reply.steps().empty()) co_return reply;
     pb::Attributes& last_step = *reply.mutable_steps()->rbegin();
     const auto file = state_.find_file(last_step.file_id());
@@ -95,7 +100,7 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) override {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::ReadDirectory>(std::move(request)));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.read_directory(std::move(request)));
     for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
       include_own_writes(*entry.mutable_attributes());
     }

@@ -96,6 +96,9 @@ struct OpenOptions {
   // round trip per call. Off by default because it is wrong for programs that overwrite another
   // handle's uncommitted bytes; turn it on for those that never do. See journal/write-ordering.md.
   bool relaxed_ordering = false;
+  // From the reply to a STATPATH with `opens_last_step` during the same call of the application.
+  // The open may then take effect at the time of that request.
+  LayoutId prefetched_layout_id = 0;
 };
 
 struct SessionOptions {
@@ -106,6 +109,9 @@ struct SessionOptions {
   uint64_t write_buffer_bytes = 128 * kMiB;
   // For repeated reads on read-only handles. Only mounts have it, where processes share it.
   uint64_t data_cache_bytes = 0;
+  // Keeps the names and attributes of small, unchanged files under directory leases. Only mounts
+  // do, because programs there look up the same files many times; see journal/directory-leases.md.
+  bool caches_names = false;
   // An operation that makes no progress for this long fails with an error that names the cause.
   Duration operation_timeout = 120s;
   // The following two are for programs that never sync or ignore the result of close. Mounts set
@@ -152,7 +158,8 @@ class Session {
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
   // Like a STAT through call(), but the size excludes uncommitted writes.
   virtual Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) = 0;
-  // Leaves out a last step to which this Session has uncommitted writes.
+  // Leaves out a last step to which this Session has uncommitted writes. With `needs_leases`, a
+  // reply that ends at a regular file may have outdated times and link counts for the directories.
   virtual Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) = 0;
   virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
   virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/open_request.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -42,6 +40,7 @@ std::shared_ptr<Lease> SessionState::create_lease() {
       runtime_, network_, *pool_, options_, *dispatcher_,
       Lease::Callbacks{std::bind_front(&SessionState::apply_renewal, this),
                        std::bind_front(&SessionState::handle_expiry, this),
+                       std::bind_front(&SessionState::add_soft_tickets, this),
                        [this] { return activity_.take_report(); }});
 }
 
@@ -101,60 +100,6 @@ void SessionState::handle_expiry(const Lease& lease) {
   const Error cause{ErrorCode::kExpired,
                     fmt::format("the lease of client {} has ended", lease.get_client_id())};
   for (const auto& [layout_id, handle] : std::map(handles_)) handle->get_layout().end(cause);
-}
-
-Task<Result<SessionState::OpenResult>> SessionState::open_handle(pb::Open::Request request,
-                                                                 OpenOptions options) {
-  const uint64_t close_count = close_count_;
-  const uint64_t open_number = next_open_number_++;
-  outstanding_opens_.insert(open_number);
-  const absl::Cleanup on_exit = [&] {
-    outstanding_opens_.erase(open_number);
-    while (!retained_files_.empty() && !has_open_below(retained_files_.front().first)) {
-      retained_files_.pop_front();
-    }
-    open_finished_.notify_all();
-  };
-  request.set_needs_space_grant(request.write());
-  std::shared_ptr<Lease> lease;
-  Result<pb::Open::Reply> reply;
-  Lease::ViewRequest view_request;
-  do {
-    CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
-    CO_ASSIGN_OR_RETURN(lease, get_lease());
-    view_request = lease->start_view_request();
-    reply = co_await lease->call<pb::Open>(request);
-  } while (has_error(reply, ErrorCode::kExpired) ||
-           (has_error(reply, ErrorCode::kBadStateid) && is_repeatable(request)));
-  if (!reply) co_return tl::unexpected(std::move(reply.error()));
-
-  const FileId file_id = reply->attributes().file_id();
-  const bool has_ended = !reply->has_layout() && !is_repeatable(request);
-  const LayoutId layout_id = reply->layout().layout_id();
-  if (!has_ended && (handles_.contains(layout_id) || !reply->layout().has_view())) {
-    co_return make_error(ErrorCode::kIo, "malformed layout {} in the reply to OPEN", layout_id);
-  }
-  auto handle = std::make_shared<Handle>(
-      Handle::Parameters{runtime_, *pool_, budgets_, lease, share_file(file_id),
-                         options_.operation_timeout, request.write(), options,
-                         std::bind_front(&SessionState::retire_handle, this)},
-      file_id, layout_id);
-  Layout& layout = handle->get_layout();
-  if (!has_ended) {
-    handles_.emplace(layout_id, handle.get());
-    if (reply->has_space_grant()) {
-      handle->get_writer().get_space_grant().set_initial_grant(reply->space_grant());
-    }
-    layout.get_view().clear_unseen(close_count);
-    layout.accept_view_lease(reply->layout(), view_request);
-    layout.apply_state(*reply->mutable_layout());
-    CO_RETURN_IF_ERROR(layout.get_status());
-  }
-  // The OPEN has taken effect, so it is not repeated; the File reopens by id.
-  if (has_ended || lease->is_expired()) {
-    layout.end({ErrorCode::kExpired, "the layout ended during OPEN"});
-  }
-  co_return OpenResult{std::move(handle), std::move(*reply->mutable_attributes())};
 }
 
 std::shared_ptr<SharedFile> SessionState::find_file(FileId file_id) const {
@@ -265,6 +210,7 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
 Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
     rpc::Call<pb::RevokeView> call) {
   lease_->count_view_revocation();
+  lease_->get_name_cache().remove_directory(call.request.file_id());
   std::vector<std::shared_ptr<Handle>> handles;
   if (const auto file = find_file(call.request.file_id())) {
     for (Handle* handle : file->handles) handles.push_back(handle->shared_from_this());

@@ -4,15 +4,22 @@
 #include "client/session/activity_recorder.h"
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
+#include "client/session/idle_handles.h"
 #include "client/session/loss_reporter.h"
 
 namespace leasefs::client {
 
 class SessionState {
  public:
-  struct OpenResult {
-    std::shared_ptr<Handle> handle;
-    pb::Attributes attributes;
+  // The state at the departure of a request.
+  struct Attempt {
+    std::shared_ptr<Lease> lease;
+    Lease::ViewRequest view_request;
+    uint64_t close_count = 0;
+
+    [[nodiscard]] bool are_leases_valid() const {
+      return !lease->is_view_request_revoked(view_request);
+    }
   };
 
   SessionState(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
@@ -31,19 +38,34 @@ class SessionState {
 
   // Sends a request that depends on no earlier state, under a new lease if necessary.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request) {
+  Task<Result<typename M::Reply>> call(typename M::Request request, Attempt* attempt = nullptr) {
     const ActivityLabel label = take_label(request);
     const ActivityRecorder::Timer timer(activity_, label, pb::CALL_METADATA);
+    co_return co_await send_request<M>(request, attempt);
+  }
+  // As call(), without recording the activity.
+  template <typename M>
+  Task<Result<typename M::Reply>> send_request(const typename M::Request& request,
+                                               Attempt* attempt) {
     while (true) {
       // A rename, for example, must not take effect before MARKINCOMPLETE.
       if (loss_reporter_.has_pending_reports()) {
         CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
       }
       CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, get_lease());
+      if (attempt != nullptr) *attempt = {lease, lease->start_view_request(), close_count_};
       auto reply = co_await lease->call<M>(request);
       if (!has_error(reply, ErrorCode::kExpired)) co_return reply;
     }
   }
+
+  // These two use and fill the name cache.
+  Task<Result<pb::StatPath::Reply>> stat_path(pb::StatPath::Request request);
+  Task<Result<pb::ReadDirectory::Reply>> read_directory(pb::ReadDirectory::Request request);
+  // Returns null unless `location` is the id of a leased file.
+  [[nodiscard]] const pb::Attributes* find_leased_file(const pb::Location& location) const;
+  // Closes a read-only handle in the background, unless an open reuses it soon.
+  void close_read_only(OpenResult opened, const pb::Open::Request& request);
 
   // The handle's layout may have ended since the request took effect.
   Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
@@ -62,6 +84,14 @@ class SessionState {
   }
   std::shared_ptr<Lease> create_lease();
   void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
+  void add_soft_tickets(const Lease& lease, pb::Connect::Request& request) const;
+  // Returns the number for finish_open(). Surround each request that may grant a layout with them.
+  uint64_t begin_open();
+  void finish_open(uint64_t open_number);
+  // `reply` is null if the layout has ended. May modify its layout.
+  Result<std::shared_ptr<Handle>> create_handle(const Attempt& attempt, FileId file_id,
+                                                pb::Open::Reply* reply, bool is_writable,
+                                                OpenOptions options);
   [[nodiscard]] bool has_open_below(uint64_t open_number) const;
   bool may_be_opening(LayoutId layout_id);
   void handle_expiry(const Lease& lease);
@@ -103,6 +133,7 @@ class SessionState {
   std::shared_ptr<Lease> lease_;
   LossReporter loss_reporter_;
   TaskScope scope_;
+  IdleHandles idle_handles_{runtime_};
   std::optional<rpc::Dispatcher> dispatcher_;
 };
 

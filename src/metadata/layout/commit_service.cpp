@@ -183,6 +183,7 @@ std::string CommitService::describe_replicas(const StripePlacement& stripe) cons
 void CommitService::write_commit(const Caller& caller, const Layout& layout,
                                  const pb::LayoutCommit::Request& request) {
   stored::Record record;
+  if (request.close() && term_.soft_layouts.remove_layout(layout.id)) return;
   if (has_new_transaction(layout, request)) {
     add_rewritten_ranges(record, term_.state.files.at(layout.file_id), request.rewritten_ranges());
     stored::Commit& commit = *record.add_mutations()->mutable_commit();

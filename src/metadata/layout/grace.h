@@ -16,6 +16,10 @@ class Grace {
   void release_client(const Client& client);
 
   [[nodiscard]] size_t get_unreclaimed_count() const { return unreclaimed_client_ids_.size(); }
+  // Also true for a client of this term, and for one whose lease has ended.
+  [[nodiscard]] bool has_reclaimed(ClientId client_id) const {
+    return !unreclaimed_client_ids_.contains(client_id);
+  }
   // Zero until grace has ended.
   [[nodiscard]] Duration get_duration() const { return duration_; }
   // False while a writer of the file may still stamp with the clock of an earlier term.

@@ -1,6 +1,7 @@
 #include "metadata/layout/layout_service.h"
 
 #include "metadata/layout/executable_guard.h"
+#include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 #include "protocol/open_request.h"
@@ -74,7 +75,7 @@ Status LayoutService::check_open(const Caller& caller, const pb::Open::Request& 
     return make_error(ErrorCode::kInvalidArgument, "OPEN with write={} cannot grant {}",
                       request.write(), pb::Iomode_Name(request.iomode()));
   }
-  if (term_.state.clients.at(caller.client_id).layout_ids.size() >= kMaxLayoutCount) {
+  if (count_layouts(term_, term_.state.clients.at(caller.client_id)) >= kMaxLayoutCount) {
     return make_error(ErrorCode::kLimitExceeded, "client {} has {} open files", caller.client_id,
                       kMaxLayoutCount);
   }
@@ -94,6 +95,13 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_.state, caller, request, path));
+    if (request.accepts_soft_layout() && is_read_only(request)) {
+      const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
+      if (layout != nullptr) co_return layout->id;
+    }
+    if (request.write() || request.truncate()) {
+      CO_RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
+    }
     if (request.write()) CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, *file));
     if (request.write() || request.truncate() || request.execute()) {
       const auto access =
@@ -193,6 +201,8 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
                          required.offset, required.end);
   }
   const bool is_writable = iomode >= pb::IOMODE_WRITE;
+  CO_RETURN_IF_ERROR(sessions_.get_own_layout(caller, request.layout_id()));
+  journal_soft_layout(term_, request.layout_id());
   ConflictQueue::Claim claim(conflict_queue_);
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
@@ -226,6 +236,8 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
 
 Result<pb::LayoutReturn::Reply> LayoutService::return_layout(
     const Caller& caller, const pb::LayoutReturn::Request& request) {
+  RETURN_IF_ERROR(sessions_.get_own_layout(caller, request.layout_id()));
+  journal_soft_layout(term_, request.layout_id());
   ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
   if (!caller.outcome) {
     RETURN_IF_ERROR(check_iomode(request.retained_iomode()));

@@ -3,6 +3,7 @@
 
 #include "metadata/layout/conflict_queue.h"
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/repair.h"
 #include "protocol/layout.pb.h"
@@ -11,18 +12,17 @@ namespace leasefs::metadata {
 
 class LayoutService {
  public:
-  // Per client, so that one RENEW reply holds them all.
-  static constexpr size_t kMaxLayoutCount = 65'536;
-
   LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
-                ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair)
+                ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair,
+                DirectoryLeases& directory_leases)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         grace_(grace),
         conflict_queue_(conflict_queue),
         encoder_(encoder),
-        repair_(repair) {}
+        repair_(repair),
+        directory_leases_(directory_leases) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
   Task<Result<pb::LayoutGet::Reply>> get_layout(const Caller& caller,
@@ -56,6 +56,7 @@ class LayoutService {
   ConflictQueue& conflict_queue_;
   LayoutEncoder& encoder_;
   Repair& repair_;
+  DirectoryLeases& directory_leases_;
 };
 
 }  // namespace leasefs::metadata

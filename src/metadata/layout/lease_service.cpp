@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "metadata/layout/soft_layout_service.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -50,6 +52,7 @@ Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
     return make_error(ErrorCode::kNotPermitted, "wrong verifier for client {}", client_id);
   }
   RETURN_IF_ERROR(bind_channel(client_id, caller.channel, request.connection_number()));
+  if (!grace_.has_reclaimed(client_id)) reclaim_soft_layouts(term_, *client, request);
   sessions_.get_sessions().at(client_id).observes_stamp_margins = request.observes_stamp_margins();
   reply.set_is_expired(client->identity.is_expired());
   if (!reply.is_expired()) {
@@ -115,6 +118,9 @@ void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
   lease.set_duration_ns(term_.options.lease.count());
   lease.set_server_map_version(servers_.get_map_version());
   for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
+    encoder_.append_state(*layout, lease);
+  }
+  for (const Layout* layout : term_.soft_layouts.list_client_layouts(lease.client_id())) {
     encoder_.append_state(*layout, lease);
   }
 }
@@ -183,7 +189,7 @@ void LeaseService::expire_clients(std::span<const ClientId> client_ids) {
   for (ClientId client_id : client_ids) {
     if (removed_count >= kMaxRemovalsPerInterval) return;
     const Client& client = term_.state.clients.at(client_id);
-    removed_count += kRemovalsPerClient + client.layout_ids.size();
+    removed_count += kRemovalsPerClient + count_layouts(term_, client);
     if (client.identity.is_expired()) {
       remove_client(client_id);
       continue;

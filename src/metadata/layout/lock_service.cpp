@@ -105,7 +105,8 @@ const File* LockService::find_open_file(const Caller& caller, FileId file_id) co
   const File* file = term_.state.find_file(file_id);
   const Client& client = term_.state.clients.at(caller.client_id);
   const bool is_open =
-      file != nullptr && has_open_handle(term_.state, client, *file, caller.is_confined());
+      file != nullptr && (term_.soft_layouts.has_layout(file_id, caller.client_id) ||
+                          has_open_handle(term_.state, client, *file, caller.is_confined()));
   return is_open ? file : nullptr;
 }
 

@@ -38,7 +38,13 @@ Duration ViewLeases::grant_lease(const Layout& layout, ClusterTime ticket_expiry
   if (duration <= 0s || is_revoking(layout.file_id)) return 0s;
   if (layout.may_write) return duration;
   if (term_.state.files.at(layout.file_id).open_transaction_count > 0) return 0s;
-  add_holder(layout.file_id, layout.client_id, duration);
+  return grant_holder_lease(layout.file_id, layout.client_id, duration);
+}
+
+Duration ViewLeases::grant_holder_lease(FileId file_id, ClientId client_id, Duration duration) {
+  duration = std::min(duration, term_.get_leader_lease_end() - term_.runtime.get_time());
+  if (duration <= 0s || is_revoking(file_id)) return 0s;
+  add_holder(file_id, client_id, duration);
   return duration;
 }
 
@@ -51,7 +57,10 @@ Task<> ViewLeases::hold_view(FileId file_id, ClientId client_id, Duration durati
 }
 
 Task<bool> ViewLeases::try_revoke(FileId file_id) {
-  if (term_.get_age() < kDuration) add_inherited_holders(file_id);
+  // The previous term has answered only requests that were sent before this one began.
+  if (has_inherited_eviction_ && term_.get_age() < kDuration) {
+    add_holder(file_id, kUnknownHolderId, kDuration - term_.get_age());
+  }
   const auto position = holders_.find(file_id);
   if (position == holders_.end()) co_return true;
   if (!std::exchange(position->second.is_revoking, true)) {
@@ -92,17 +101,6 @@ void ViewLeases::add_holder(FileId file_id, ClientId client_id, Duration duratio
   if (is_new && holders.is_revoking) scope_.spawn(revoke_lease(file_id, client_id));
 }
 
-// The previous term has answered only requests that were sent before this one began.
-void ViewLeases::add_inherited_holders(FileId file_id) {
-  if (!inherited_file_ids_.insert(file_id).second) return;
-  const Duration duration = kDuration - term_.get_age();
-  if (has_inherited_eviction_) add_holder(file_id, kUnknownHolderId, duration);
-  for (LayoutId layout_id : term_.state.files.at(file_id).layout_ids) {
-    const Layout& layout = term_.state.layouts.at(layout_id);
-    if (!layout.may_write) add_holder(file_id, layout.client_id, duration);
-  }
-}
-
 Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
   pb::RevokeView::Request request;
   request.set_file_id(file_id);
@@ -128,7 +126,6 @@ Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
 Task<> ViewLeases::remove_expired_leases() {
   while (true) {
     co_await sleep_for(term_.runtime, kRemovalInterval);
-    inherited_file_ids_ = {};
     const LocalTime now = term_.runtime.get_time();
     absl::erase_if(holders_, [&](auto& entry) {
       Holders& holders = entry.second;

@@ -4,7 +4,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "metadata/keyed_condition.h"
 #include "metadata/sessions.h"
@@ -23,6 +22,9 @@ class ViewLeases {
 
   // Returns the duration of the lease that goes with a reply to `layout`; zero for none.
   Duration grant_lease(const Layout& layout, ClusterTime ticket_expiry);
+  // Makes try_revoke(`file_id`), which may be a directory, wait for `client_id`. Returns for how
+  // long: at most `duration`, and within the leader lease, so that no later term has to wait.
+  Duration grant_holder_lease(FileId file_id, ClientId client_id, Duration duration);
   // Waits for the changes in progress. Then delays further ones until `client_id` answers their
   // callback, for at most `duration` and half a client lease.
   Task<> hold_view(FileId file_id, ClientId client_id, Duration duration);
@@ -43,15 +45,12 @@ class ViewLeases {
 
   [[nodiscard]] bool is_revoking(FileId file_id) const;
   void add_holder(FileId file_id, ClientId client_id, Duration duration);
-  void add_inherited_holders(FileId file_id);
   Task<> revoke_lease(FileId file_id, ClientId client_id);
   Task<> remove_expired_leases();
 
   Term& term_;
   Sessions& sessions_;
   absl::flat_hash_map<FileId, Holders> holders_;
-  // The files whose possible holders from the previous term have been added.
-  absl::flat_hash_set<FileId> inherited_file_ids_;
   bool has_inherited_eviction_;
   KeyedCondition revoked_;  // By file id.
   TaskScope scope_;

@@ -93,37 +93,6 @@ Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
   co_return result;
 }
 
-Task<Result<pb::StatPath::Reply>> AttributeService::stat_path(
-    const Caller& caller, const pb::StatPath::Request& request) {
-  std::vector<ResolvedPath> steps;
-  bool has_ended = false;
-  const auto add_step = [&](const ResolvedPath& step) {
-    has_ended = has_ended || step.name == "." || step.name == "..";
-    if (has_ended) return;
-    steps.push_back(step);
-    has_ended = step.inode == nullptr || step.inode->is_symlink();
-  };
-  const auto resolved =
-      resolve_path(term_.state, caller.credentials, request.location(), false, std::ref(add_step));
-  const PendingChanges* changes = term_.find_pending_changes();
-  const bool is_durable = changes != nullptr && !steps.empty() &&
-                          std::ranges::all_of(steps, [&](const ResolvedPath& step) {
-                            return changes->is_step_durable(step);
-                          });
-  Result<pb::StatPath::Reply> reply;
-  if (steps.empty()) reply = tl::unexpected(resolved.error());
-  for (const ResolvedPath& step : steps) {
-    if (step.inode == nullptr) {
-      reply->set_is_missing(true);
-    } else {
-      *reply->add_steps() = is_durable ? changes->encode_durable_attributes(*step.inode)
-                                       : encode_attributes(term_.state, *step.inode);
-    }
-  }
-  if (!is_durable) co_await term_.wait_until_durable();
-  co_return reply;
-}
-
 Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
     const Caller& caller, const pb::SetAttributes::Request& request) {
   FileId file_id = caller.outcome.value_or(0);
@@ -149,6 +118,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
     CO_RETURN_IF_ERROR(
         check_owner_change_quotas(term_.state, record.mutations(0).set_attributes()));
+    CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
       CO_ASSIGN_OR_RETURN(const bool is_admitted,
@@ -220,6 +190,7 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
   if (caller.outcome) return {};
   ASSIGN_OR_RETURN(const Inode* inode,
                    resolve_inode(term_.state, caller.credentials, request.location()));
+  RETURN_IF_ERROR(directory_leases_.check_change(*inode));
   stored::Record record;
   if (request.name().starts_with(kSystemAttributePrefix)) {
     ASSIGN_OR_RETURN(

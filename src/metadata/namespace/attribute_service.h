@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/layout/conflict_queue.h"
+#include "metadata/namespace/directory_leases.h"
 #include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
@@ -13,13 +14,15 @@ class AttributeService {
   static constexpr size_t kMaxExtendedTotalSize = 256 * kKiB;
 
   AttributeService(Term& term, Sessions& sessions, const DataServers& servers,
-                   ConflictQueue& conflict_queue)
-      : term_(term), sessions_(sessions), servers_(servers), conflict_queue_(conflict_queue) {}
+                   ConflictQueue& conflict_queue, DirectoryLeases& directory_leases)
+      : term_(term),
+        sessions_(sessions),
+        servers_(servers),
+        conflict_queue_(conflict_queue),
+        directory_leases_(directory_leases) {}
 
-  // These two complete once the result may be revealed.
+  // Completes once the result may be revealed.
   Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
-  Task<Result<pb::StatPath::Reply>> stat_path(const Caller& caller,
-                                              const pb::StatPath::Request& request);
   Task<Result<pb::SetAttributes::Reply>> set_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request);
   Result<pb::GetExtendedAttributes::Reply> get_extended_attributes(
@@ -38,6 +41,7 @@ class AttributeService {
   Sessions& sessions_;
   const DataServers& servers_;
   ConflictQueue& conflict_queue_;
+  DirectoryLeases& directory_leases_;
 };
 
 }  // namespace leasefs::metadata

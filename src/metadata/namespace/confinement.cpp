@@ -54,6 +54,7 @@ bool Confinement::is_accessible(const Caller& caller, const pb::Location& locati
     return true;
   }
   if (has_searchable_path(state, caller.credentials, *base)) return true;
+  if (term_.soft_layouts.has_layout(base_id, caller.client_id)) return true;
   const File* file = state.find_file(base_id);
   const Client* client = state.find_client(caller.client_id);
   return file != nullptr && client != nullptr &&

@@ -101,6 +101,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
   }
   RETURN_IF_ERROR(check_metadata_space(term_));
   RETURN_IF_ERROR(check_link_quotas(term_.state, *inode, target.directory->get_id(), false));
+  RETURN_IF_ERROR(directory_leases_.check_change(*inode));
   stored::Record record;
   add_entry(record, target, file_id);
   sessions_.write_outcome(caller, std::move(record), file_id);
@@ -113,6 +114,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
   ASSIGN_OR_RETURN(const ResolvedPath path, resolve_existing_path(term_.state, caller.credentials,
                                                                   request.location(), false));
   RETURN_IF_ERROR(check_removal(caller.credentials, path, request.is_directory()));
+  RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
   stored::Record record;
   add_trash_entry(record, term_, caller.credentials, path);
   remove_entry(record, path);
@@ -136,6 +138,8 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
   stored::Record record;
   if (source.inode != target.inode) {
     RETURN_IF_ERROR(check_rename(term_.state, caller.credentials, source, target));
+    RETURN_IF_ERROR(directory_leases_.check_change(*source.inode));
+    if (target.inode != nullptr) RETURN_IF_ERROR(directory_leases_.check_change(*target.inode));
     RETURN_IF_ERROR(
         check_link_quotas(term_.state, *source.inode, target.directory->get_id(), true));
     if (target.inode != nullptr) {
@@ -176,6 +180,11 @@ Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
     }
   }
   reply.set_has_more(position != directory->entries.end());
+  // The entries have no access proofs.
+  if (request.needs_lease() && !caller.is_confined() &&
+      check_access(caller.credentials, *directory, X_OK)) {
+    directory_leases_.lease_listing(caller.client_id, directory->get_id(), reply);
+  }
   return reply;
 }
 

@@ -1,6 +1,7 @@
 // The methods that read and change directories.
 #pragma once
 
+#include "metadata/namespace/directory_leases.h"
 #include "metadata/servers/data_servers.h"
 #include "metadata/sessions.h"
 
@@ -10,8 +11,9 @@ class NamespaceService {
  public:
   static constexpr uint32_t kMaxLinkCount = 1 << 20;
 
-  NamespaceService(Term& term, Sessions& sessions, const DataServers& servers)
-      : term_(term), sessions_(sessions), servers_(servers) {}
+  NamespaceService(Term& term, Sessions& sessions, const DataServers& servers,
+                   DirectoryLeases& directory_leases)
+      : term_(term), sessions_(sessions), servers_(servers), directory_leases_(directory_leases) {}
 
   Result<pb::MakeNode::Reply> make_node(const Caller& caller, const pb::MakeNode::Request& request);
   Result<pb::Link::Reply> link_inode(const Caller& caller, const pb::Link::Request& request);
@@ -29,6 +31,7 @@ class NamespaceService {
   Term& term_;
   Sessions& sessions_;
   const DataServers& servers_;
+  DirectoryLeases& directory_leases_;
 };
 
 }  // namespace leasefs::metadata

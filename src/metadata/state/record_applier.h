@@ -53,6 +53,7 @@ class RecordApplier {
   void update_change_time(Inode& inode) const;
   void update_modify_time(Inode& inode) const;
   Status delete_inode_if_unused(FileId file_id);
+  Status retain_file(const stored::RetainFile& change);
 
   // state_layouts.cpp: layouts and fences.
   Status add_layout(const stored::Layout& message);

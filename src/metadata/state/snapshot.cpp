@@ -165,6 +165,14 @@ void write_policies(const State& state, SnapshotWriter& writer) {
   }
 }
 
+void write_retentions(const State& state, SnapshotWriter& writer) {
+  for (const FileId file_id : state.retained_file_ids) {
+    stored::RetainFile& message = *writer.add_mutation().mutable_retain_file();
+    message.set_file_id(file_id);
+    message.set_is_retained(true);
+  }
+}
+
 }  // namespace
 
 std::string serialize_snapshot(const State& state) {
@@ -182,6 +190,7 @@ std::string serialize_snapshot(const State& state) {
   write_policies(state, writer);
   write_clients(state, writer);
   write_locks(state, writer);
+  write_retentions(state, writer);
   return writer.finish_snapshot();
 }
 

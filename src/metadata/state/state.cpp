@@ -172,6 +172,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
     case Kind::kRemoveFences:
       remove_fences(mutation.remove_fences());
       return {};
+    case Kind::kRetainFile:
+      return retain_file(mutation.retain_file());
     case Kind::kSetLock:
       return set_lock(mutation.set_lock());
     case Kind::kSetQuota:

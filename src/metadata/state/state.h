@@ -180,8 +180,9 @@ struct State {
   std::map<FileId, File> files;
   absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
   absl::btree_set<FileId> incomplete_file_ids;
-  FileIdSet file_ids_with_records;  // Of any stripe.
-  FileIdSet file_ids_with_aborts;   // Files whose aborted_layout_ids is not empty.
+  absl::btree_set<FileId> retained_file_ids;  // See stored::RetainFile.
+  FileIdSet file_ids_with_records;            // Of any stripe.
+  FileIdSet file_ids_with_aborts;             // Files whose aborted_layout_ids is not empty.
   ReplicaIndex replicas;
   absl::node_hash_map<LayoutId, Layout> layouts;
   absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
@@ -237,6 +238,9 @@ Status apply_serialized_record(State& state, std::string_view bytes);
 // True if `client` has a layout of `file`; with `needs_data_access`, one that may read or write.
 bool has_open_handle(const State& state, const Client& client, const File& file,
                      bool needs_data_access);
+
+// Returns the inode that the directory and name of `entry` lead to, or 0.
+FileId find_entry(const State& state, const stored::Entry& entry);
 
 pb::FileView encode_view(const File& file);
 pb::Attributes encode_attributes(const State& state, const Inode& inode);

@@ -23,6 +23,13 @@ uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {})
 
 }  // namespace
 
+FileId find_entry(const State& state, const stored::Entry& entry) {
+  const Inode* directory = state.find_inode(entry.directory_id());
+  const FileId* file_id =
+      directory == nullptr ? nullptr : find_value(directory->entries, entry.name());
+  return file_id == nullptr ? 0 : *file_id;
+}
+
 Status RecordApplier::create_inode(const stored::CreateInode& change) {
   const FileId file_id = change.attributes().file_id();
   if (state_.inodes.contains(file_id)) {
@@ -123,9 +130,20 @@ void RecordApplier::update_modify_time(Inode& inode) const {
   update_change_time(inode);
 }
 
+Status RecordApplier::retain_file(const stored::RetainFile& change) {
+  RETURN_IF_ERROR(get_file(change.file_id()));
+  if (change.is_retained()) {
+    state_.retained_file_ids.insert(change.file_id());
+  } else {
+    state_.retained_file_ids.erase(change.file_id());
+    deletion_candidates_.push_back(change.file_id());
+  }
+  return {};
+}
+
 Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   const Inode* inode = state_.find_inode(file_id);
-  if (inode == nullptr) return {};
+  if (inode == nullptr || state_.retained_file_ids.contains(file_id)) return {};
   if (inode->is_directory() ? inode->parent_id != 0 : inode->link_count != 0) return {};
   if (!inode->entries.empty()) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);

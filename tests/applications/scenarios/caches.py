@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import time
 
 from applications.system_calls import expect_error, open_descriptor
 
@@ -89,3 +90,47 @@ def check_directory_attributes_after_a_failed_path_call(first, second):
                 os.unlink(second / "a/b/missing")
             (first / f"a/b/{index}").mkdir()
             assert os.fstat(directory).st_nlink == index + 3
+
+
+def check_leased_files_follow_each_change(first, second):
+    """Each change comes directly after calls that have cached its file, in its own directory."""
+    def describe_file(path):
+        try:
+            with open(path, "rb") as file:
+                return [(status.st_ino, status.st_mode, status.st_nlink, status.st_size,
+                         status.st_mtime_ns, status.st_ctime_ns)
+                        for status in [os.stat(path), os.fstat(file.fileno())]], file.read()
+        except FileNotFoundError:
+            return None
+
+    changes = [lambda path: path.write_bytes(b"new"), lambda path: os.truncate(path, 1),
+               lambda path: path.chmod(0o600), lambda path: os.utime(path, (1, 2)),
+               lambda path: os.link(path, path.with_name("link")), lambda path: path.unlink(),
+               lambda path: path.with_name("other").rename(path),
+               lambda path: path.parent.rename(f"{path.parent}-moved")]
+    cases = [(f"{index}-{writer == first}/file", writer, change)
+             for index, change in enumerate(changes) for writer in [first, second]]
+    for name, _, _ in cases:
+        (first / name).parent.mkdir()
+        (first / name).write_bytes(b"old")
+        (first / name).with_name("other").write_bytes(b"other")
+    time.sleep(1.1)  # Files get no lease in the second after a change.
+    for name, writer, change in cases:
+        os.listdir((second / name).parent)
+        previous = [describe_file(second / name) for _ in range(2)]
+        change(writer / name)
+        current = describe_file(second / name)
+        assert current not in previous and current == describe_file(first / name), name
+
+
+def check_directory_times_beside_a_leased_file(first, second):
+    """The path of the directory is also that of a file within it."""
+    (first / "a").mkdir()
+    (first / "a/link").touch()
+    (first / "link").symlink_to("a")
+    time.sleep(1.1)
+    with contextlib.chdir(second):
+        for index in range(20):
+            os.stat("a/link")
+            (first / f"a/{index}").mkdir()
+            assert os.stat("link").st_nlink == os.stat("a").st_nlink == index + 3

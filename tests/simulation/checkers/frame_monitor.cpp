@@ -79,7 +79,7 @@ FrameMonitor::FrameMonitor(Simulator& simulator, SimulatedNetwork& network)
 
 void FrameMonitor::observe_layouts(std::function<void(const pb::Layout&)> observer) {
   observe_layout_replies<pb::Connect, pb::Renew, pb::Open, pb::LayoutGet, pb::LayoutCommit,
-                         pb::LayoutReturn, pb::SyncRead>(*this, observer);
+                         pb::LayoutReturn, pb::SyncRead, pb::StatPath>(*this, observer);
 }
 
 const ObservedCall& FrameMonitor::get_call(const FrameEvent& event) const {

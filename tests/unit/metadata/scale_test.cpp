@@ -212,6 +212,11 @@ TEST_P(ScaleTest, WritersOfDisjointPatternsAllGetStampLeases) {
        [&](uint64_t rank) { return make_records(rank * kRow, count * kRow, kMaxFileSize); }},
       {"tiles", [&](uint64_t rank) { return make_tile(rank, plane); }},
       {"tiles in padded planes", [&](uint64_t rank) { return make_tile(rank, plane + 8); }},
+      {"two arrays with different strides",
+       [&](uint64_t rank) {
+         const uint64_t start = rank % 2 * 1024 * kGiB;
+         return make_records(start + rank * kRow, count * kRow + rank % 2, start + 1024 * kGiB);
+       }},
       {"a stride for each rank", [&](uint64_t rank) {
          return make_records(rank * kGiB, 2 * kRow + rank, (rank + 1) * kGiB);
        }}};

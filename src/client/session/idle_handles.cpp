@@ -1,0 +1,42 @@
+#include "client/session/idle_handles.h"
+
+namespace leasefs::client {
+namespace {
+
+bool is_unchanged(const OpenResult& opened) {
+  Layout& layout = opened.handle->get_layout();
+  const pb::Attributes* current =
+      layout.get_lease()->get_name_cache().find_file(layout.get_file_id());
+  return current != nullptr && current->change_time_ns() == opened.attributes.change_time_ns() &&
+         current->mode() == opened.attributes.mode() &&
+         current->user_id() == opened.attributes.user_id() &&
+         current->group_id() == opened.attributes.group_id() &&
+         current->change_count() == layout.get_view().get_change_count();
+}
+
+}  // namespace
+
+void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentials) {
+  const Layout& layout = opened.handle->get_layout();
+  const std::pair key(layout.get_file_id(), layout.get_id());
+  entries_.emplace(
+      key, Entry{std::move(opened), credentials.SerializeAsString(),
+                 Timer(runtime_, kTimeout, [this, key] { entries_.erase(std::pair(key)); })});
+}
+
+std::optional<OpenResult> IdleHandles::take_handle(const pb::Open::Request& request,
+                                                   LayoutId prefetched_layout_id) {
+  const FileId file_id = request.location().base_id();
+  const std::string credentials = request.context().credentials().SerializeAsString();
+  for (auto position = entries_.lower_bound({file_id, prefetched_layout_id});
+       position != entries_.end() && position->first.first == file_id; ++position) {
+    Entry& entry = position->second;
+    if (entry.credentials == credentials && entry.opened.handle->get_layout().get_status() &&
+        (position->first.second == prefetched_layout_id || is_unchanged(entry.opened))) {
+      return std::move(entries_.extract(position).mapped().opened);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace leasefs::client

@@ -1,0 +1,42 @@
+// Read-only handles without a File: those that STATPATH has opened for the system call in progress,
+// and those of leased files that were just closed.
+#pragma once
+
+#include "client/session/handle.h"
+
+namespace leasefs::client {
+
+struct OpenResult {
+  std::shared_ptr<Handle> handle;
+  pb::Attributes attributes;
+};
+
+class IdleHandles {
+ public:
+  // A handle is closed after this time.
+  static constexpr Duration kTimeout = 1s;
+  // For closed files. Each renewal of the lease signs a ticket for each.
+  static constexpr size_t kMaxCount = 64;
+
+  explicit IdleHandles(Runtime& runtime) : runtime_(runtime) {}
+
+  // `credentials` are those for which the server has permitted the open.
+  void add_handle(OpenResult opened, const pb::Credentials& credentials);
+  // Returns a handle for `request`, which reads a file by id. It has `prefetched_layout_id`, or a
+  // directory lease shows that a new OPEN would have the same result.
+  std::optional<OpenResult> take_handle(const pb::Open::Request& request,
+                                        LayoutId prefetched_layout_id);
+  [[nodiscard]] bool is_full() const { return entries_.size() >= kMaxCount; }
+
+ private:
+  struct Entry {
+    OpenResult opened;
+    std::string credentials;  // Serialized.
+    Timer expiry;
+  };
+
+  Runtime& runtime_;
+  std::map<std::pair<FileId, LayoutId>, Entry> entries_;
+};
+
+}  // namespace leasefs::client

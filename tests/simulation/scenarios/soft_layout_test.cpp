@@ -1,0 +1,104 @@
+// Read-only opens without a journal record.
+#include "protocol/open_request.h"
+#include "simulation/scenarios/reader_fixture.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr const char* kFilePath = "directory/file";
+
+class SoftLayoutScenario : public ReaderScenario {
+ protected:
+  void SetUp() override {
+    ReaderScenario::SetUp();
+    write_file(kFilePath, "data");
+    reader = &connect_client();
+    file = open_for_reading(*reader, kFilePath);
+  }
+  void TearDown() override {
+    file.reset();
+    ReaderScenario::TearDown();
+  }
+
+  void expect_deletion_after_close() {
+    EXPECT_EQ(read_text(*file), "data");
+    EXPECT_THAT(run_task(file->close()), is_ok());
+    expect_deletion(1s);
+  }
+  void expect_deletion(Duration timeout) {
+    const auto is_deleted = [](const pb::GetStatus::Reply& status) {
+      return status.inode_count() == 2 && status.layout_count() == 0;
+    };
+    EXPECT_THAT(cluster.wait_for_status(is_deleted, timeout), is_ok());
+  }
+
+  Client* reader = nullptr;
+  FilePointer file;
+};
+
+TEST_F(SoftLayoutScenario, OpenIsSoftAndOutlastsItsTicket) {
+  const pb::Ticket ticket =
+      verify_ticket(file->get_ticket(), cluster.get_options().data.ticket_key).value();
+  EXPECT_TRUE(is_soft_layout_id(ticket.layout_id()));
+  simulator.run_for(3 * kLease);
+  EXPECT_EQ(get_status().layout_count(), 1);
+  remove_file(kFilePath);
+  simulator.run_for(3s);
+  expect_deletion_after_close();
+}
+
+TEST_F(SoftLayoutScenario, FileThatIsReplacedBeforeAFailoverStaysReadable) {
+  write_file("directory/new", "other");
+  rename_entry("directory/new", kFilePath);
+  remove_file(kFilePath);
+  set_blocked_from_metadata_servers(reader->machine, true);
+  fail_over();
+  simulator.run_for(3s);
+  set_blocked_from_metadata_servers(reader->machine, false);
+  expect_deletion_after_close();
+}
+
+TEST_F(SoftLayoutScenario, FileThatIsRemovedAfterTheReclaimStaysReadable) {
+  fail_over();
+  ASSERT_THAT(cluster.wait_until_healthy(kLease), is_ok());
+  remove_file(kFilePath);
+  simulator.run_for(3s);
+  expect_deletion_after_close();
+}
+
+TEST_F(SoftLayoutScenario, FileThatIsRemovedBeforeTheReclaimStaysReadableAcrossTwoFailovers) {
+  set_blocked_from_metadata_servers(reader->machine, true);
+  fail_over();
+  const SimulatedTime start_time = simulator.get_time();
+  remove_file(kFilePath);
+  EXPECT_LT(simulator.get_time() - start_time, 2s);
+  fail_over();
+  simulator.run_for(2s);
+  set_blocked_from_metadata_servers(reader->machine, false);
+  ASSERT_THAT(cluster.wait_until_healthy(kLease), is_ok());
+  simulator.run_for(3s);
+  expect_deletion_after_close();
+}
+
+TEST_F(SoftLayoutScenario, RetainedFileIsDeletedOnceItsReaderHasExpired) {
+  set_blocked_from_metadata_servers(reader->machine, true);
+  fail_over();
+  remove_file(kFilePath);
+  EXPECT_EQ(get_status().inode_count(), 3);
+  expect_deletion(2 * kLease);
+}
+
+TEST_F(SoftLayoutScenario, ReaderThatMissesAFailoverSeesTheNextCommit) {
+  for (int index = 0; index < 5; ++index) {
+    const std::string text = fmt::format("data{}", index);
+    EXPECT_THAT(run_task(file->sync()), is_ok());
+    set_blocked_from_metadata_servers(reader->machine, true);
+    fail_over();
+    write_file(kFilePath, text);
+    set_blocked_from_metadata_servers(reader->machine, false);
+    EXPECT_EQ(read_text(*file), text);
+  }
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
