@@ -112,6 +112,8 @@ static void write_checkpoint(const Job* job, double* values) {
   if (snprintf(temporary_path, PATH_MAX, "%s.tmp", job->path) >= PATH_MAX) {
     abort_job(job->path, strerror(ENAMETOOLONG));
   }
+  MPI_Barrier(MPI_COMM_WORLD);
+  const double start_time = MPI_Wtime();
   job->format->create_file(temporary_path, &job->tile, job->is_collective);
   for (int step = 0; step < job->step_count; ++step) {
     compute_step(&job->tile, step, values);
@@ -123,6 +125,7 @@ static void write_checkpoint(const Job* job, double* values) {
   if (get_rank() == 0 && rename(temporary_path, job->path) != 0) {
     abort_job("rename", strerror(errno));
   }
+  if (get_rank() == 0) printf("saved in %.3f s\n", MPI_Wtime() - start_time);
 }
 
 static void verify_checkpoint(const Job* job, double* values, double* expected_values) {
