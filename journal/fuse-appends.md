@@ -96,4 +96,28 @@ reads the control blocks of the caller's `io_submit`. An io_uring entry has been
 | Fails if it would overwrite data | Each such write would need a flush of all writers and a read, and two appends at the true end would still collide. |
 | Fails if another client has appended | Two machines that both hide their flags never append. |
 
-Those cases remain.
+Those cases remained at first.
+
+## Hidden flags
+
+The second and third option together close the gap. A hidden write at the cached size becomes an append that requires this offset. Its
+exclusive layout flushes the other writers and keeps two appends at the true end apart. If the file ends later, one read
+decides between a hole and data. A refusal starts a barrier, so the repeated call is no longer ambiguous.
+
+| Further option | Verdict |
+| --- | --- |
+| Reply `EAGAIN` after correcting the size, so that io_uring chooses the offset again | Its workers do not repeat a write (`io_rw_should_reissue`, `io_wq_submit_work`). |
+| Trust a handle that has written past the cached size before | Fast on shared files, but a program that mixes both would still overwrite a record. |
+| Refuse holes too | Rank 0 of every segmented checkpoint would get an error. |
+| Treat MPI ranks like other callers that cannot be traced | Open MPI ignores a failed write, so a legal overwrite would be lost silently. They stay positional. |
+
+The mount knows only a set of sizes that the kernel may have cached, and each outdated member now costs an error. The first open of a file
+took all recently reported sizes, so an overwrite at offset 0 after create, write and close was refused. It now drops those that local
+writes or the opener's own two replies have superseded.
+
+Wrong assumption: that an io_uring worker shows `io_uring_enter` in `/proc/TID/syscall`. It inherits the registers of the thread that created it,
+in whatever call. The mount now recognizes it by its zero program counter, and trusts only the system calls that write.
+
+The only writer skips the look at its flags, which would cost it 9%. If a second writer appended during its split `RWF_APPEND` call, the next
+request followed the other record. Holding the layout as for `O_APPEND` would make the second opener of every checkpoint wait for a
+barrier. Such a request now counts as ambiguous if the call has enough buffers to have been split there.

@@ -41,3 +41,19 @@ reclaimed, so the servers cannot either. The metadata server therefore returns `
 It compares only different clients: the kernel knows exactly when its own processes have closed the file, whereas
 RELEASE arrives after `close` or the exit. For the same reason it waits 2 s before it refuses. After a lost lease,
 the mount fails page reads of a changed program.
+
+## A daemon that dies during its own write-back
+
+A lock or unlock invalidates the file's pages by a write to `/dev/fuse`, which waits uninterruptibly for the write-back of each dirty
+page. If the other threads died meanwhile, that thread kept the device open and the kernel never aborted the connection.
+
+| Option | Verdict |
+| --- | --- |
+| Invalidate by opening the file from a thread without descriptors | Needs the permission to open it and a reachable mount point. |
+| The watchdog aborts the connection in `/sys/fs/fuse/connections` | Containers lack that file system, and only root can mount it. |
+| The watchdog answers all requests with `ENOTCONN` until the daemon has exited | Chosen. It needs no privilege. |
+
+It must also answer the requests that the dead threads had read. Each thread reads its request's header straight into shared memory with
+`readv`, so no kill falls between reading and recording. A robust mutex would report a kill, but not a crash: the kernel holds all threads
+before the core dump, even a disabled one, until the blocked thread arrives. So the watchdog looks at the daemon's status once a second. After
+SIGTERM nobody serves the write-back either, and the daemon asks the watchdog after 5 s.

@@ -32,6 +32,9 @@ the first rename of a log whose writer has just crashed waits one lease and fail
 cannot tell a stopped mount from a crashed one. Refusing every file with a lost transaction would stop log rotation after each
 crash, so that rename succeeds and the mark follows the file.
 
+The rename of a directory first checked only its own entries, up to 65,536. It now walks up from each incomplete or written file, of which there
+are far fewer than a tree can hold.
+
 ## Wrong guess: an error from `read` stops a restart
 
 With short reads and `EIO` alone, restarts under Open MPI 4.1.4 with independent MPI-IO or PnetCDF still read zeros.
@@ -55,6 +58,11 @@ A restart that opens with `O_RDWR` passed the check at `open`, and `ncdump` padd
 touches a lost byte would hide committed bytes from `cat`, and would not help: netCDF reads 2 MiB at a time, and the kernel
 turns the failure of the second request into a short count. So the mount also recognizes `libnetcdf` in `/proc/TID/maps`, and sends `SIGBUS`
 if such a process or a rank reads short. Both looks happen only for incomplete files.
+
+That missed a statically linked netCDF, and every process that the mount cannot inspect. Searching executables for netCDF's strings would
+still miss the second kind. But only the classic formats are padded, and the file's first four bytes name them. Such a file now gives `EIO` in place of any
+short count, and for each request that is full, because a second one may follow. That replaces the signal for netCDF programs. A process that
+cannot be inspected may be an Open MPI rank, so its `open` fails.
 
 `leasefs_attributes` has no spare byte and callers allocate it, so the library reports the mark through a function.
 
