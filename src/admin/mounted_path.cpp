@@ -1,5 +1,6 @@
 #include "admin/mounted_path.h"
 
+#include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
@@ -129,7 +130,7 @@ std::string strip_cluster_prefix(const std::string& path) {
 }
 
 Result<std::string> read_mounted_attribute(const fs::path& path, const char* name) {
-  std::string value(kMaxPathLength, '\0');
+  std::string value(XATTR_SIZE_MAX, '\0');
   const ssize_t size = ::getxattr(path.c_str(), name, value.data(), value.size());
   if (size < 0 && errno == EOPNOTSUPP) {
     return make_error(ErrorCode::kNotSupported,
@@ -140,6 +141,20 @@ Result<std::string> read_mounted_attribute(const fs::path& path, const char* nam
   if (size < 0) return make_system_error(errno, path.native());
   value.resize(size);
   return value;
+}
+
+Status read_mounted_message(const fs::path& path, const std::string& name,
+                            google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const std::string value, read_mounted_attribute(path, name.c_str()));
+  if (message.ParseFromString(value)) return {};
+  return make_error(ErrorCode::kCorrupt, "{}: the value of {} is malformed", path.native(), name);
+}
+
+Result<std::string> get_canonical_path(const MountedPath& path) {
+  ASSIGN_OR_RETURN(const std::string root,
+                   read_mounted_attribute(path.mount_point, kPathAttribute));
+  const fs::path full_path = fs::path(join_path(root, "." + path.relative_path)).lexically_normal();
+  return (full_path.has_filename() ? full_path : full_path.parent_path()).native();
 }
 
 }  // namespace leasefs::admin

@@ -34,5 +34,10 @@ std::string strip_cluster_prefix(const std::string& path);
 
 // Reads one of the attributes in protocol/system_attributes.h through a mount.
 Result<std::string> read_mounted_attribute(const std::filesystem::path& path, const char* name);
+Status read_mounted_message(const std::filesystem::path& path, const std::string& name,
+                            google::protobuf::MessageLite& message);
+// The canonical path from the root of the file system. Unlike translate_mounted_path(), needs no
+// key.
+Result<std::string> get_canonical_path(const MountedPath& path);
 
 }  // namespace leasefs::admin

@@ -24,6 +24,12 @@ Result<std::string> ClusterConnection::resolve_path(const std::string& path,
   return admin::translate_mounted_path(*session, *mounted);
 }
 
+Result<std::optional<admin::MountedPath>> ClusterConnection::find_keyless_path(
+    const std::string& path, FinalSymlink final_symlink) {
+  if (get_context()) return std::nullopt;
+  return admin::find_mounted_path(path, final_symlink);
+}
+
 Status resolve_paths(ClusterConnection& cluster, std::span<std::string> paths,
                      FinalSymlink final_symlink) {
   for (std::string& path : paths) {

@@ -20,6 +20,9 @@ class ClusterConnection {
   // Returns the path from the root of the file system for a path that may be on a mount. Without a
   // configuration file, the connection then uses that of the mount.
   Result<std::string> resolve_path(const std::string& path, FinalSymlink final_symlink);
+  // Returns nothing unless `path` is on a mount and no key is available, as for an ordinary user.
+  Result<std::optional<admin::MountedPath>> find_keyless_path(const std::string& path,
+                                                              FinalSymlink final_symlink);
   [[nodiscard]] const std::string& get_config_path() const { return config_path_; }
 
   Result<admin::BlockingSession*> get_session();

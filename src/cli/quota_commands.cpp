@@ -1,6 +1,7 @@
 // `leasefs quota`.
 #include "cli/cluster_connection.h"
 #include "protocol/quota.pb.h"
+#include "protocol/system_attributes.h"
 #include "system/users.h"
 
 namespace leasefs::cli {
@@ -16,7 +17,9 @@ struct QuotaOptions {
   uint64_t max_file_count = kUnchangedLimit;
 };
 
-Result<std::optional<pb::QuotaSubject>> parse_subject(const QuotaOptions& options) {
+Result<std::optional<pb::QuotaSubject>> parse_subject(ClusterConnection& cluster,
+                                                      const QuotaOptions& options,
+                                                      bool resolves_path) {
   pb::QuotaSubject subject;
   if (options.user || options.group) {
     subject.set_kind(options.user ? pb::QUOTA_KIND_USER : pb::QUOTA_KIND_GROUP);
@@ -25,7 +28,10 @@ Result<std::optional<pb::QuotaSubject>> parse_subject(const QuotaOptions& option
     subject.set_owner_id(id);
   } else if (!options.directory.empty()) {
     subject.set_kind(pb::QUOTA_KIND_DIRECTORY);
-    subject.set_path(options.directory);
+    if (resolves_path) {
+      ASSIGN_OR_RETURN(*subject.mutable_path(),
+                       cluster.resolve_path(options.directory, FinalSymlink::kFollow));
+    }
   } else {
     return std::nullopt;
   }
@@ -60,7 +66,7 @@ Result<T> add_directory_subject(const QuotaOptions& options, Result<T> result) {
 
 Status set_quota(ClusterConnection& cluster, const QuotaOptions& options) {
   pb::SetQuota::Request request;
-  ASSIGN_OR_RETURN(const auto subject, parse_subject(options));
+  ASSIGN_OR_RETURN(const auto subject, parse_subject(cluster, options, /*resolves_path=*/true));
   if (!subject) return make_error(ErrorCode::kInvalidArgument, "--directory is empty");
   *request.mutable_subject() = *subject;
   if (options.max_bytes != kUnchangedLimit) request.set_max_bytes(options.max_bytes);
@@ -72,33 +78,60 @@ Status set_quota(ClusterConnection& cluster, const QuotaOptions& options) {
   return {};
 }
 
-Status show_quotas(ClusterConnection& cluster, const QuotaOptions& options) {
+// Reports the quotas that apply to the caller in `directory`.
+Result<pb::GetQuotas::Reply> read_mounted_quotas(const std::string& directory,
+                                                 const std::optional<pb::QuotaSubject>& subject) {
+  pb::GetQuotas::Reply reply;
+  RETURN_IF_ERROR(admin::read_mounted_message(directory, kQuotasAttribute, reply));
+  if (!subject || subject->kind() == pb::QUOTA_KIND_DIRECTORY) return reply;
+  for (const pb::QuotaReport& report : reply.reports()) {
+    if (report.subject().kind() != subject->kind() ||
+        report.subject().owner_id() != subject->owner_id())
+      continue;
+    pb::GetQuotas::Reply selected;
+    *selected.add_reports() = report;
+    return selected;
+  }
+  return make_error(
+      ErrorCode::kAccessDenied,
+      "without a key, only your own user and your groups with files or limits are shown");
+}
+
+Result<pb::GetQuotas::Reply> fetch_quotas(ClusterConnection& cluster, const QuotaOptions& options) {
+  const std::string directory = options.directory.empty() ? "." : options.directory;
+  ASSIGN_OR_RETURN(const auto mounted, cluster.find_keyless_path(directory, FinalSymlink::kFollow));
+  ASSIGN_OR_RETURN(const auto subject, parse_subject(cluster, options, /*resolves_path=*/!mounted));
+  if (mounted) return read_mounted_quotas(directory, subject);
   pb::GetQuotas::Request request;
-  ASSIGN_OR_RETURN(const auto subject, parse_subject(options));
   if (subject) *request.mutable_subject() = *subject;
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  Json quotas = Json::array();
-  for (bool has_more = true; has_more;) {
-    ASSIGN_OR_RETURN(const auto reply,
+  pb::GetQuotas::Reply quotas;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto page,
                      add_directory_subject(
                          options, admin_client->call_with_credentials<pb::GetQuotas>(request)));
-    for (const pb::QuotaReport& report : reply.reports()) {
-      quotas.push_back(describe_report(report, cluster.is_json()));
-    }
-    has_more = reply.has_next();
-    *request.mutable_start() = reply.next();
+    quotas.mutable_reports()->MergeFrom(page.reports());
+    if (!page.has_next()) return quotas;
+    *request.mutable_start() = page.next();
+  }
+}
+
+Status show_quotas(ClusterConnection& cluster, const QuotaOptions& options) {
+  ASSIGN_OR_RETURN(const auto reply, fetch_quotas(cluster, options));
+  Json quotas = Json::array();
+  for (const pb::QuotaReport& report : reply.reports()) {
+    quotas.push_back(describe_report(report, cluster.is_json()));
   }
   cluster.print_result({{"quotas", std::move(quotas)}});
   return {};
 }
 
-void add_subject_options(ClientCommand<QuotaOptions> target, size_t min_count) {
+void add_subject_options(const ClientCommand<QuotaOptions>& target, size_t min_count) {
   CLI::Option_group& group = *target.command.add_option_group("Subject");
   group.require_option(min_count, 1);
   group.add_option("--user", target.options.user, "Name or id");
   group.add_option("--group", target.options.group, "Name or id");
-  group.add_option(
-      target.add_path("--directory", target.options.directory, "Everything below this directory"));
+  group.add_option("--directory", target.options.directory, "Everything below this directory");
 }
 
 }  // namespace

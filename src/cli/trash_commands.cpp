@@ -1,6 +1,7 @@
 // `leasefs trash` and `leasefs undelete`.
-#include "admin/trash.h"
+#include "admin/undelete.h"
 #include "cli/cluster_connection.h"
+#include "protocol/trash.h"
 
 namespace leasefs::cli {
 namespace {
@@ -10,32 +11,54 @@ struct TrashOptions : admin::UndeleteOptions {
   bool inherits_retention = false;
 };
 
-pb::TrashSelection make_selection(const TrashOptions& options) {
-  pb::TrashSelection selection;
-  selection.set_path(options.path);
-  selection.set_entry_id(options.entry_id);
-  return selection;
+// Replaces the paths in `options` by those from the root of the file system.
+Result<std::unique_ptr<admin::TrashConnection>> connect_to_trash(
+    ClusterConnection& cluster, TrashOptions& options,
+    FinalSymlink final_symlink = FinalSymlink::kKeep) {
+  ASSIGN_OR_RETURN(
+      const auto mounted,
+      cluster.find_keyless_path(options.path.empty() ? "." : options.path, final_symlink));
+  if (!mounted) {
+    ASSIGN_OR_RETURN(options.path, cluster.resolve_path(options.path, final_symlink));
+    ASSIGN_OR_RETURN(options.target_path, cluster.resolve_path(options.target_path, final_symlink));
+    ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+    ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+    return admin::connect_to_trash(*session, *admin_client);
+  }
+  ASSIGN_OR_RETURN(options.path, admin::get_canonical_path(*mounted));
+  if (!options.target_path.empty()) {
+    ASSIGN_OR_RETURN(const auto target,
+                     admin::find_mounted_path(options.target_path, final_symlink));
+    if (!target || target->mount_point != mounted->mount_point) {
+      return make_error(ErrorCode::kCrossDevice, "--to must be below {}",
+                        mounted->mount_point.native());
+    }
+    ASSIGN_OR_RETURN(options.target_path, admin::get_canonical_path(*target));
+  }
+  ASSIGN_OR_RETURN(auto root_path,
+                   admin::get_canonical_path({.mount_point = mounted->mount_point}));
+  return admin::connect_to_mounted_trash(mounted->mount_point, std::move(root_path));
 }
 
-Status set_retention(ClusterConnection& cluster, const TrashOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+Status set_retention(ClusterConnection& cluster, const TrashOptions& arguments) {
+  TrashOptions options = arguments;
+  ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options, FinalSymlink::kFollow));
   pb::SetTrashRetention::Request request;
-  *request.mutable_location() = client::make_location(options.path);
   if (!options.inherits_retention) request.set_retention_ns(options.retention.count());
-  RETURN_IF_ERROR(admin::add_error_subject(
-      options.path, admin_client->call_with_credentials<pb::SetTrashRetention>(request)));
+  RETURN_IF_ERROR(trash->set_retention(options.path, request));
   pb::TrashSelection selection;
-  selection.set_path(options.path + "/");
-  selection.set_excludes_descendants(true);
-  ASSIGN_OR_RETURN(const auto listing, admin::list_trash(*admin_client, selection));
+  selection.set_path(options.path);
+  ASSIGN_OR_RETURN(const auto listing, trash->list_page(selection));
   cluster.print_result({{"path", listing.canonical_path()},
                         {"retention_s", convert_to_seconds(Duration(listing.retention_ns()))}});
   return {};
 }
 
-Status list_entries(ClusterConnection& cluster, const TrashOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(const auto listing, admin::list_trash(*admin_client, make_selection(options)));
+Status list_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
+  TrashOptions options = arguments;
+  ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
+  ASSIGN_OR_RETURN(const auto listing,
+                   trash->list_entries(options.path, /*excludes_descendants=*/false));
   Json entries = Json::array();
   for (const pb::TrashEntry& entry : listing.entries()) {
     entries.push_back({{"id", entry.entry_id()},
@@ -55,22 +78,23 @@ Status list_entries(ClusterConnection& cluster, const TrashOptions& options) {
   return {};
 }
 
-Status purge_entries(ClusterConnection& cluster, const TrashOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+Status purge_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
+  TrashOptions options = arguments;
+  ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
+  ASSIGN_OR_RETURN(const auto listing,
+                   trash->list_entries(options.path, /*excludes_descendants=*/false));
   pb::PurgeTrash::Request request;
-  *request.mutable_selection() = make_selection(options);
   uint64_t purged_count = 0;
   uint64_t refused_count = 0;
-  for (bool has_more = true; has_more;) {
-    ASSIGN_OR_RETURN(
-        const auto reply,
-        admin::add_error_subject(options.path,
-                                 admin_client->call_with_credentials<pb::PurgeTrash>(request)));
-    purged_count += reply.purged_count();
-    refused_count += reply.refused_count();
-    has_more = reply.has_next();
-    *request.mutable_selection() = reply.next();
+  for (const pb::TrashEntry& entry : listing.entries()) {
+    if (options.entry_id != 0 && entry.entry_id() != options.entry_id) continue;
+    ++(entry.may_purge() ? purged_count : refused_count);
+    if (entry.may_purge()) request.add_entry_ids(entry.entry_id());
+    if (request.entry_ids_size() == kMaxTrashItemCount) {
+      RETURN_IF_ERROR(trash->purge_entries(std::exchange(request, {})));
+    }
   }
+  if (!request.entry_ids().empty()) RETURN_IF_ERROR(trash->purge_entries(request));
   cluster.print_result({{"purged_count", purged_count}, {"refused_count", refused_count}});
   if (refused_count == 0) return {};
   return make_error(ErrorCode::kNotPermitted,
@@ -78,10 +102,10 @@ Status purge_entries(ClusterConnection& cluster, const TrashOptions& options) {
                     refused_count);
 }
 
-Status undelete_entries(ClusterConnection& cluster, const TrashOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  ASSIGN_OR_RETURN(const auto report, admin::undelete_tree(*session, *admin_client, options));
+Status undelete_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
+  TrashOptions options = arguments;
+  ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
+  ASSIGN_OR_RETURN(const auto report, admin::undelete_tree(*trash, options));
   cluster.print_result({{"restored_count", report.restored_count},
                         {"skipped_paths", report.skipped_paths},
                         {"created_paths", report.created_paths},
@@ -93,6 +117,11 @@ Status undelete_entries(ClusterConnection& cluster, const TrashOptions& options)
   if (report.restored_count > 0 || report.skipped_paths.empty()) return {};
   return make_error(ErrorCode::kExists, "{} exists; choose another name with --to",
                     report.skipped_paths.front());
+}
+
+// An unset shell variable must not select the root directory.
+std::string check_nonempty(const std::string& path) {
+  return path.empty() ? "the path is empty" : "";
 }
 
 void add_id_option(const ClientCommand<TrashOptions>& target, const std::string& description) {
@@ -108,7 +137,7 @@ void add_trash_commands(CLI::App& app) {
 
   auto set = add_client_command(trash, "set", "Set the retention time for deletions in a tree",
                                 set_retention);
-  set.add_path("PATH", set.options.path, "Directory")->required();
+  set.command.add_option("PATH", set.options.path, "Directory")->required()->check(check_nonempty);
   CLI::App& setting = *set.command.add_option_group("Setting");
   setting.require_option(1);
   add_duration_option(setting, "--retention", set.options.retention, "Such as 7d; 0s for no trash");
@@ -117,25 +146,22 @@ void add_trash_commands(CLI::App& app) {
 
   auto list = add_client_command(trash, "list", "List the deleted files that you may restore",
                                  list_entries);
-  list.options.path = "/";
-  list.add_path("PATH", list.options.path, "Former path, or a directory above it",
-                FinalSymlink::kKeep);
+  list.command.add_option("PATH", list.options.path, "Former path, or a directory above it");
 
   auto purge =
       add_client_command(trash, "purge", "Delete entries of the trash irreversibly", purge_entries);
-  purge
-      .add_path("PATH", purge.options.path, "Former path, or a directory above it",
-                FinalSymlink::kKeep)
-      ->required();
+  purge.command.add_option("PATH", purge.options.path, "Former path, or a directory above it")
+      ->required()
+      ->check(check_nonempty);
   add_id_option(purge, "Only this entry");
 
   auto undelete = add_client_command(app, "undelete", "Restore a file or a tree from the trash",
                                      undelete_entries);
-  undelete
-      .add_path("PATH", undelete.options.path, "Former path, or a directory above it",
-                FinalSymlink::kKeep)
-      ->required();
-  undelete.add_path("--to", undelete.options.target_path, "New path of PATH", FinalSymlink::kKeep);
+  undelete.command
+      .add_option("PATH", undelete.options.path, "Former path, or a directory above it")
+      ->required()
+      ->check(check_nonempty);
+  undelete.command.add_option("--to", undelete.options.target_path, "New path of PATH");
   add_id_option(undelete, "The entry for PATH itself; default: the latest");
   add_duration_option(undelete.command, "--since", undelete.options.max_age,
                       "Only entries that were deleted within this time");

@@ -132,10 +132,10 @@ void ActiveService::add_handlers() {
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
   add_handler<pb::StatPath>(kDurableRead, paths_, &PathService::stat_path);
   add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
-  add_handler<pb::GetExtendedAttributes>(kNewWork, attributes_,
-                                         &AttributeService::get_extended_attributes);
-  add_handler<pb::SetExtendedAttribute>(kNewWork, attributes_,
-                                        &AttributeService::set_extended_attribute);
+  add_handler<pb::GetExtendedAttributes>(kNewWork, command_attributes_,
+                                         &CommandAttributes::get_attribute);
+  add_handler<pb::SetExtendedAttribute>(kNewWork, command_attributes_,
+                                        &CommandAttributes::set_attribute);
   add_handler<pb::MakeNode>(kNewWork, names_, &NamespaceService::make_node);
   add_handler<pb::Link>(kNewWork, names_, &NamespaceService::link_inode);
   add_handler<pb::Remove>(kNewWork, names_, &NamespaceService::remove_name);

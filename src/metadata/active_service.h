@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/activity/activity_service.h"
+#include "metadata/command_attributes.h"
 #include "metadata/key_service.h"
 #include "metadata/layout/abort_flusher.h"
 #include "metadata/layout/commit_service.h"
@@ -97,6 +98,7 @@ class ActiveService {
   QuotaGrants quota_grants_{term_, sessions_, space_};
   QuotaService quotas_{term_, quota_grants_};
   TrashService trash_{term_};
+  CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};

@@ -20,6 +20,14 @@ inline constexpr const char* kClusterIdAttribute = "system.leasefs.cluster_id";
 inline constexpr const char* kPathAttribute = "system.leasefs.path";
 // The configuration file of a mount, which answers this one itself.
 inline constexpr const char* kConfigPathAttribute = "system.leasefs.config_path";
+// The following belong to directories, and reach nothing outside the directory's tree.
+// A pb::GetQuotas::Reply with the caller's user and groups, the directory, and the quotas above it.
+inline constexpr const char* kQuotasAttribute = "system.leasefs.quotas";
+// Followed by the start_entry_id of a page, or 0: a pb::ListTrash::Reply. EAGAIN if that entry is
+// gone.
+inline constexpr std::string_view kTrashPageAttributePrefix = "system.leasefs.trash_page.";
+// Setting it executes a pb::TrashCommand.
+inline constexpr const char* kTrashCommandAttribute = "system.leasefs.trash_command";
 
 // Returns text such as "stripe_unit=4194304 stripe_count=default mirrors=3 compression=never".
 std::string format_striping(const pb::StripingOptions& striping);

@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import stat
 from pathlib import Path
 
 import pytest
@@ -51,6 +52,13 @@ def test_stored_cluster_has_its_content_on_every_mirror(
         mount.unmount()
         cluster.start_node(node)
         cluster.wait_until_healthy()
+
+    files = {status.st_ino: status for status in map(Path.lstat, cluster.mount().path.rglob("*"))}
+    (usage,) = cluster.run_json_command("quota", "show", "--directory", "/")["quotas"]
+    assert usage["file_count"] == len(files)
+    charged_block_count = sum(status.st_blocks for status in files.values()
+                              if stat.S_ISREG(status.st_mode))
+    assert 0 <= charged_block_count * 512 - usage["used_bytes"] < 512 * len(files)
 
     client = cluster.start_client()
     client.write_file("/recent/abandoned", b"later", offset=2000)

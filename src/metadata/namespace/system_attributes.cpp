@@ -29,26 +29,13 @@ pb::StripingOptions apply_defaults(const MetadataServerOptions& options,
   return effective;
 }
 
-// An inode does not store its name, so this searches the entries of each ancestor.
 Result<std::string> find_directory_path(const State& state, const Inode& directory) {
-  std::string path;
-  for (const Inode* inode = &directory; inode->get_id() != kRootId;) {
-    const Inode* parent = state.find_inode(inode->parent_id);
-    if (parent == nullptr) {
-      return make_error(ErrorCode::kNotFound, "directory {} has no name", inode->get_id());
-    }
-    for (const auto& [name, file_id] : parent->entries) {
-      if (file_id != inode->get_id()) continue;
-      path.insert(0, fmt::format("/{}", name));
-      break;
-    }
-    if (path.size() > kMaxPathLength) {
-      return make_error(ErrorCode::kNameTooLong, "the path of directory {} exceeds {} bytes",
-                        directory.get_id(), kMaxPathLength);
-    }
-    inode = parent;
-  }
-  return path.empty() ? "/" : path;
+  std::optional<std::string> path = state.usage.get_path(directory.get_id());
+  if (!path)
+    return make_error(ErrorCode::kNotFound, "directory {} has no name", directory.get_id());
+  if (path->size() <= kMaxPathLength) return std::move(*path);
+  return make_error(ErrorCode::kNameTooLong, "the path of directory {} exceeds {} bytes",
+                    directory.get_id(), kMaxPathLength);
 }
 
 }  // namespace

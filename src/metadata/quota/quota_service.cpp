@@ -68,6 +68,25 @@ std::optional<QuotaKey> find_next_key(const UsageTable& usage, QuotaKey start) {
 
 }  // namespace
 
+pb::GetQuotas::Reply report_own_quotas(const State& state, const pb::Credentials& credentials,
+                                       FileId directory_id) {
+  pb::GetQuotas::Reply reply;
+  *reply.add_reports() = make_report(state, {pb::QUOTA_KIND_USER, credentials.user_id()});
+  for (const uint32_t group_id :
+       absl::btree_set<uint32_t>(credentials.group_ids().begin(), credentials.group_ids().end())) {
+    const QuotaKey key{pb::QUOTA_KIND_GROUP, group_id};
+    if (find_next_key(state.usage, key) == key) *reply.add_reports() = make_report(state, key);
+  }
+  if (check_access(credentials, *state.find_inode(directory_id), X_OK)) {
+    *reply.add_reports() = make_report(state, {pb::QUOTA_KIND_DIRECTORY, directory_id});
+  }
+  for (const QuotaKey key :
+       state.usage.list_directory_quotas(state.usage.get_parent_id(directory_id))) {
+    *reply.add_reports() = make_report(state, key);
+  }
+  return reply;
+}
+
 Result<pb::SetQuota::Reply> QuotaService::set_quota(const Caller& /*caller*/,
                                                     const pb::SetQuota::Request& request) {
   const State& state = term_.state;

@@ -6,6 +6,10 @@
 
 namespace leasefs::metadata {
 
+// Reports the user and its groups, the directory, and the quotas above that.
+pb::GetQuotas::Reply report_own_quotas(const State& state, const pb::Credentials& credentials,
+                                       FileId directory_id);
+
 class QuotaService {
  public:
   QuotaService(Term& term, QuotaGrants& grants) : term_(term), grants_(grants) {}

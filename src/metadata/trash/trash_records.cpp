@@ -35,7 +35,7 @@ void add_trash_entry(stored::Record& record, const Term& term, const pb::Credent
 
 bool is_only_in_trash(const State& state, const Inode& inode) {
   if (inode.is_directory()) return inode.parent_id == 0;
-  if (inode.link_count > 0) return false;
+  if (inode.link_count > 0 || state.retained_file_ids.contains(inode.get_id())) return false;
   const File* file = state.find_file(inode.get_id());
   return file == nullptr || file->layout_ids.empty();
 }

@@ -6,12 +6,14 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
 #include "metadata/trash/trash_records.h"
+#include "protocol/trash.h"
 
 namespace leasefs::metadata {
 namespace {
 
-// The entries that one request or one step of the expiry handles.
-constexpr int kTrashPageSize = 512;
+constexpr int kMaxExaminedEntryCount = 4096;
+// With one more entry and the paths of the reply, a page fits into an extended attribute.
+constexpr size_t kMaxPageBytes = 36 * kKiB;
 constexpr Duration kExpiryCheckInterval = 500ms;
 // Between two steps of one expiry; each deletion is an update for every data server of the file.
 constexpr Duration kExpiryStepDelay = 20ms;
@@ -63,35 +65,23 @@ Result<CanonicalPath> canonicalize_path(const State& state, const pb::Credential
   return result;
 }
 
-// Calls `visit` for one page of `selection`, whose canonical path is `path`. Returns the selection
-// of the next page, if there may be one.
-template <typename Visitor>
-std::optional<pb::TrashSelection> visit_page(const TrashTable& trash, pb::TrashSelection selection,
-                                             const std::string& path, Visitor visit) {
-  const std::string prefix = append_name(path, "");
-  const auto& index = trash.get_path_index();
-  auto position = index.lower_bound(std::max<TrashTable::PathKey>(
-      {path, 0}, {selection.start_path(), selection.start_entry_id()}));
-  for (int count = 0; position != index.end(); ++count, ++position) {
-    // Names such as "a-b" are ordered between "a" and "a/".
-    if (position->first != path && position->first < prefix)
-      position = index.lower_bound({prefix, 0});
-    if (position == index.end()) break;
-    const auto [entry_path, entry_id] = *position;
-    if (entry_path != path &&
-        (selection.excludes_descendants() || !entry_path.starts_with(prefix))) {
-      break;
-    }
-    if (count == kTrashPageSize) {
-      selection.set_start_path(std::string(entry_path));
-      selection.set_start_entry_id(entry_id);
-      return selection;
-    }
-    if (selection.entry_id() == 0 || selection.entry_id() == entry_id) {
-      visit(*trash.find_entry(entry_id));
-    }
-  }
-  return std::nullopt;
+Status check_item_count(int count) {
+  if (count <= kMaxTrashItemCount) return {};
+  return make_error(ErrorCode::kLimitExceeded, "the request has {} items; the limit is {}", count,
+                    kMaxTrashItemCount);
+}
+
+pb::TrashEntry encode_entry(const State& state, const pb::Credentials& credentials,
+                            const stored::TrashEntry& entry) {
+  pb::TrashEntry message;
+  message.set_entry_id(entry.entry_id());
+  message.set_path(entry.path());
+  *message.mutable_attributes() = encode_outcome_attributes(state, entry.file_id());
+  message.set_deleting_user_id(entry.deleting_user_id());
+  message.set_delete_time_ns(entry.delete_time_ns());
+  message.set_expiry_time_ns(entry.expiry_time_ns());
+  message.set_may_purge(may_purge(state, credentials, entry));
+  return message;
 }
 
 // Another user could otherwise redirect the restoration with a symbolic link.
@@ -142,72 +132,93 @@ Result<pb::SetTrashRetention::Reply> TrashService::set_retention(
 
 Result<pb::ListTrash::Reply> TrashService::list_entries(const Caller& caller,
                                                         const pb::ListTrash::Request& request) {
-  const State& state = term_.state;
   ASSIGN_OR_RETURN(const CanonicalPath canonical,
-                   canonicalize_path(state, caller.credentials, request.selection().path()));
+                   canonicalize_path(term_.state, caller.credentials, request.selection().path()));
+  pb::TrashSelection selection = request.selection();
+  selection.set_path(canonical.path);
+  return list_page(caller.credentials, selection, canonical.directory_id);
+}
+
+Result<pb::ListTrash::Reply> TrashService::list_page(const pb::Credentials& credentials,
+                                                     const pb::TrashSelection& selection,
+                                                     FileId directory_id) const {
+  const State& state = term_.state;
+  const std::string& path = selection.path();
   pb::ListTrash::Reply reply;
-  reply.set_canonical_path(canonical.path);
-  if (const FileId directory_id = find_retention_directory(state, canonical.directory_id)) {
-    reply.set_retention_ns(state.trash.retention_times.at(directory_id));
-    reply.set_retention_path(state.usage.get_path(directory_id).value_or(""));
+  reply.set_canonical_path(path);
+  if (const FileId retention_id = find_retention_directory(state, directory_id)) {
+    reply.set_retention_ns(state.trash.retention_times.at(retention_id));
+    reply.set_retention_path(state.usage.get_path(retention_id).value_or(""));
   }
-  const auto add_to_reply = [&](const stored::TrashEntry& entry) {
-    if (!may_restore(state, caller.credentials, entry)) return;
-    pb::TrashEntry& message = *reply.add_entries();
-    message.set_entry_id(entry.entry_id());
-    message.set_path(entry.path());
-    *message.mutable_attributes() = encode_outcome_attributes(state, entry.file_id());
-    message.set_deleting_user_id(entry.deleting_user_id());
-    message.set_delete_time_ns(entry.delete_time_ns());
-    message.set_expiry_time_ns(entry.expiry_time_ns());
-  };
-  if (auto next = visit_page(state.trash, request.selection(), canonical.path, add_to_reply)) {
-    *reply.mutable_next() = std::move(*next);
+  const std::string prefix = append_name(path, "");
+  const auto& index = state.trash.get_path_index();
+  TrashTable::PathKey start{path, 0};
+  if (const uint64_t entry_id = selection.start_entry_id()) {
+    const stored::TrashEntry* entry = state.trash.find_entry(entry_id);
+    if (entry == nullptr) {
+      return make_error(ErrorCode::kWouldBlock, "trash entry {} has been removed", entry_id);
+    }
+    start = std::max(start, {entry->path(), entry_id});
+  }
+  auto position = index.lower_bound(start);
+  size_t byte_count = 0;
+  for (int count = 0; position != index.end(); ++count, ++position) {
+    // Names such as "a-b" are ordered between "a" and "a/".
+    if (position->first != path && position->first < prefix)
+      position = index.lower_bound({prefix, 0});
+    if (position == index.end()) break;
+    const auto [entry_path, entry_id] = *position;
+    if (selection.excludes_descendants() ? entry_path != path : !is_within(path, entry_path)) break;
+    const stored::TrashEntry& entry = *state.trash.find_entry(entry_id);
+    const bool is_visible = may_restore(state, credentials, entry);
+    if (count >= kMaxExaminedEntryCount || (is_visible && byte_count >= kMaxPageBytes)) {
+      reply.set_next_entry_id(entry_id);
+      break;
+    }
+    if (is_visible) {
+      byte_count += (*reply.add_entries() = encode_entry(state, credentials, entry)).ByteSizeLong();
+    }
   }
   return reply;
 }
 
 Result<pb::PurgeTrash::Reply> TrashService::purge_entries(const Caller& caller,
                                                           const pb::PurgeTrash::Request& request) {
-  const State& state = term_.state;
-  ASSIGN_OR_RETURN(const CanonicalPath canonical,
-                   canonicalize_path(state, caller.credentials, request.selection().path()));
-  pb::PurgeTrash::Reply reply;
+  RETURN_IF_ERROR(purge_ids(caller.credentials, request, "/"));
+  return {};
+}
+
+Status TrashService::purge_ids(const pb::Credentials& credentials,
+                               const pb::PurgeTrash::Request& request,
+                               std::string_view scope_path) {
+  RETURN_IF_ERROR(check_item_count(request.entry_ids_size()));
   stored::Record record;
-  const auto add_removal = [&](const stored::TrashEntry& entry) {
-    if (may_purge(state, caller.credentials, entry)) {
-      record.add_mutations()->set_remove_trash_entry(entry.entry_id());
-    } else if (may_restore(state, caller.credentials, entry)) {
-      reply.set_refused_count(reply.refused_count() + 1);
+  for (const uint64_t entry_id :
+       absl::btree_set<uint64_t>(request.entry_ids().begin(), request.entry_ids().end())) {
+    const stored::TrashEntry* entry = term_.state.trash.find_entry(entry_id);
+    if (entry == nullptr) continue;
+    if (!may_purge(term_.state, credentials, *entry) || !is_within(scope_path, entry->path())) {
+      return make_error(ErrorCode::kNotPermitted, "user {} may not purge entry {}",
+                        credentials.user_id(), entry_id);
     }
-  };
-  if (auto next = visit_page(state.trash, request.selection(), canonical.path, add_removal)) {
-    *reply.mutable_next() = std::move(*next);
+    record.add_mutations()->set_remove_trash_entry(entry_id);
   }
-  reply.set_purged_count(record.mutations_size());
   if (!record.mutations().empty()) term_.write_record(std::move(record));
-  return reply;
+  return {};
 }
 
 Result<pb::Undelete::Reply> TrashService::restore_entries(const Caller& caller,
                                                           const pb::Undelete::Request& request) {
-  if (request.items_size() > kTrashPageSize) {
-    return make_error(ErrorCode::kLimitExceeded, "the request has {} items; the limit is {}",
-                      request.items_size(), kTrashPageSize);
-  }
+  RETURN_IF_ERROR(check_item_count(request.items_size()));
   pb::Undelete::Reply reply;
   for (const pb::Undelete::Item& item : request.items()) {
-    pb::ErrorReply& result = *reply.add_results();
-    if (const Status status = restore_entry(caller.credentials, item); !status) {
-      result.set_code(static_cast<uint32_t>(status.error().code));
-      result.set_message(status.error().message);
-    }
+    *reply.add_results() = encode_status(restore_entry(caller.credentials, item, "/"));
   }
   return reply;
 }
 
 Status TrashService::restore_entry(const pb::Credentials& credentials,
-                                   const pb::Undelete::Item& item) {
+                                   const pb::Undelete::Item& item, std::string_view scope_path) {
   const State& state = term_.state;
   ASSIGN_OR_RETURN(const ResolvedPath target,
                    resolve_target(state, credentials, item.target_path()));
@@ -217,7 +228,8 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
                            : target.inode->get_id() == item.file_id())) {
     return {};
   }
-  if (entry == nullptr || !may_restore(state, credentials, *entry)) {
+  if (entry == nullptr || !may_restore(state, credentials, *entry) ||
+      !is_within(scope_path, entry->path())) {
     return make_error(ErrorCode::kNotFound, "the trash has no entry {} that user {} may restore",
                       item.entry_id(), credentials.user_id());
   }
@@ -227,6 +239,9 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!has_error(status, ErrorCode::kAccessDenied) ||
       !is_owner_or_superuser(credentials, *target.directory)) {
     RETURN_IF_ERROR(status);
+  }
+  if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
+    return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
   RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id(), false));
   stored::Record record;
@@ -273,13 +288,13 @@ Task<> TrashService::expire_entries() {
   while (true) {
     stored::Record record;
     for (const auto& [expiry_time_ns, entry_id] : term_.state.trash.get_expiry_index()) {
-      if (record.mutations_size() == kTrashPageSize ||
+      if (record.mutations_size() == kMaxTrashItemCount ||
           expiry_time_ns > term_.runtime.get_wall_time_ns()) {
         break;
       }
       record.add_mutations()->set_remove_trash_entry(entry_id);
     }
-    const bool has_more = record.mutations_size() == kTrashPageSize;
+    const bool has_more = record.mutations_size() == kMaxTrashItemCount;
     if (!record.mutations().empty()) {
       term_.write_record(std::move(record));
       co_await term_.wait_until_durable();

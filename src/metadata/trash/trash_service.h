@@ -22,8 +22,17 @@ class TrashService {
   // Adds the size of the trash to a kNoSpace error, because a deletion may have freed nothing.
   void annotate_error(Error& error) const;
 
+  // The path of `selection` is canonical, and `directory_id` its deepest existing directory.
+  [[nodiscard]] Result<pb::ListTrash::Reply> list_page(const pb::Credentials& credentials,
+                                                       const pb::TrashSelection& selection,
+                                                       FileId directory_id) const;
+  // These two refuse an entry or a target outside `scope_path`.
+  Status restore_entry(const pb::Credentials& credentials, const pb::Undelete::Item& item,
+                       std::string_view scope_path);
+  Status purge_ids(const pb::Credentials& credentials, const pb::PurgeTrash::Request& request,
+                   std::string_view scope_path);
+
  private:
-  Status restore_entry(const pb::Credentials& credentials, const pb::Undelete::Item& item);
   // A mount's kernel never revives a removed directory that is still some process's working
   // directory, so a directory is restored as a new inode. Returns its id.
   FileId add_directory_copy(stored::Record& record, const Inode& directory) const;

@@ -1,4 +1,4 @@
-#include "admin/trash.h"
+#include "admin/undelete.h"
 
 #include <sys/stat.h>
 
@@ -18,13 +18,6 @@ bool is_directory(const pb::TrashEntry& entry) {
 // `path` is canonical and not the root.
 std::string get_parent_path(const std::string& path) {
   return path.substr(0, std::max<size_t>(path.rfind('/'), 1));
-}
-
-Result<pb::ListTrash::Reply> list_versions(AdminClient& admin_client, const std::string& path) {
-  pb::TrashSelection selection;
-  selection.set_path(path);
-  selection.set_excludes_descendants(true);
-  return list_trash(admin_client, selection);
 }
 
 Result<EntriesByPath> select_entries(const pb::ListTrash::Reply& listing,
@@ -53,8 +46,8 @@ Result<EntriesByPath> select_entries(const pb::ListTrash::Reply& listing,
 // Sends the entries in batches, each directory before its entries.
 class TreeRestorer {
  public:
-  TreeRestorer(BlockingSession& session, AdminClient& admin_client, std::string target_path)
-      : session_(session), admin_client_(admin_client), target_path_(std::move(target_path)) {}
+  TreeRestorer(TrashConnection& trash, std::string target_path)
+      : trash_(trash), target_path_(std::move(target_path)) {}
 
   Status restore_entry(const pb::TrashEntry& entry, const std::string& path) {
     RETURN_IF_ERROR(provide_directory(get_parent_path(path)));
@@ -78,14 +71,14 @@ class TreeRestorer {
     if (!known_paths_.insert(path).second) return {};
     RETURN_IF_ERROR(provide_directory(get_parent_path(path)));
     RETURN_IF_ERROR(send_items());
-    if (!has_error(session_.get_attributes(path, false), ErrorCode::kNotFound)) return {};
+    if (!trash_.is_missing(path)) return {};
     if (path.size() >= target_path_.size()) {
       // Its former mode is unknown, and may have protected the entries.
-      RETURN_IF_ERROR(session_.make_directory(path, S_IRWXU));
+      RETURN_IF_ERROR(trash_.make_directory(path, S_IRWXU));
       report_.created_paths.push_back(path);
       return {};
     }
-    ASSIGN_OR_RETURN(const auto versions, list_versions(admin_client_, path));
+    ASSIGN_OR_RETURN(const auto versions, trash_.list_entries(path, /*excludes_descendants=*/true));
     const auto entry =
         std::find_if(versions.entries().rbegin(), versions.entries().rend(), is_directory);
     if (entry != versions.entries().rend()) return restore_entry(*entry, path);
@@ -97,7 +90,7 @@ class TreeRestorer {
 
   Status send_items() {
     if (request_.items().empty()) return {};
-    ASSIGN_OR_RETURN(const auto reply, admin_client_.call_with_credentials<pb::Undelete>(request_));
+    ASSIGN_OR_RETURN(const auto reply, trash_.restore_entries(request_));
     for (int index = 0; index < std::min(reply.results_size(), request_.items_size()); ++index) {
       const pb::Undelete::Item& item = request_.items(index);
       const pb::ErrorReply& result = reply.results(index);
@@ -113,8 +106,7 @@ class TreeRestorer {
     return {};
   }
 
-  BlockingSession& session_;
-  AdminClient& admin_client_;
+  TrashConnection& trash_;
   std::string target_path_;
   std::set<std::string> known_paths_{"/"};  // Directories that need no further action.
   pb::Undelete::Request request_;
@@ -123,34 +115,18 @@ class TreeRestorer {
 
 }  // namespace
 
-Result<pb::ListTrash::Reply> list_trash(AdminClient& admin_client, pb::TrashSelection selection) {
-  pb::ListTrash::Request request;
-  *request.mutable_selection() = std::move(selection);
-  pb::ListTrash::Reply listing;
-  do {
-    ASSIGN_OR_RETURN(const auto page,
-                     add_error_subject(request.selection().path(),
-                                       admin_client.call_with_credentials<pb::ListTrash>(request)));
-    listing.clear_next();
-    listing.MergeFrom(page);
-    *request.mutable_selection() = page.next();
-  } while (listing.has_next());
-  return listing;
-}
-
-Result<UndeleteReport> undelete_tree(BlockingSession& session, AdminClient& admin_client,
-                                     const UndeleteOptions& options) {
-  pb::TrashSelection selection;
-  selection.set_path(options.path);
-  ASSIGN_OR_RETURN(const auto listing, list_trash(admin_client, selection));
+Result<UndeleteReport> undelete_tree(TrashConnection& trash, const UndeleteOptions& options) {
+  ASSIGN_OR_RETURN(const auto listing,
+                   trash.list_entries(options.path, /*excludes_descendants=*/false));
   ASSIGN_OR_RETURN(const EntriesByPath entries, select_entries(listing, options));
   const std::string& root_path = listing.canonical_path();
   std::string target_path = root_path;
   if (!options.target_path.empty()) {
-    ASSIGN_OR_RETURN(const auto target, list_versions(admin_client, options.target_path));
+    ASSIGN_OR_RETURN(const auto target,
+                     trash.list_entries(options.target_path, /*excludes_descendants=*/true));
     target_path = target.canonical_path();
   }
-  TreeRestorer restorer(session, admin_client, target_path);
+  TreeRestorer restorer(trash, target_path);
   const size_t prefix_length = join_path(root_path, "").size();
   for (const auto& [path, entry] : entries) {
     RETURN_IF_ERROR(restorer.restore_entry(

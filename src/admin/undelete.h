@@ -1,14 +1,9 @@
-// Lists the trash, and restores files and trees from it.
+// Restores files and trees from the trash.
 #pragma once
 
-#include "admin/admin_client.h"
-#include "admin/blocking_session.h"
-#include "protocol/trash.pb.h"
+#include "admin/trash_connection.h"
 
 namespace leasefs::admin {
-
-// Returns all pages in one reply.
-Result<pb::ListTrash::Reply> list_trash(AdminClient& admin_client, pb::TrashSelection selection);
 
 struct UndeleteOptions {
   std::string path;
@@ -25,7 +20,6 @@ struct UndeleteReport {
 };
 
 // Restores the latest entry of `path` and of each path below it, and the directories above it.
-Result<UndeleteReport> undelete_tree(BlockingSession& session, AdminClient& admin_client,
-                                     const UndeleteOptions& options);
+Result<UndeleteReport> undelete_tree(TrashConnection& trash, const UndeleteOptions& options);
 
 }  // namespace leasefs::admin

@@ -1,0 +1,30 @@
+// What both sides of the methods in trash.proto use.
+#pragma once
+
+#include <string_view>
+
+#include "common/result.h"
+#include "protocol/trash.pb.h"
+
+namespace leasefs {
+
+// Of one Undelete or PurgeTrash request.
+inline constexpr int kMaxTrashItemCount = 512;
+
+// True if `path` is `directory_path` or below it. Both are canonical.
+inline bool is_within(std::string_view directory_path, std::string_view path) {
+  return path.starts_with(directory_path) &&
+         (path.size() == directory_path.size() || directory_path == "/" ||
+          path[directory_path.size()] == '/');
+}
+
+inline pb::ErrorReply encode_status(const Status& status) {
+  pb::ErrorReply result;
+  if (!status) {
+    result.set_code(static_cast<uint32_t>(status.error().code));
+    result.set_message(status.error().message);
+  }
+  return result;
+}
+
+}  // namespace leasefs

@@ -1,0 +1,106 @@
+// Writers that share a quota: together they reach the limit and never pass it, and every write that
+// returns is committed, whatever happens to the metadata server or to another writer.
+#include <list>
+
+#include "common/task_group.h"
+#include "protocol/quota.pb.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr uint64_t kLimitBytes = 6 * kMiB;
+constexpr uint64_t kMaxWriteBytes = 64 * kKiB;
+
+class QuotaTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  struct Writer {
+    ClientMachine& machine;
+    std::shared_ptr<client::File> file;
+    uint64_t size = 0;
+  };
+
+  void SetUp() override {
+    ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+    for (const pb::QuotaKind kind : {pb::QUOTA_KIND_USER, pb::QUOTA_KIND_DIRECTORY}) {
+      pb::SetQuota::Request request;
+      request.mutable_subject()->set_kind(kind);
+      request.set_max_bytes(kLimitBytes);
+      ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetQuota>(request)), is_ok());
+    }
+  }
+  void TearDown() override {
+    writers.clear();
+    EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+  }
+
+  Writer& open_writer() {
+    ClientMachine& machine = cluster.add_client();
+    EXPECT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+    const auto request = make_open_request(fmt::format("/{}", writers.size()), true);
+    return writers.emplace_back(
+        Writer{machine, simulator.run_task(machine.get_session()->open(request)).value()});
+  }
+
+  // Succeeds if the first error is kQuotaExceeded.
+  Task<Status> append_until_refused(Writer& writer) {
+    Random& random = simulator.get_random();
+    while (writer.size <= kLimitBytes) {
+      const std::string bytes = random.draw_bytes(random.draw_integer(1, kMaxWriteBytes));
+      const std::array pieces{client::WritePiece{writer.size, bytes}};
+      Status status = co_await writer.file->write(pieces);
+      if (!status) co_return has_error(status, ErrorCode::kQuotaExceeded) ? Status() : status;
+      writer.size += bytes.size();
+      if (random.draw_integer(0, 9) == 0) CO_RETURN_IF_ERROR(co_await writer.file->sync());
+      co_await sleep_for(writer.machine.get_node(), random.draw_duration({0s, 100ms}));
+    }
+    co_return make_error(ErrorCode::kIo, "one file has {} bytes", writer.size);
+  }
+
+  void fill_quota() {
+    std::vector<Task<Status>> tasks;
+    for (Writer& writer : writers) tasks.push_back(append_until_refused(writer));
+    ASSERT_THAT(
+        simulator.run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks)), 60s),
+        is_ok());
+    uint64_t total_bytes = 0;
+    for (Writer& writer : writers) {
+      ASSERT_THAT(simulator.run_task(writer.file->close(), 30s), is_ok());
+      total_bytes += writer.size;
+    }
+    EXPECT_LE(total_bytes, kLimitBytes);
+    EXPECT_GT(total_bytes, kLimitBytes - kMaxWriteBytes);
+    const auto reply = simulator.run_task(cluster.call_as_operator<pb::GetQuotas>({}));
+    for (const pb::QuotaReport& report : reply.value().reports()) {
+      EXPECT_EQ(report.used_bytes(), total_bytes);
+    }
+  }
+
+  Simulator simulator{GetParam()};
+  Cluster cluster{simulator, {.metadata = {.stripe_unit = 64 * kKiB}}};
+  std::list<Writer> writers;
+};
+
+TEST_P(QuotaTest, WritersReachTheLimitAcrossFailover) {
+  for (int count = 0; count < 5; ++count) open_writer();
+  const Timer timer(cluster.get_operator_node(), simulator.get_random().draw_duration({0s, 1500ms}),
+                    [&] {
+                      MetadataMachine& active = *cluster.find_active_server();
+                      active.crash_process();
+                      active.start_process();
+                    });
+  fill_quota();
+}
+
+TEST_P(QuotaTest, GrantOfCrashedClientReturnsToOthers) {
+  open_writer();
+  ClientMachine& machine = open_writer().machine;
+  writers.pop_back();
+  machine.crash_process();
+  fill_quota();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QuotaTest, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace leasefs::simulation
