@@ -40,6 +40,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | [replica-index](replica-index.md) | Counts of stripes per set of in-sync servers, in the replicated state | `status` is exact; with the cached scan, two disk replacements lost 3,873 of 50,000 files |
 | [metadata-size](metadata-size.md) | A size limit from an estimate in the state; snapshots in a forked child | A full etcd recovers by itself; a worst create latency of 0.61 s up to a million files |
 | [user-keys](user-keys.md) | The metadata server looks up groups, and a path from an inode id needs a proof of access | The holder of a per-user key can neither claim a group nor skip a search permission |
+| [key-policies](key-policies.md) | Keys have serial numbers, and the metadata server holds a policy for each | One key is revoked or squashed on a running cluster |
+| [quotas](quotas.md) | Every directory counts its tree, and space grants carry a share of the quota | No scan, no field per file, and no added request while a quota has room |
+| [trash](trash.md) | Removed names are kept by path, outside the namespace | `rm -r` and a replacing rename can be undone, also by a user without a key |
 
 ## Failures and repair
 
