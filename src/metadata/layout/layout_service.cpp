@@ -89,6 +89,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
   ConflictQueue::Claim claim(conflict_queue_);
   ExecutableGuard guard(term_, caller.client_id);
+  OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
@@ -99,6 +100,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
     }
+    if (request.write() && !co_await admission.try_admit(*file)) continue;
     if (request.write() || request.truncate()) {
       CO_RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
     }
@@ -128,7 +130,9 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     }
     stored::Record record;
     if (request.truncate()) add_truncation(record, caller, *file);
-    co_return write_layout(caller, request, grant, std::move(record));
+    const LayoutId layout_id = write_layout(caller, request, grant, std::move(record));
+    admission.extend_until_durable();
+    co_return layout_id;
   }
 }
 

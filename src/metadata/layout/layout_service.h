@@ -3,6 +3,7 @@
 
 #include "metadata/layout/conflict_queue.h"
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/layout/open_pacer.h"
 #include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/repair.h"
@@ -57,6 +58,7 @@ class LayoutService {
   LayoutEncoder& encoder_;
   Repair& repair_;
   DirectoryLeases& directory_leases_;
+  OpenPacer open_pacer_{term_};
 };
 
 }  // namespace leasefs::metadata

@@ -75,6 +75,43 @@ TEST_F(CongestionTest, FailureTimeoutReturnsToItsSettingAfterTheLateHeartbeats) 
   EXPECT_GT(get_epoch(), 1);
 }
 
+class OpenStormTest : public Scenario {
+ protected:
+  static constexpr int kFileCount = 4;
+
+  // The layouts stay open, as during a checkpoint.
+  Task<Status> open_files(client::Session& session) {
+    for (int index = 0; index < kFileCount; ++index) {
+      CO_ASSIGN_OR_RETURN(
+          auto file, co_await session.open(make_open_request(fmt::format("/{}", index), true)));
+      files.push_back(std::move(file));
+      reply_order.push_back(index);
+    }
+    co_return Status();
+  }
+
+  std::vector<std::shared_ptr<client::File>> files;
+  std::vector<int> reply_order;  // Of file indexes.
+};
+
+TEST_F(OpenStormTest, FirstRanksHaveAllFilesBeforeTheLastHaveOne) {
+  ASSERT_THAT(run_task(open_files(*connect_client().machine.get_session())), is_ok());
+  constexpr size_t kRankCount = 1200;
+  const size_t first_index = cluster.get_client_machines().size();
+  for (size_t rank = 0; rank < kRankCount; ++rank) cluster.add_client();
+  simulator.run_for(1s);
+  reply_order.clear();
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(kRankCount);
+  for (size_t rank = 0; rank < kRankCount; ++rank) {
+    tasks.push_back(open_files(*cluster.get_client_machines()[first_index + rank]->get_session()));
+  }
+  ASSERT_THAT(run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks))), is_ok());
+  const auto first_completion = std::ranges::find(reply_order, kFileCount - 1);
+  EXPECT_GT(std::count(first_completion, reply_order.end(), 0), kRankCount / 4);
+  files.clear();
+}
+
 class MessageCountTest : public Scenario {
  protected:
   MessageCountTest() {
