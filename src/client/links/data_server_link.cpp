@@ -23,12 +23,14 @@ bool is_transport_error(const Error& error) {
 }
 
 DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                               UnreservedAllowance& pool_allowance, LinkMonitor& monitor)
+                               UnreservedAllowance& pool_allowance, LinkMonitor& monitor,
+                               uint32_t queue_offset)
     : runtime_(runtime),
       network_(network),
       pool_allowance_(pool_allowance),
       allowance_(runtime, 0),
       monitor_(monitor),
+      queue_offset_(queue_offset),
       name_(fmt::format("#{}", server_id)),
       reservations_(runtime, std::bind_front(&DataServerLink::send_reserve_request, this)) {}
 
@@ -105,6 +107,7 @@ Task<Result<WritePermit>> DataServerLink::acquire_write_permit(uint64_t payload_
 }
 
 Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) {
+  request.set_queue_offset(queue_offset_);
   start_write_call();
   CO_RETURN_IF_ERROR(co_await call<pb::Reserve>(write_channel_, request, kNoTimeout));
   co_return Status();

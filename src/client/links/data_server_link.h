@@ -25,7 +25,7 @@ class DataServerLink {
   static constexpr Duration kBlocksRetryDelay = 1min;
 
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                 UnreservedAllowance& pool_allowance, LinkMonitor& monitor);
+                 UnreservedAllowance& pool_allowance, LinkMonitor& monitor, uint32_t queue_offset);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -92,6 +92,7 @@ class DataServerLink {
   UnreservedAllowance& pool_allowance_;
   UnreservedAllowance allowance_;
   LinkMonitor& monitor_;
+  uint32_t queue_offset_;  // For RESERVE.
   std::string name_;
   std::string address_;
   bool is_up_ = false;

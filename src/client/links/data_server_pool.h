@@ -52,6 +52,7 @@ class DataServerPool {
  private:
   Runtime& runtime_;
   rpc::Network& network_;
+  uint32_t queue_offset_ = static_cast<uint32_t>(runtime_.generate_random());
   SendWindow send_window_;
   UnreservedAllowance allowance_{runtime_, kSharedUnreservedBytes};
   Semaphore read_permits_;

@@ -18,6 +18,16 @@ constexpr Duration kSmallReadMemory = 10s;
 // Clients wait for a grant without a timeout, so a server that makes no progress must tell them.
 constexpr Duration kStallTimeout = 10s;
 
+// From half to one and a half times the bytes. Without the part that differs between requests, all
+// servers would wait for the same few client machines at the same time.
+uint64_t draw_virtual_duration(Runtime& runtime, const pb::Reserve::Request& request) {
+  const uint64_t byte_count = request.byte_count();
+  const uint64_t jitter = runtime.generate_random() % byte_count;
+  if (!request.has_queue_offset()) return byte_count / 2 + jitter;
+  const uint64_t offset = byte_count * request.queue_offset() / UINT32_MAX;
+  return byte_count / 2 + (2 * offset + jitter) / 3;
+}
+
 }  // namespace
 
 Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& request,
@@ -31,9 +41,7 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
     return promise.get_future();
   }
   // Self-clocked fair queueing: a small request overtakes large ones, but cannot starve them.
-  // In the order of arrival, all servers would wait for the same client machine at the same time.
-  const uint64_t virtual_duration =
-      request.byte_count() / 2 + runtime_.generate_random() % request.byte_count();
+  const uint64_t virtual_duration = draw_virtual_duration(runtime_, request);
   position->second.queue_position =
       queue_.emplace(request.is_urgent() ? 0 : virtual_time_ + virtual_duration, id);
   waiting_bytes_ += request.byte_count();
