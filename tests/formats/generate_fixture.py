@@ -27,6 +27,8 @@ MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 COMMIT_COUNT = 80
 # Longer than a compressed block, so that only the archive can compress its repetitions.
 NOISE_SIZE = 40 * KIB
+# Limits segments to 256 KiB, so that replicas have several, with indexes.
+SERVER_CAPACITY = "32MiB"
 
 
 def generate_noise(tag, size):
@@ -53,6 +55,8 @@ def populate_directory(views):
     for index in range(COMMIT_COUNT):
         write_range(views[index % 2] / "overlapping", index * 397, 501, f"rank{index}")
     write_range(directory / "striped", 0, 600 * KIB + 7, "striped")
+    (directory / "segmented").write_bytes(generate_noise("segmented", 4000 * KIB))
+    os.truncate(directory / "segmented", 1500 * KIB)
     write_range(directory / "sparse", 3000 * KIB + 1, 100, "sparse")
     (directory / "truncated").write_bytes(generate_noise("old", 5000 * KIB))
     write_range(directory / "truncated", 100, 9 * KIB, "old")
@@ -138,7 +142,7 @@ def main():
         for name in ("model", "output"):
             (root / name).mkdir()
         cluster = Cluster(root / "cluster", data_servers=3, metadata_servers=1, lease="3s",
-                          stripe_unit="256K", snapshot_entries=5)
+                          stripe_unit="256K", snapshot_entries=5, capacity=SERVER_CAPACITY)
         try:
             record_cluster(cluster, root / "model", root / "output")
         finally:

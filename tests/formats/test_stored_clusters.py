@@ -8,8 +8,11 @@ from pathlib import Path
 
 import pytest
 
+from cluster.workloads import MIB, ExpectedFiles
 from formats.manifest import describe_tree
 from support.processes import wait_until
+
+LOG_HEADER_SIZE = 4096
 
 
 def load_journal_keys(cluster, fixture_directory):
@@ -26,13 +29,10 @@ def restore_backup(cluster, fixture_directory):
                         "--config", cluster.directory / "mds0/config.toml")
 
 
-@pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
-@pytest.mark.parametrize("version", [1, 2])
-def test_stored_cluster_has_its_content_on_every_mirror(
-        start_cluster, work_directory, version, load_metadata):
+def open_fixture(start_cluster, work_directory, version, load_metadata):
+    """Returns the running cluster, and the expected result of describe_tree()."""
     fixture_directory = work_directory / "fixture"
     shutil.unpack_archive(Path(__file__).with_name(f"version_{version}.tar.xz"), fixture_directory)
-    expected = json.loads((fixture_directory / "manifest.json").read_text())
     cluster = start_cluster(data_servers=3, metadata_servers=1, repair_delay="1h")
     data_servers = cluster.list_nodes("ds")
     cluster.kill_nodes("mds0", *data_servers)
@@ -42,7 +42,15 @@ def test_stored_cluster_has_its_content_on_every_mirror(
     load_metadata(cluster, fixture_directory)
     cluster.start_all_nodes()
     cluster.wait_until_healthy()
+    return cluster, json.loads((fixture_directory / "manifest.json").read_text())
 
+
+@pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
+@pytest.mark.parametrize("version", [1, 2])
+def test_stored_cluster_has_its_content_on_every_mirror(
+        start_cluster, work_directory, version, load_metadata):
+    cluster, expected = open_fixture(start_cluster, work_directory, version, load_metadata)
+    data_servers = cluster.list_nodes("ds")
     wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0, "fsck passes")
     assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
     for node in data_servers:
@@ -64,3 +72,24 @@ def test_stored_cluster_has_its_content_on_every_mirror(
     client.write_file("/recent/abandoned", b"later", offset=2000)
     assert client.read_file("/recent/abandoned")[100:] == bytes(1900) + b"later"
     assert cluster.run_json_command("stat", "/settled/abandoned")["lost_transaction_count"] == 1
+
+
+def test_logs_of_version_1_are_evacuated_through_crashes(start_cluster, work_directory):
+    cluster, _ = open_fixture(start_cluster, work_directory, 1, load_journal_keys)
+    data_servers = cluster.list_nodes("ds")
+    files = ExpectedFiles(cluster)
+    paths = ["/settled/striped", "/recent/striped", "/settled/overlapping"]
+    first_segments = []
+    for path in paths:
+        files.contents[path] = bytearray(cluster.start_client().read_file(path))
+        file_id = cluster.start_client().get_attributes(path)["file_id"]
+        for node in data_servers:
+            first_segments += cluster.get_disk_path(node).glob(f"{file_id}-*.log")
+    for node in data_servers:
+        for path in paths:
+            files.write_range(path, MIB, 6 * MIB)
+        cluster.kill_nodes(node)
+        cluster.start_node(node)
+    wait_until(lambda: all(path.stat().st_size == LOG_HEADER_SIZE for path in first_segments),
+               "the stored bytes have moved to new segments")
+    files.verify_without_each_server()

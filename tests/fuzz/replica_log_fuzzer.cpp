@@ -44,7 +44,7 @@ Buffer consume_entry(FuzzedDataProvider& input, pb::LogEntry& entry) {
       set_checksums(entry, payload);
       break;
     case 2:
-      entry.mutable_snapshot()->set_replay_position(consume_small_number(input) * kBlockSize);
+      entry.mutable_manifest()->set_replay_position(consume_small_number(input) * kBlockSize);
       set_checksums(entry, payload);
       break;
     default:

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/log/snapshot.h"
+#include "data/log/state_codec.h"
 
 namespace leasefs::data {
 namespace {

@@ -1,6 +1,6 @@
 #include "data/copy/copy_source.h"
 
-#include "data/log/snapshot.h"
+#include "data/log/state_codec.h"
 #include "protocol/compression/batch_compression.h"
 
 namespace leasefs::data {

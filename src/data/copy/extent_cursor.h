@@ -13,6 +13,10 @@ template <typename Extents>
 class ExtentCursor {
  public:
   explicit ExtentCursor(const Extents& extents) : next_(extents.begin()), end_(extents.end()) {}
+  // Starts at file offset `offset`.
+  ExtentCursor(const Extents& index, uint64_t offset) : next_(index, offset), end_(index.end()) {
+    if (has_extents() && offset > next_->offset) taken_length_ = offset - next_->offset;
+  }
 
   [[nodiscard]] bool has_extents() const { return next_ != end_; }
 

@@ -60,13 +60,13 @@ Task<Result<pb::DiskIdentity>> load_identity(Storage& storage) {
 }
 
 bool is_log(const DiskEntry& file) {
-  return ReplicaKey::parse_log_name(file.name).has_value();
+  return ReplicaKey::parse_log_name(file.name) || SegmentId::parse_file_name(file.name);
 }
 
 bool is_temporary(std::string_view name) {
   if (!name.ends_with(kTemporarySuffix)) return false;
   name.remove_suffix(kTemporarySuffix.size());
-  return name == kIdentityName || name.starts_with(LogRecycler::kSparePrefix) ||
+  return name == kIdentityName || name.starts_with(SegmentPool::kSparePrefix) ||
          ReplicaKey::parse_log_name(name);
 }
 

@@ -11,7 +11,7 @@ namespace leasefs::data {
 
 static_assert(std::endian::native == std::endian::little, "stored integers are little-endian");
 
-// Version 2 adds compressed payloads, so it includes version 1.
+// Version 2 adds compressed payloads and segments, so it includes version 1.
 inline constexpr uint32_t kFormatVersion = 2;
 
 struct HeaderPrefix {

@@ -6,7 +6,7 @@
 #include "common/arithmetic.h"
 #include "common/disk.h"
 #include "data/disk/write_throttle.h"
-#include "data/log/log_recycler.h"
+#include "data/log/segment_pool.h"
 
 namespace leasefs::data {
 
@@ -17,7 +17,7 @@ class Storage {
 
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] Disk& get_disk() const { return disk_; }
-  [[nodiscard]] LogRecycler& get_recycler() { return recycler_; }
+  [[nodiscard]] SegmentPool& get_segment_pool() { return segment_pool_; }
   [[nodiscard]] WriteThrottle& get_write_throttle() { return write_throttle_; }
   // In bytes, for the buffers of running disk reads. They can far exceed the replies that they
   // serve.
@@ -105,7 +105,7 @@ class Storage {
   TaskScope directory_sync_scope_;
   Semaphore read_buffer_budget_{runtime_, 64 * kMiB};
   WriteThrottle write_throttle_{runtime_};
-  LogRecycler recycler_{*this};
+  SegmentPool segment_pool_{*this};
 };
 
 }  // namespace leasefs::data

@@ -5,18 +5,6 @@
 #include "common/checksum.h"
 
 namespace leasefs::data {
-namespace {
-
-bool is_lost_payload(const PayloadPointer& payload) {
-  return payload && payload->position == StoredPayload::kLostPosition;
-}
-
-uint64_t estimate_stored_length(const PayloadPointer& payload, uint64_t length) {
-  if (!payload || payload->blocks.is_empty()) return length;
-  return length * payload->size / payload->get_original_size() + 1;
-}
-
-}  // namespace
 
 StoredExtent StoredExtent::get_slice(ByteRange range) const {
   const ByteRange overlap = get_range().intersect(range);
@@ -31,31 +19,6 @@ uint64_t get_total_length(const StoredExtents& extents) {
   uint64_t total_length = 0;
   for (const StoredExtent& extent : extents) total_length += extent.length;
   return total_length;
-}
-
-uint32_t PayloadTable::add_reference(const PayloadPointer& payload) {
-  const auto [entry, is_new] = numbers_.try_emplace(payload.get(), slots_.size());
-  if (is_new) {
-    if (free_numbers_.empty()) {
-      slots_.emplace_back();
-    } else {
-      entry->second = free_numbers_.back();
-      free_numbers_.pop_back();
-    }
-    slots_[entry->second].payload = payload;
-    if (is_lost_payload(payload)) ++lost_count_;
-  }
-  ++slots_[entry->second].reference_count;
-  return entry->second;
-}
-
-void PayloadTable::remove_reference(uint32_t number) {
-  Slot& slot = slots_[number];
-  if (--slot.reference_count > 0) return;
-  if (is_lost_payload(slot.payload)) --lost_count_;
-  numbers_.erase(slot.payload.get());
-  slot.payload = nullptr;
-  free_numbers_.push_back(number);
 }
 
 ExtentIndex::Iterator::Iterator(const ExtentIndex& index, uint64_t offset)
@@ -83,6 +46,7 @@ void ExtentIndex::insert(const StoredExtent& extent) {
     offset = existing.get_range().end;
   }
   overwrite(extent, {offset, range.end});
+  payloads_.revise_segment(extent.payload, range.end);
 }
 
 void ExtentIndex::insert_lost(const StoredExtent& extent) {
@@ -98,12 +62,16 @@ void ExtentIndex::insert_lost(const StoredExtent& extent) {
 
 void ExtentIndex::relocate(const StoredExtent& extent) {
   for (const StoredExtent& existing : find_extents(extent.get_range())) {
-    if (existing.get_rank() == extent.get_rank()) overwrite(extent, existing.get_range());
+    if (existing.get_rank() != extent.get_rank()) continue;
+    payloads_.revise_segment(existing.payload, existing.get_range().end);
+    overwrite(extent, existing.get_range());
+    payloads_.revise_segment(extent.payload, existing.get_range().end);
   }
 }
 
 void ExtentIndex::truncate(uint64_t size) {
   rewrite_pages(find_page(size), pages_.end(), {size, kMaxFileSize}, nullptr);
+  payloads_.revise_segments_beyond(size);
 }
 
 StoredExtents ExtentIndex::find_extents(ByteRange range, size_t max_count) const {
@@ -134,6 +102,15 @@ void ExtentIndex::find_matching_parts(const StoredExtent& candidate, StoredExten
   for (const StoredExtent& existing : find_extents(candidate.get_range())) {
     if (existing.get_rank() == candidate.get_rank()) {
       matches.push_back(candidate.get_slice(existing.get_range()));
+    }
+  }
+}
+
+void ExtentIndex::visit_segments(const SegmentStarts& starts,
+                                 absl::FunctionRef<void(const StoredExtent&)> visit) const {
+  for (const ByteRange range : payloads_.list_file_ranges(starts)) {
+    for (Iterator next(*this, range.offset); next != end() && next->offset < range.end; ++next) {
+      if (starts.contains(get_segment_start(next->payload))) visit(*next);
     }
   }
 }
@@ -175,21 +152,18 @@ StoredExtent ExtentIndex::get_extent(const Entry& entry) const {
 ExtentIndex::Entry ExtentIndex::add_entry(const StoredExtent& extent) {
   ++extent_count_;
   visible_bytes_ += extent.length;
-  stored_bytes_ += estimate_stored_length(extent.payload, extent.length);
   return {.offset = extent.offset,
           .stamp = static_cast<uint64_t>(extent.stamp),
           .layout_id = extent.layout_id,
           .length = extent.length,
           .payload_offset = extent.payload_offset,
-          .payload_number = payloads_.add_reference(extent.payload)};
+          .payload_number = payloads_.add_reference(extent.payload, extent.get_range())};
 }
 
 void ExtentIndex::remove_entry(const Entry& entry) {
   --extent_count_;
   visible_bytes_ -= entry.length;
-  stored_bytes_ -=
-      estimate_stored_length(payloads_.get_payload(entry.payload_number), entry.length);
-  payloads_.remove_reference(entry.payload_number);
+  payloads_.remove_reference(entry.payload_number, entry.length);
 }
 
 void ExtentIndex::rewrite_pages(PageMap::const_iterator first, PageMap::const_iterator last,

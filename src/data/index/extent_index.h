@@ -2,7 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <span>
@@ -10,23 +10,9 @@
 
 #include "common/cluster_clock.h"
 #include "data/index/extent_page.h"
-#include "protocol/compression/block_table.h"
+#include "data/index/payload_table.h"
 
 namespace leasefs::data {
-
-// The file data of one log entry.
-struct StoredPayload {
-  // Stands for bytes that were corrupt at the source of a copy. Reading them fails with kCorrupt.
-  static constexpr uint64_t kLostPosition = 0;
-
-  uint64_t position = 0;                  // In the log.
-  uint32_t size = 0;                      // As stored.
-  std::vector<uint32_t> chunk_checksums;  // Of the stored bytes.
-  BlockTable blocks;
-
-  [[nodiscard]] uint32_t get_original_size() const { return blocks.get_original_size(size); }
-};
-using PayloadPointer = std::shared_ptr<const StoredPayload>;
 
 // Bytes of one write. The offset, stamp and layout id identify a byte's value on every replica.
 struct StoredExtent {
@@ -46,28 +32,6 @@ struct StoredExtent {
 using StoredExtents = std::vector<StoredExtent>;
 
 uint64_t get_total_length(const StoredExtents& extents);
-
-// Gives small numbers to the payloads that are in use.
-class PayloadTable {
- public:
-  uint32_t add_reference(const PayloadPointer& payload);
-  void remove_reference(uint32_t number);
-  [[nodiscard]] const PayloadPointer& get_payload(uint32_t number) const {
-    return slots_[number].payload;
-  }
-  [[nodiscard]] bool has_lost_payload() const { return lost_count_ > 0; }
-
- private:
-  struct Slot {
-    PayloadPointer payload;
-    uint64_t reference_count = 0;
-  };
-
-  std::vector<Slot> slots_;
-  std::vector<uint32_t> free_numbers_;
-  absl::flat_hash_map<const StoredPayload*, uint32_t> numbers_;
-  size_t lost_count_ = 0;
-};
 
 // A set of disjoint extents. Iteration is in offset order.
 class ExtentIndex {
@@ -122,12 +86,18 @@ class ExtentIndex {
   // Appends to `matches` the parts of `candidate` that hold the same bytes as a visible extent.
   void find_matching_parts(const StoredExtent& candidate, StoredExtents& matches) const;
 
+  // Visits the extents that are stored in the segments `starts`, in offset order. It passes only
+  // over the file ranges that the payloads of those segments span.
+  void visit_segments(const SegmentStarts& starts,
+                      absl::FunctionRef<void(const StoredExtent&)> visit) const;
+  [[nodiscard]] SegmentUse get_segment_use(uint64_t start) const {
+    return payloads_.get_segment_use(start);
+  }
+
   [[nodiscard]] Iterator begin() const { return {*this, 0}; }
   [[nodiscard]] static Iterator end() { return {}; }
   [[nodiscard]] size_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t get_visible_bytes() const { return visible_bytes_; }
-  // Counts each extent with the compression ratio of its whole payload.
-  [[nodiscard]] uint64_t estimate_stored_bytes() const { return stored_bytes_; }
   [[nodiscard]] bool has_lost_extents() const { return payloads_.has_lost_payload(); }
   // One past the last visible byte.
   [[nodiscard]] uint64_t get_end_offset() const;
@@ -152,7 +122,6 @@ class ExtentIndex {
   PayloadTable payloads_;
   size_t extent_count_ = 0;
   uint64_t visible_bytes_ = 0;
-  uint64_t stored_bytes_ = 0;
 };
 
 }  // namespace leasefs::data

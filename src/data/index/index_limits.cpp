@@ -1,24 +1,15 @@
 #include "data/index/index_limits.h"
 
 namespace leasefs::data {
-namespace {
-
-// A snapshot takes up to about 25 bytes per extent and must stay below 2 GiB.
-constexpr uint64_t kMaxReplicaExtentCount = 80'000'000;
-
-}  // namespace
 
 Status check_index_size(const ServerContext& server, const ReplicaStore& store) {
-  if (store.estimate_extent_count() < kMaxReplicaExtentCount &&
-      store.estimate_memory_bytes() < server.options.index_memory_bytes) {
-    return {};
-  }
+  if (store.estimate_memory_bytes() < server.options.index_memory_bytes) return {};
   return make_error(
       ErrorCode::kLimitExceeded,
-      "the stripe has {} extents, whose index takes {}; the limits are {} extents and "
-      "index_memory={}; write larger records or use more stripes",
+      "the stripe has {} extents, whose index takes {}; the limit is index_memory={}; "
+      "write larger records or use more stripes",
       store.estimate_extent_count(), format_size(store.estimate_memory_bytes()),
-      kMaxReplicaExtentCount, format_size(server.options.index_memory_bytes));
+      format_size(server.options.index_memory_bytes));
 }
 
 Status check_total_index_memory(ServerContext& server, const Replica& replica, bool is_write) {

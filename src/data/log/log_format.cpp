@@ -23,6 +23,16 @@ struct StoredLogHeader {
   uint64_t replay_position;
 };
 
+// Follows StoredLogHeader. Format version 1 lacks it.
+struct StoredSegmentSummary {
+  static constexpr uint32_t kMagic = make_magic("LFSS");
+  static constexpr size_t kOffset = 64;
+
+  HeaderPrefix prefix;
+  uint32_t segment_count;
+  uint64_t max_reclaimable_bytes;
+};
+
 struct StoredGroupHeader {
   static constexpr uint32_t kMagic = make_magic("LFSG");
 
@@ -95,7 +105,8 @@ void write_group_header(const GroupHeader& header, char* target) {
 }  // namespace
 
 Buffer encode_log_header(const LogHeader& header) {
-  Buffer block = Buffer::allocate(sizeof(StoredLogHeader));
+  Buffer block = Buffer::allocate(kBlockSize);
+  std::memset(block.data(), 0, kBlockSize);
   write_header(StoredLogHeader{.stripe = header.identity.key.stripe,
                                .file_id = header.identity.key.file_id,
                                .salt = header.identity.salt,
@@ -103,7 +114,10 @@ Buffer encode_log_header(const LogHeader& header) {
                                .sealed_version = header.sealed_version,
                                .replay_position = header.replay_position},
                block.data());
-  return pad_to_block(std::move(block));
+  write_header(StoredSegmentSummary{.segment_count = static_cast<uint32_t>(header.segment_count),
+                                    .max_reclaimable_bytes = header.max_reclaimable_bytes},
+               block.data() + StoredSegmentSummary::kOffset);
+  return block;
 }
 
 Result<LogHeader> decode_log_header(std::string_view bytes) {
@@ -114,10 +128,17 @@ Result<LogHeader> decode_log_header(std::string_view bytes) {
     return make_error(ErrorCode::kCorrupt, "log header has sealed_size {} and replay_position {}",
                       stored.sealed_size, stored.replay_position);
   }
+  const StoredSegmentSummary summary =
+      read_header<StoredSegmentSummary>(
+          bytes.substr(std::min(bytes.size(), StoredSegmentSummary::kOffset)))
+          .value_or(StoredSegmentSummary{.segment_count = 1,
+                                         .max_reclaimable_bytes = stored.sealed_size});
   return LogHeader{.identity = {{stored.file_id, stored.stripe}, stored.salt},
                    .sealed_size = stored.sealed_size,
                    .sealed_version = stored.sealed_version,
-                   .replay_position = stored.replay_position};
+                   .replay_position = stored.replay_position,
+                   .segment_count = summary.segment_count,
+                   .max_reclaimable_bytes = summary.max_reclaimable_bytes};
 }
 
 BufferList encode_group(Group& group, std::span<const Buffer> payloads) {

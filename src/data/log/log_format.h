@@ -6,27 +6,21 @@
 #include <span>
 
 #include "common/buffer.h"
+#include "data/log/log_segment.h"
 #include "data/log/storage.pb.h"
-#include "data/replica/replica_key.h"
 
 namespace leasefs::data {
 
 inline constexpr uint64_t kFirstGroupPosition = kBlockSize;
-
-struct LogIdentity {
-  ReplicaKey key;
-  // Random per log and unknown to clients, so that file data cannot pass for a group header.
-  uint64_t salt = 0;
-
-  bool operator==(const LogIdentity&) const = default;
-};
 
 // The only block that is rewritten. It accelerates recovery; the groups alone define the state.
 struct LogHeader {
   LogIdentity identity;
   uint64_t sealed_size = 0;                        // The log was durable up to this position,
   uint64_t sealed_version = 0;                     // and held this stripe version there.
-  uint64_t replay_position = kFirstGroupPosition;  // Of the latest snapshot.
+  uint64_t replay_position = kFirstGroupPosition;  // Of the latest manifest.
+  uint64_t segment_count = 1;                      // At sealed_size.
+  uint64_t max_reclaimable_bytes = 0;              // Likewise.
 
   bool operator==(const LogHeader&) const = default;
 };

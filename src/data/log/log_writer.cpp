@@ -13,59 +13,35 @@ constexpr size_t kMaxGroupEntryCount = 1024;
 constexpr uint64_t kMinConcurrentWriteBytes = kMiB;
 constexpr size_t kMaxRunningWriteCount = 8;
 
-// Smaller logs are not preallocated, so a small file costs no extra disk operation.
-constexpr uint64_t kMinPreallocatedLogSize = 256 * kKiB;
-// A log doubles up to this step, and then grows by a quarter, which bounds the unused space.
-constexpr uint64_t kMaxDoublingBytes = 4 * kMiB;
-constexpr uint64_t kMaxPreallocationBytes = 128 * kMiB;
 // One preallocation takes at most this fraction of the free space that is not granted.
 constexpr uint64_t kFreeBytesPerPreallocatedByte = 1024;
-// A log in a spare keeps the spare's unused blocks for at least this long after an append.
-constexpr Duration kMinIdleTime = 100ms;
-// A truncation blocks the reads and appends of its log until the freed blocks are discarded.
-constexpr uint64_t kMaxTruncationBytes = 16 * kMiB;
-// A log moves to a spare only while copying it costs less than freeing the spare would.
-constexpr uint64_t kMinSpareBytesPerCopiedByte = 8;
+constexpr uint64_t kMinPreallocationBytes = 256 * kKiB;
 
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
 
-// Durably overwrites the start of the file `target_name` with the bytes of `log`.
-Task<Status> copy_log(Storage& storage, LogFile log, std::string target_name) {
-  CO_ASSIGN_OR_RETURN(const OpenedFile target,
-                      co_await storage.await_operation(storage.get_disk().open_file(
-                          std::move(target_name), Disk::OpenMode::kExisting)));
-  for (uint64_t position = 0; position < log.size; position += kMaxGroupBytes) {
-    const uint64_t length = std::min(kMaxGroupBytes, log.size - position);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                        co_await storage.await_operation(log.file->read(position, length)));
-    if (bytes.size() < length) {
-      co_return make_error(ErrorCode::kCorrupt, "log {} has fewer than {} bytes", log.name,
-                           log.size);
-    }
-    CO_RETURN_IF_ERROR(co_await storage.await_operation(target.file->write(position, {bytes})));
-  }
-  co_return co_await storage.await_operation(target.file->sync());
-}
-
 }  // namespace
-
-LogFile LogFile::make_empty(Runtime& runtime, ReplicaKey key) {
-  return {.name = key.get_log_name(), .header = {.identity = {key, runtime.generate_random()}}};
-}
 
 LogWriter::LogWriter(Storage& storage, LogFile log, std::function<void()> on_change)
     : storage_(storage),
+      pool_(storage.get_segment_pool()),
       log_(std::move(log)),
       on_change_(std::move(on_change)),
       size_(log_.size),
-      allocated_size_(log_.size),
       resize_mutex_(storage.get_runtime(), 1),
-      operation_finished_(storage.get_runtime()) {}
+      operation_finished_(storage.get_runtime()) {
+  count_released_bytes();
+  LogSegment& last = *log_.get_last();
+  last.size_limit = pool_.get_size_limit(last.id, get_stored_bytes() - last.size);
+}
+
+void LogWriter::count_released_bytes() {
+  released_bytes_ = size_;
+  for (const auto& [start, segment] : log_.segments) released_bytes_ -= segment->size;
+}
 
 void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_durable) {
   if (!status_) return on_durable(tl::unexpected(status_.error()));
-  last_append_time_ = storage_.get_runtime().get_time();
   queued_bytes_ += payload.size();
   queue_.push_back({std::move(entry), std::move(payload), std::move(on_durable)});
   if (!is_dispatching_) {
@@ -74,6 +50,26 @@ void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_du
     operation_finished_.notify_all();
   }
   on_change_();
+}
+
+Task<Result<PayloadPointer>> LogWriter::append_payload(pb::LogEntry entry, Buffer bytes,
+                                                       std::vector<uint32_t> chunk_checksums,
+                                                       BlockTable blocks) {
+  entry.mutable_chunk_checksums()->Add(chunk_checksums.begin(), chunk_checksums.end());
+  blocks.store_in(entry);
+  const uint32_t size = bytes.size();
+  const Promise<Result<LogLocation>> promise(storage_.get_runtime());
+  append(std::move(entry), std::move(bytes),
+         [promise](Result<LogLocation> location) { promise.set_value(std::move(location)); });
+  CO_ASSIGN_OR_RETURN(LogLocation location, co_await promise.get_future());
+  co_return std::make_shared<StoredPayload>(location.position, size, std::move(chunk_checksums),
+                                            std::move(blocks), std::move(location.segment));
+}
+
+bool LogWriter::needs_new_segment() const {
+  const LogSegment& last = *log_.get_last();
+  // After the loss of a segment, the log can end beyond its last file.
+  return last.get_end() != size_ || (last.size > 0 && last.size >= last.size_limit);
 }
 
 bool LogWriter::can_start_write() const {
@@ -87,17 +83,15 @@ Task<> LogWriter::dispatch_groups() {
   const auto permit = co_await resize_mutex_.acquire();
   while (!queue_.empty()) {
     Status status;
-    if (!log_.file) {
-      status = co_await create_file();
-    } else if (needs_reopen_) {
-      status = co_await open_file(Disk::OpenMode::kExisting);
-    } else if (should_move_to_spare()) {
-      co_await claim_spare();
+    if (!has_files()) {
+      status = co_await create_first_segment();
+    } else if (needs_new_segment()) {
+      status = co_await create_next_segment();
+    } else if (!last_file_) {
+      status = co_await open_last_segment();
     } else if (!can_start_write()) {
       co_await operation_finished_.wait();
     } else {
-      // Also for an existing file, which a compaction may have renamed without a successful sync.
-      if (!is_name_durable_ && !directory_sync_) directory_sync_ = storage_.sync_directory();
       co_await start_write();
     }
     if (!status) handle_failure(status.error());
@@ -106,45 +100,30 @@ Task<> LogWriter::dispatch_groups() {
   operation_finished_.notify_all();
 }
 
-Task<Status> LogWriter::create_file() {
-  co_await claim_spare();
-  CO_RETURN_IF_ERROR(co_await open_file(Disk::OpenMode::kCreateIfMissing));
-  if (is_recycled_ || allocated_size_ == 0) co_return Status();
+Task<Status> LogWriter::create_first_segment() {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await storage_.await_operation(storage_.get_disk().open_file(
+                          get_name(), Disk::OpenMode::kCreateIfMissing)));
+  log_.get_first()->file = std::move(opened.file);
+  if (opened.size == 0) co_return Status();
   // The remains of a log whose removal failed.
-  CO_RETURN_IF_ERROR(co_await storage_.await_operation(log_.file->truncate(0)));
-  allocated_size_ = 0;
-  co_return co_await storage_.await_operation(log_.file->sync());
+  co_return co_await truncate_log(storage_, log_);
 }
 
-Task<Status> LogWriter::open_file(Disk::OpenMode mode) {
-  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await storage_.await_operation(
-                                             storage_.get_disk().open_file(log_.name, mode)));
-  log_.file = std::move(opened.file);
-  allocated_size_ = opened.size;
-  needs_reopen_ = is_name_durable_ = false;
-  directory_sync_.reset();
-  if (is_recycled_) scope_.spawn(release_excess_on_request());
+Task<Status> LogWriter::create_next_segment() {
+  const SegmentId id{log_.header.identity, size_};
+  const auto segment =
+      std::make_shared<LogSegment>(id, 0, 0, pool_.get_size_limit(id, size_ - released_bytes_));
+  log_.segments.emplace(size_, segment);
+  last_file_ = nullptr;
+  return pool_.create_segment(segment);
+}
+
+Task<Status> LogWriter::open_last_segment() {
+  CO_ASSIGN_OR_RETURN(last_file_, co_await pool_.open_segment(log_.get_last()));
+  // Also for an existing file: the directory sync of its creator may have failed.
+  needs_directory_sync_ = true;
   co_return Status();
-}
-
-bool LogWriter::should_move_to_spare() const {
-  return !is_recycled_ && storage_.get_recycler().find_spare_size(size_estimate_) >
-                              size_ * kMinSpareBytesPerCopiedByte;
-}
-
-Task<> LogWriter::claim_spare() {
-  is_recycled_ = co_await storage_.get_recycler().claim_spare(
-      size_estimate_, std::bind_front(&LogWriter::move_to_spare, this));
-}
-
-Task<Status> LogWriter::move_to_spare(std::string spare_name) {
-  while (!groups_.empty()) co_await operation_finished_.wait();
-  if (log_.size > 0) CO_RETURN_IF_ERROR(co_await copy_log(storage_, log_, spare_name));
-  CO_RETURN_IF_ERROR(status_);
-  // A rename that reports an error may have taken effect.
-  needs_reopen_ = true;
-  co_return co_await storage_.await_operation(
-      storage_.get_disk().rename_file(std::move(spare_name), log_.name));
 }
 
 Task<> LogWriter::start_write() {
@@ -153,19 +132,24 @@ Task<> LogWriter::start_write() {
   // The group is formed after the wait, so that the throttle admits few large writes.
   Semaphore::Permit permit =
       co_await throttle.admit_write(std::max(max_bytes, queue_.front().payload.size()));
-  if (!status_) co_return;
-  GroupWrite write = form_group(max_bytes);
+  if (!status_ || needs_new_segment()) co_return;
+  LogSegment& last = *log_.get_last();
+  GroupWrite write = form_group(std::min(max_bytes, last.size_limit - last.size));
   permit.reduce_to(write.payload_bytes);
-  if (size_ > allocated_size_) co_await preallocate();
+  if (last.size > last.file_size) co_await preallocate();
   if (status_) scope_.spawn(write_group(std::move(write), std::move(permit)));
 }
 
 LogWriter::GroupWrite LogWriter::form_group(uint64_t max_bytes) {
-  GroupWrite write{.position = size_};
+  const SegmentPointer& segment = log_.get_last();
+  GroupWrite write{.file_offset = segment->size};
   Group group{.header = {.identity = log_.header.identity,
                          .position = std::max(size_, kFirstGroupPosition),
                          .durable_size = log_.size}};
-  UnsyncedGroup& unsynced = groups_.emplace_back();
+  UnsyncedGroup& unsynced = groups_.emplace_back(segment, last_file_);
+  if (std::exchange(needs_directory_sync_, false)) {
+    unsynced.directory_sync = storage_.sync_directory();
+  }
   while (!queue_.empty() && write.payloads.size() < kMaxGroupEntryCount) {
     QueuedEntry& queued = queue_.front();
     if (!write.payloads.empty() && write.payload_bytes + queued.payload.size() > max_bytes) break;
@@ -179,57 +163,39 @@ LogWriter::GroupWrite LogWriter::form_group(uint64_t max_bytes) {
   write.blocks = encode_group(group, write.payloads);
   if (size_ == 0) write.blocks.insert(write.blocks.begin(), encode_log_header(log_.header));
   size_ = group.header.position + group.header.size;
-  unsynced.end_position = size_;
+  segment->size = size_ - segment->id.start;
+  unsynced.end_position = write.end_position = size_;
   unsynced.payload_positions = std::move(group.payload_positions);
   return write;
 }
 
 // File systems serialize direct writes that extend a file, but not those into allocated space.
 Task<> LogWriter::preallocate() {
+  LogSegment& last = *log_.get_last();
   const uint64_t free_bytes =
       subtract_saturating(storage_.get_disk_free_bytes(), storage_.get_granted_bytes());
-  const uint64_t excess =
-      std::min({size_, std::max(kMaxDoublingBytes, size_ / 4), kMaxPreallocationBytes,
-                free_bytes / kFreeBytesPerPreallocatedByte});
-  const uint64_t start = std::exchange(allocated_size_, size_);
-  if (excess < kMinPreallocatedLogSize) co_return;
-  allocated_size_ += round_up(excess, kBlockSize);
-  if (!is_recycled_) {
-    storage_.get_recycler().record_allocation(allocated_size_ - start, size_estimate_);
-  }
+  const uint64_t excess = round_up(std::min(subtract_saturating(last.size_limit, last.size),
+                                            free_bytes / kFreeBytesPerPreallocatedByte),
+                                   kBlockSize);
+  const uint64_t start = last.file_size;
+  // A small replica costs no extra disk operation.
+  const bool is_skipped = last.id.is_first() || excess < kMinPreallocationBytes;
+  pool_.set_file_size(last, last.size + (is_skipped ? 0 : excess));
+  if (is_skipped) co_return;
   // A failure is harmless: the write allocates its own space or reports the error.
   std::ignore =
-      co_await storage_.await_operation(log_.file->allocate(start, allocated_size_ - start));
-}
-
-Task<> LogWriter::release_excess() {
-  while (is_idle() && allocated_size_ > size_) {
-    const uint64_t size = allocated_size_ - std::min(allocated_size_ - size_, kMaxTruncationBytes);
-    // The truncation may queue behind a large removal, which is no stall.
-    if (!co_await log_.file->truncate(size)) break;
-    allocated_size_ = size;
-  }
-}
-
-Task<> LogWriter::release_excess_on_request() {
-  do {
-    co_await storage_.get_recycler().wait_for_release_request();
-    if (allocated_size_ <= size_) co_return;
-  } while (!is_idle() || storage_.get_runtime().get_time() - last_append_time_ < kMinIdleTime);
-  const auto permit = co_await resize_mutex_.acquire();
-  co_await release_excess();
+      co_await storage_.await_operation(last_file_->allocate(start, last.file_size - start));
 }
 
 Task<> LogWriter::write_group(GroupWrite write, Semaphore::Permit /*permit*/) {
-  const uint64_t end_position = write.position + get_total_size(write.blocks);
   ++running_write_count_;
-  const Status status =
-      co_await storage_.await_operation(log_.file->write(write.position, std::move(write.blocks)));
+  const Status status = co_await storage_.await_operation(
+      last_file_->write(write.file_offset, std::move(write.blocks)));
   --running_write_count_;
   operation_finished_.notify_all();
   if (!status) handle_failure(status.error());
   if (!status_) co_return;
-  std::ranges::find(groups_, end_position, &UnsyncedGroup::end_position)->is_written = true;
+  std::ranges::find(groups_, write.end_position, &UnsyncedGroup::end_position)->is_written = true;
   if (!is_syncing_) scope_.spawn(sync_groups());
 }
 
@@ -242,17 +208,30 @@ Task<> LogWriter::sync_groups() {
   is_syncing_ = true;
   while (get_written_size() > log_.size) {
     const uint64_t written_size = get_written_size();
-    Status status = co_await storage_.await_operation(log_.file->sync());
-    if (status && directory_sync_) {
-      status = co_await *directory_sync_;
-      is_name_durable_ = status.has_value();
-      directory_sync_.reset();
-    }
+    const Status status = co_await sync_files(written_size);
     if (!status) handle_failure(status.error());
     if (status_) complete_groups(written_size);
   }
   is_syncing_ = false;
   operation_finished_.notify_all();
+}
+
+Task<Status> LogWriter::sync_files(uint64_t end_position) {
+  std::vector<Future<Status>> syncs;
+  const DiskFile* last_synced_file = nullptr;
+  for (UnsyncedGroup& group : groups_) {
+    if (group.end_position > end_position) break;
+    if (std::exchange(last_synced_file, group.file.get()) != group.file.get()) {
+      syncs.push_back(group.file->sync());
+    }
+    if (group.directory_sync) syncs.push_back(std::move(*group.directory_sync));
+  }
+  Status status;
+  for (Future<Status>& sync : syncs) {
+    const Status outcome = co_await storage_.await_operation(std::move(sync));
+    if (status) status = outcome;
+  }
+  co_return status;
 }
 
 void LogWriter::complete_groups(uint64_t durable_size) {
@@ -261,31 +240,97 @@ void LogWriter::complete_groups(uint64_t durable_size) {
     UnsyncedGroup group = std::move(groups_.front());
     groups_.pop_front();
     for (size_t i = 0; i < group.callbacks.size(); ++i) {
-      group.callbacks[i](group.payload_positions[i]);
+      group.callbacks[i](LogLocation{group.segment, group.payload_positions[i]});
     }
   }
+  operation_finished_.notify_all();
   on_change_();
 }
 
-Task<> LogWriter::seal(uint64_t version, uint64_t replay_position) {
-  const LogHeader header{.identity = log_.header.identity,
-                         .sealed_size = log_.size,
-                         .sealed_version = version,
-                         .replay_position = replay_position};
+Task<Status> LogWriter::finish_segment() {
+  LogSegment& last = *log_.get_last();
+  if (last.size > 0) last.size_limit = 0;
+  const uint64_t end_position = size_;
+  while (status_ && log_.size < std::min(end_position, size_)) co_await operation_finished_.wait();
+  co_return status_;
+}
+
+Task<uint64_t> LogWriter::release_segments(std::function<bool(const LogSegment&)> is_unneeded) {
+  if (is_closed_) co_return 0;
+  std::vector<SegmentPointer> released;
+  SegmentPointer first;
+  uint64_t byte_count = 0;
+  // A failure can make the segment with the last durable group the last one again.
+  const uint64_t end_start =
+      find_segment(log_.segments, std::max<uint64_t>(log_.size, 1) - 1)->id.start;
+  for (auto next = log_.segments.begin(); next->first < end_start;) {
+    LogSegment& segment = *next->second;
+    if (next->second.use_count() > 1 || segment.get_end() <= kFirstGroupPosition ||
+        !is_unneeded(segment)) {
+      ++next;
+    } else if (segment.id.is_first()) {
+      byte_count += std::exchange(segment.size, kFirstGroupPosition) - kFirstGroupPosition;
+      first = (next++)->second;
+    } else {
+      byte_count += segment.size;
+      released.push_back(std::move(next->second));
+      next = log_.segments.erase(next);
+    }
+  }
+  if (byte_count == 0) co_return 0;
+  released_bytes_ += byte_count;
+  LogSegment& last = *log_.get_last();
+  last.size_limit = std::min(last.size_limit, pool_.get_size_limit(last.id, get_stored_bytes()));
+  on_change_();
+  Future<Status> release = pool_.release_segments(std::move(released));
+  if (first && first->file_size > first->size) std::ignore = co_await pool_.trim_segment(first);
+  std::ignore = co_await release;
+  co_return byte_count;
+}
+
+LogHeader LogWriter::make_header(SealedState state) const {
+  return {.identity = log_.header.identity,
+          .sealed_size = log_.size,
+          .sealed_version = state.version,
+          .replay_position = state.replay_position,
+          .segment_count = log_.segments.size(),
+          .max_reclaimable_bytes = state.max_reclaimable_bytes};
+}
+
+Task<Status> LogWriter::write_header(LogHeader header) {
+  CO_RETURN_IF_ERROR(co_await storage_.await_operation(
+      log_.get_first()->file->write(0, {encode_log_header(header)})));
+  log_.header = header;
+  co_return Status();
+}
+
+Task<> LogWriter::seal(SealedState state) {
+  const LogHeader header = make_header(state);
   if (header.sealed_size == 0) co_return;
   const auto permit = co_await resize_mutex_.acquire();
-  // Neither step needs a sync or can lose data, so a failure only leaves it for the next call.
-  co_await release_excess();
-  if (status_ && header != log_.header &&
-      co_await storage_.await_operation(log_.file->write(0, {encode_log_header(header)}))) {
-    log_.header = header;
+  for (uint64_t start = 0; start != UINT64_MAX && is_idle();
+       start = find_next_start(log_.segments, start)) {
+    const SegmentPointer segment = log_.segments.at(start);
+    if (segment->file_size > segment->size) std::ignore = co_await pool_.trim_segment(segment);
   }
+  if (status_ && header != log_.header) std::ignore = co_await write_header(header);
+}
+
+Task<Status> LogWriter::sync_header(SealedState state) {
+  const LogHeader header = make_header(state);
+  const auto permit = co_await resize_mutex_.acquire();
+  if (is_closed_) co_return status_;
+  CO_RETURN_IF_ERROR(co_await write_header(header));
+  Status status = co_await storage_.await_operation(log_.get_first()->file->sync());
+  // The error may concern a group, whose own sync would then not report it.
+  if (!status) handle_failure(status.error());
+  co_return status;
 }
 
 void LogWriter::close() {
   is_closed_ = true;
   on_change_ = [] {};
-  fail_appends({ErrorCode::kNotReady, fmt::format("log {} was closed", log_.name)});
+  fail_appends({ErrorCode::kNotReady, fmt::format("log {} was closed", get_name())});
 }
 
 Task<> LogWriter::wait_until_stopped() {
@@ -309,7 +354,7 @@ void LogWriter::handle_failure(const Error& error) {
   if (!status_) return;
   const bool is_disk_full = error.code == ErrorCode::kNoSpace;
   if (is_disk_full) storage_.record_disk_full();
-  const std::string message = fmt::format("cannot append to log {}: {}", log_.name, error.message);
+  const std::string message = fmt::format("cannot append to log {}: {}", get_name(), error.message);
   spdlog::error("{}", message);
   fail_appends({is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kIo, message});
   on_change_();
@@ -323,14 +368,14 @@ Task<> LogWriter::reset_to_durable_size() {
   Duration delay = has_error(status_, ErrorCode::kNoSpace) ? 0s : kResetDelay;
   while (!is_closed_) {
     Status status;
-    if (log_.file) {
-      const auto permit = co_await resize_mutex_.acquire();
-      status = co_await storage_.await_operation(log_.file->truncate(log_.size));
-      if (status) status = co_await storage_.await_operation(log_.file->sync());
+    if (const auto permit = co_await resize_mutex_.acquire(); !is_closed_) {
+      last_file_ = nullptr;
+      status = co_await truncate_log(storage_, log_);
     }
     co_await sleep_for(storage_.get_runtime(), std::exchange(delay, kResetDelay));
     if (!status || is_closed_) continue;
-    size_ = allocated_size_ = log_.size;
+    size_ = log_.size;
+    count_released_bytes();
     status_ = {};
     on_change_();
     co_return;

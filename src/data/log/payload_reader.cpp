@@ -38,6 +38,7 @@ ByteRange get_chunk_range(const Part& part) {
 
 // One disk read, which covers the parts from `first_part` to before `end_part`.
 struct DiskRead {
+  SegmentPointer segment;  // Null for lost bytes.
   ByteRange range;
   size_t first_part = 0;
   size_t end_part = 0;
@@ -100,10 +101,13 @@ class PlanExecution {
   }
 
   DiskRead plan_read() {
-    DiskRead read{.range = get_chunk_range(parts_[next_part_]), .first_part = next_part_};
+    DiskRead read{.segment = parts_[next_part_].payload->segment,
+                  .range = get_chunk_range(parts_[next_part_]),
+                  .first_part = next_part_};
     for (++next_part_; has_unread_parts(); ++next_part_) {
       const ByteRange range = get_chunk_range(parts_[next_part_]);
-      if (range.offset > read.range.end + kMaxCoalescedGap ||
+      if (parts_[next_part_].payload->segment != read.segment ||
+          range.offset > read.range.end + kMaxCoalescedGap ||
           range.end > read.range.offset + kMaxCoalescedSize) {
         break;
       }
@@ -198,8 +202,8 @@ class PlanExecution {
   ReadOutcome outcome_;
 };
 
-// Reads `range` block by block after a read error, so that a bad sector affects only its own
-// chunks. An unreadable block is left as zeros, which the checksums detect.
+// Reads the file offsets `range` block by block after a read error, so that a bad sector affects
+// only its own chunks. An unreadable block is left as zeros, which the checksums detect.
 Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
   Buffer bytes = Buffer::allocate(range.end - range.offset);
   std::memset(bytes.data(), 0, bytes.size());
@@ -215,23 +219,40 @@ Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
   co_return bytes;
 }
 
-// Returns the number of bytes read.
-Task<uint64_t> run_reads(Storage& storage, DiskFile& file, std::vector<DiskRead>& reads) {
-  std::vector<Future<Result<Buffer>>> futures;
-  futures.reserve(reads.size());
-  for (const DiskRead& read : reads) {
-    futures.push_back(file.read(read.range.offset, read.range.end - read.range.offset));
+// Returns the number of bytes read. The bytes of a segment that cannot be opened stay empty.
+Task<uint64_t> run_reads(Storage& storage, std::vector<DiskRead>& reads) {
+  struct RunningRead {
+    DiskRead& read;
+    std::shared_ptr<DiskFile> file;
+    ByteRange file_range;
+    Future<Result<Buffer>> bytes;
+  };
+  std::vector<RunningRead> running_reads;
+  running_reads.reserve(reads.size());
+  const LogSegment* failed_segment = nullptr;
+  for (DiskRead& read : reads) {
+    if (!read.segment || read.segment.get() == failed_segment) continue;
+    Result<std::shared_ptr<DiskFile>> file = read.segment->file;
+    if (!*file) file = co_await storage.get_segment_pool().open_segment(read.segment);
+    if (!file) {
+      spdlog::error("cannot read log position {}: {}", read.range.offset, file.error().message);
+      failed_segment = read.segment.get();
+      continue;
+    }
+    const uint64_t start = read.segment->id.start;
+    const ByteRange range{read.range.offset - start, read.range.end - start};
+    running_reads.push_back(
+        {read, *file, range, (*file)->read(range.offset, range.end - range.offset)});
   }
   uint64_t byte_count = 0;
-  for (size_t i = 0; i < reads.size(); ++i) {
-    Result<Buffer> bytes = co_await storage.await_operation(std::move(futures[i]));
+  for (auto& [read, file, file_range, future] : running_reads) {
+    Result<Buffer> bytes = co_await storage.await_operation(std::move(future));
     if (bytes) {
-      reads[i].bytes = std::move(*bytes);
-      byte_count += reads[i].bytes.size();
+      read.bytes = std::move(*bytes);
+      byte_count += read.bytes.size();
     } else {
-      spdlog::error("cannot read log position {}: {}", reads[i].range.offset,
-                    bytes.error().message);
-      reads[i].bytes = co_await salvage_range(storage, file, reads[i].range);
+      spdlog::error("cannot read log position {}: {}", read.range.offset, bytes.error().message);
+      read.bytes = co_await salvage_range(storage, *file, file_range);
     }
   }
   co_return byte_count;
@@ -266,8 +287,7 @@ void DiskReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
   size_ += range.end - range.offset;
 }
 
-Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    DiskReadPlan plan, OutputForm form) {
+Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan, OutputForm form) {
   const auto execution =
       std::make_shared<PlanExecution>(resolve_stored_parts(std::exchange(plan, {}), form));
   do {
@@ -277,7 +297,7 @@ Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> 
       permit = co_await storage.get_read_buffer_budget().acquire(execution->get_buffer_bytes());
     }
     uint64_t byte_count = 0;
-    if (!reads.empty()) byte_count = co_await run_reads(storage, *file, reads);
+    if (!reads.empty()) byte_count = co_await run_reads(storage, reads);
     byte_count += execution->get_decompressed_bytes() * kWorkBytesPerDecompressedByte;
     co_await storage.run_computation(byte_count, [execution] { execution->process_reads(); });
   } while (execution->has_unread_parts());

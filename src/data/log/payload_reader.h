@@ -59,9 +59,8 @@ struct ReadOutcome {
   std::vector<uint64_t> corrupt_chunks;
 };
 
-// `file` may be null if `plan` has only holes.
-Task<ReadOutcome> execute_read_plan(Storage& storage, std::shared_ptr<DiskFile> file,
-                                    DiskReadPlan plan, OutputForm form = OutputForm::kOriginal);
+Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan,
+                                    OutputForm form = OutputForm::kOriginal);
 
 // Fails with kCorrupt unless `checksums` are the chunk checksums of `payload`.
 Task<Status> verify_payload(Storage& storage, Buffer payload, absl::Span<const uint32_t> checksums);

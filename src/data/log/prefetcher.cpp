@@ -39,10 +39,9 @@ Prefetcher::Prefetcher(Storage& storage, const LogWriter& log)
 
 Task<> Prefetcher::prefetch_regions(LogRegions regions, uint64_t file_offset, uint64_t byte_count) {
   const LocalTime now = storage_.get_runtime().get_time();
-  if (now - std::exchange(last_use_time_, now) > kResetDelay) is_prefetched_.clear();
-  is_prefetched_.resize(round_up(log_.get_durable_size(), kRegionSize) / kRegionSize);
+  if (now - std::exchange(last_use_time_, now) > kResetDelay) prefetched_regions_.clear();
   absl::erase_if(regions, [this](uint64_t region) {
-    return region >= is_prefetched_.size() || is_prefetched_[region];
+    return region * kRegionSize >= log_.get_durable_size() || prefetched_regions_.contains(region);
   });
   if (regions.empty()) co_return;
   const size_t max_region_count = byte_count * kMaxPrefetchedBytesPerReadByte / kRegionSize;
@@ -62,9 +61,9 @@ Task<> Prefetcher::dispatch_requests() {
     Prefetches prefetches;
     for (const uint64_t region : request.regions) {
       if (prefetches.size() == request.max_region_count) break;
-      if (is_prefetched_[region]) continue;
+      if (prefetched_regions_.contains(region)) continue;
       Semaphore::Permit permit = co_await running_regions_.acquire();
-      is_prefetched_[region] = true;
+      prefetched_regions_.insert(region);
       const Promise<Status> started(storage_.get_runtime());
       prefetches.push_back(started.get_future());
       region_scope_.spawn(load_region(region, started, std::move(permit)));
@@ -75,12 +74,26 @@ Task<> Prefetcher::dispatch_requests() {
 
 Task<> Prefetcher::load_region(uint64_t region, Promise<Status> started,
                                Semaphore::Permit /*permit*/) {
-  const uint64_t position = region * kRegionSize;
   // Later blocks must not be cached, because direct writes may be filling them.
-  const uint64_t length = std::min(kRegionSize, log_.get_durable_size() - position);
-  started.set_value(co_await storage_.await_operation(log_.get_file()->prefetch(position, length)));
+  const uint64_t end = std::min((region + 1) * kRegionSize, log_.get_durable_size());
+  std::vector<std::pair<std::shared_ptr<DiskFile>, uint64_t>> last_bytes;
+  Status status;
+  for (uint64_t position = region * kRegionSize; position < end && status;
+       position = find_next_start(log_.get_segments(), position)) {
+    const SegmentPointer segment = find_segment(log_.get_segments(), position);
+    if (position >= segment->get_end()) continue;
+    const uint64_t offset = position - segment->id.start;
+    const uint64_t length = std::min(end, segment->get_end()) - position;
+    const auto file = co_await storage_.get_segment_pool().open_segment(segment);
+    if (!file) continue;
+    status = co_await storage_.await_operation((*file)->prefetch(offset, length));
+    last_bytes.emplace_back(*file, offset + length - 1);
+  }
+  started.set_value(status);
   // A prefetch does not report its end, but a read of its last byte waits for it.
-  std::ignore = co_await storage_.await_operation(log_.get_file()->read(position + length - 1, 1));
+  for (const auto& [file, offset] : last_bytes) {
+    std::ignore = co_await storage_.await_operation(file->read(offset, 1));
+  }
 }
 
 }  // namespace leasefs::data

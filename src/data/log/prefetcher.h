@@ -40,9 +40,9 @@ class Prefetcher {
 
   Storage& storage_;
   const LogWriter& log_;
-  // By region. No region is prefetched twice, so a page cache that is too small causes at most one
-  // additional read of the log.
-  std::vector<bool> is_prefetched_;
+  // No region is prefetched twice, so a page cache that is too small causes at most one additional
+  // read of the log.
+  LogRegions prefetched_regions_;
   LocalTime last_use_time_;
   LocalTime round_start_time_;
   // Requests that arrive close together form a round. The key is the round's start time and the

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/task_group.h"
 #include "data/copy/extent_cursor.h"
 
@@ -9,195 +11,210 @@ namespace leasefs::data {
 namespace {
 
 constexpr size_t kPipelineDepth = 4;
-// Writes continue for this many passes over a changing replica, each of which copies less.
-constexpr int kUnpausedPassCount = 2;
-// Stripe records are not paused, and may need further passes.
-constexpr int kMaxPassCount = 16;
+// A round relocates at most as many bytes as this many segments hold. It shares one manifest.
+constexpr uint64_t kSegmentsPerRound = 4;
 
-// Garbage must make up a fraction of a log, which bounds the write amplification.
-uint64_t get_log_bytes_per_garbage_byte(CompactionMode mode) {
-  if (mode == CompactionMode::kShortage) return 16;
+// Garbage must make up a fraction of a segment, which bounds the write amplification.
+uint64_t get_garbage_divisor(CompactionMode mode) {
+  if (mode == CompactionMode::kShortage) return kMinGarbageDivisor;
   return mode == CompactionMode::kIdle ? 5 : 2;
-}
-
-uint64_t count_uncommitted_bytes(const ReplicaState& state) {
-  uint64_t byte_count = 0;
-  for (const auto& [id, batch] : state.get_uncommitted_batches())
-    byte_count += batch->payload->size;
-  return byte_count;
-}
-
-// Exceeds the size of a compacted log, so that it is never found to hold garbage.
-uint64_t estimate_compacted_size(const ReplicaImage& image) {
-  constexpr uint64_t kFixedBytes = 5 * kBlockSize;
-  constexpr uint64_t kBytesPerExtent = 64;
-  constexpr uint64_t kBytesPerLayout = 20;
-  constexpr uint64_t kDataBytesPerOverheadByte = 128;
-  uint64_t size =
-      image.index->estimate_stored_bytes() + image.index->get_extent_count() * kBytesPerExtent;
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    size += batch->payload->size + batch->extents.size() * kBytesPerExtent + 2 * kBlockSize;
-  }
-  const RecordSummary& summary = image.state.get_summary();
-  size += (summary.finished_transactions.size() + summary.aborted_ranges.size()) * kBytesPerLayout;
-  return kFixedBytes + size + size / kDataBytesPerOverheadByte;
 }
 
 class Compaction {
  public:
-  Compaction(ServerContext& server, Replica& replica, ReplicaStore& source, CompactionMode mode,
-             LogFile log)
-      : server_(server),
-        replica_(replica),
-        source_(source),
-        mode_(mode),
-        target_(server.storage, {.log = std::move(log)}) {}
-  Compaction(const Compaction&) = delete;
-  Compaction& operator=(const Compaction&) = delete;
-  ~Compaction() {
-    server_.compaction.paused_key.reset();
-    server_.compaction.writes_resumed.notify_all();
-  }
+  Compaction(ServerContext& server, ReplicaStore& store, CompactionMode mode)
+      : server_(server), store_(store), mode_(mode), end_position_(store.get_log().get_size()) {}
 
-  Task<Status> replace_log() {
-    const Status status = co_await write_log();
-    if (status) co_await target_.seal();
-    target_.close();
-    co_await target_.get_log().wait_until_stopped();
-    CO_RETURN_IF_ERROR(status);
-    co_return co_await replica_.replace_log(source_, change_count_, target_.get_log().get_name());
+  Task<Result<uint64_t>> run_rounds() {
+    const uint64_t version = store_.get_version();
+    count_released_bytes(co_await store_.release_segments());
+    while (true) {
+      const std::vector<SegmentUsage> candidates =
+          select_candidates(co_await store_.measure_segments());
+      if (candidates.empty()) break;
+      if (mode_ == CompactionMode::kShortage && released_bytes_ > 0) break;
+      if (mode_ == CompactionMode::kIdle && store_.get_version() != version) break;
+      CO_RETURN_IF_ERROR(co_await run_round(candidates));
+    }
+    co_return released_bytes_;
   }
 
  private:
-  Task<Status> write_log() {
-    for (int pass = 0; pass < kMaxPassCount; ++pass) {
-      const bool may_pause = mode_ != CompactionMode::kIdle;
-      // Unless writes are paused in time, one can arrive between the last pass and the rename.
-      if (may_pause && (pass == kUnpausedPassCount || (pass > 0 && is_source_unchanged()))) {
-        server_.compaction.paused_key = replica_.get_key();
+  // Returns the segments that are worth reclaiming, with the largest share of garbage first.
+  [[nodiscard]] std::vector<SegmentUsage> select_candidates(
+      std::vector<SegmentUsage> usages) const {
+    // The last segment, which is all of a small replica, gains garbage with every record.
+    if (usages.back().get_garbage_bytes() < server_.options.compaction_min_garbage_bytes) {
+      usages.pop_back();
+    }
+    std::erase_if(usages, [this](const SegmentUsage& usage) {
+      if (usage.is_retired || usage.start >= end_position_ || attempted_.contains(usage.start) ||
+          !usage.has_garbage_fraction(get_garbage_divisor(mode_))) {
+        return true;
       }
-      if (pass > 0 && is_source_unchanged()) co_return Status();
-      CO_RETURN_IF_ERROR(co_await copy_changes());
-      if (!may_pause) co_return Status();
-      CO_RETURN_IF_ERROR(co_await source_.sync_records());
+      // A corrupt chunk cannot be relocated until it has been repaired.
+      return usage.data_bytes > 0 &&
+             (mode_ == CompactionMode::kDeadOnly || !store_.is_intact(usage.get_log_range()));
+    });
+    uint64_t garbage_bytes = 0;
+    for (const SegmentUsage& usage : usages) garbage_bytes += usage.get_garbage_bytes();
+    // A round turns the last manifest into garbage, which must not justify the next round.
+    if (garbage_bytes < 2 * store_.estimate_manifest_bytes()) return {};
+    std::ranges::sort(usages, {}, [](const SegmentUsage& usage) {
+      const double live_share = static_cast<double>(usage.live_bytes) / usage.size;
+      return std::tuple(usage.data_bytes > 0, live_share, usage.start);
+    });
+    return usages;
+  }
+
+  // Returns all candidates without data, if there are any, and else the first few.
+  [[nodiscard]] SegmentStarts select_victims(const std::vector<SegmentUsage>& candidates) const {
+    const uint64_t free_bytes = server_.storage.get_disk_free_bytes();
+    const uint64_t max_bytes =
+        std::min(free_bytes / 2,
+                 kSegmentsPerRound * server_.storage.get_segment_pool().get_max_segment_size());
+    SegmentStarts victims;
+    uint64_t byte_count = 0;
+    for (const SegmentUsage& usage : candidates) {
+      if (usage.data_bytes > 0) {
+        if (candidates.front().data_bytes == 0) break;
+        if (byte_count + usage.live_bytes > (victims.empty() ? free_bytes : max_bytes)) continue;
+        byte_count += usage.live_bytes;
+      }
+      victims.insert(usage.start);
     }
-    co_return make_error(ErrorCode::kRetryLater, "the log has changed in each of {} passes",
-                         kMaxPassCount);
+    return victims;
   }
 
-  [[nodiscard]] bool is_source_unchanged() const {
-    return source_.check_unchanged(change_count_).has_value();
+  Task<Status> run_round(const std::vector<SegmentUsage>& candidates) {
+    const bool has_data = candidates.front().data_bytes > 0;
+    Semaphore::Permit permit;
+    if (has_data) permit = co_await server_.compaction.relocation_mutex.acquire();
+    const SegmentStarts victims = select_victims(candidates);
+    if (victims.empty()) {
+      co_return make_error(ErrorCode::kNoSpace, "the live bytes of a segment need {}",
+                           format_size(candidates.front().live_bytes));
+    }
+    attempted_.insert(victims.begin(), victims.end());
+    ++server_.compaction.running_round_count;
+    const absl::Cleanup finish = [this] { --server_.compaction.running_round_count; };
+    Status status = co_await evacuate_segments(victims, has_data);
+    if (has_error(status, ErrorCode::kNoSpace)) {
+      const uint64_t byte_count = co_await store_.release_segments_without_manifest();
+      count_released_bytes(byte_count);
+      if (byte_count > 0) status = co_await store_.write_manifest();
+    }
+    count_released_bytes(co_await store_.release_segments());
+    co_await server_.storage.refresh_space();
+    co_return status;
   }
 
-  // Brings the new log to the present state of the source.
-  Task<Status> copy_changes() {
-    change_count_ = source_.get_change_count();
-    const ReplicaImage image = co_await source_.capture_image();
-    const std::shared_ptr<const ExtentIndex> previous_index =
-        std::exchange(index_, std::make_shared<ExtentIndex>());
+  // Makes `victims` unnecessary for recovery, unless they gain live bytes meanwhile.
+  Task<Status> evacuate_segments(const SegmentStarts& victims, bool has_data) {
+    LogWriter& log = store_.get_log();
+    if (victims.contains(log.get_segments().rbegin()->first)) {
+      CO_RETURN_IF_ERROR(co_await log.finish_segment());
+    }
+    if (!has_data) co_return co_await store_.write_manifest(victims);
+    // Batches go first, so that the extents include those that are committed meanwhile.
+    CO_RETURN_IF_ERROR(co_await relocate_batches(victims));
+    CO_ASSIGN_OR_RETURN(StoredExtents extents, co_await copy_visible_extents(victims));
+    server_.runtime.reach_fault_point("segments_relocated");
+    co_return co_await store_.relocate_extents(std::move(extents), victims);
+  }
+
+  Task<Status> relocate_batches(const SegmentStarts& victims) {
+    std::vector<BatchPointer> batches;
+    for (const auto& [id, batch] : store_.get_state().get_uncommitted_batches()) {
+      if (victims.contains(get_segment_start(batch->payload))) batches.push_back(batch);
+    }
     TaskGroup pipeline(server_.runtime, kPipelineDepth);
-    for (ExtentCursor cursor(*image.index); cursor.has_extents() && !pipeline.has_failed();) {
-      StoredExtents extents = cursor.take_extents(kTransferSize);
-      extents = adopt_extents(batch_extents_, adopt_extents(*previous_index, std::move(extents)));
-      co_await pipeline.start_task(copy_extents(std::move(extents)));
-    }
-    for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-      if (!target_.has_batch(id)) co_await pipeline.start_task(copy_batch(batch));
+    for (const BatchPointer& batch : batches) co_await pipeline.start_task(relocate_batch(batch));
+    co_return co_await pipeline.finish();
+  }
+
+  // A later duplicate replaces a batch.
+  Task<Status> relocate_batch(BatchPointer batch) {
+    DiskReadPlan plan;
+    plan.add_payload(batch->payload);
+    CO_ASSIGN_OR_RETURN(const ChecksummedData data, co_await read_source(std::move(plan)));
+    co_return co_await store_.append_batch(batch->encode(), batch->extents,
+                                           make_contiguous(data.buffers));
+  }
+
+  // Appends the visible bytes of `victims` in offset order, and returns their new locations.
+  Task<Result<StoredExtents>> copy_visible_extents(const SegmentStarts& victims) {
+    const auto extents = std::make_shared<StoredExtents>();
+    std::shared_ptr<const ExtentIndex> index = (co_await store_.get_view()).index;
+    uint64_t extent_count = 0;
+    for (const uint64_t start : victims) extent_count += index->get_segment_use(start).extent_count;
+    Callback collect = [extents, victims, index = std::move(index)]() mutable {
+      std::exchange(index, nullptr)->visit_segments(victims, [&](const StoredExtent& extent) {
+        extents->push_back(extent);
+      });
+    };
+    co_await server_.storage.process_extents(extent_count, std::move(collect));
+    StoredExtents copies;
+    TaskGroup pipeline(server_.runtime, kPipelineDepth);
+    // A transfer of at most one segment keeps the new segments within their limit.
+    const uint64_t transfer_size =
+        std::min(kTransferSize, server_.storage.get_segment_pool().get_max_segment_size());
+    for (ExtentCursor cursor(*extents); cursor.has_extents() && !pipeline.has_failed();) {
+      co_await pipeline.start_task(copy_extents(cursor.take_extents(transfer_size), copies));
     }
     CO_RETURN_IF_ERROR(co_await pipeline.finish());
-    co_return co_await target_.install_image(image.state.get_summary(), index_);
+    extents->clear();
+    co_return copies;
   }
 
-  // Takes over the parts of `extents` that `copied` holds, and returns the others.
-  StoredExtents adopt_extents(const ExtentIndex& copied, StoredExtents extents) {
-    if (copied.get_extent_count() == 0) return extents;
-    StoredExtents present;
-    StoredExtents missing;
-    for (const StoredExtent& extent : extents) copied.match_extent(extent, present, missing);
-    for (const StoredExtent& extent : present) index_->insert(extent);
-    return missing;
-  }
-
-  Task<Result<ChecksummedData>> read_source(DiskReadPlan plan) {
-    if (mode_ == CompactionMode::kIdle) {
-      if (!server_.compaction.is_short_of_space) {
-        co_await server_.write_load.pace_maintenance(plan.get_size());
-      }
-      CO_RETURN_IF_ERROR(source_.check_unchanged(change_count_));
-    }
-    CO_RETURN_IF_ERROR(source_.get_log().get_status());
-    co_return co_await source_.read(std::move(plan), OutputForm::kVerifiedBlocks);
-  }
-
-  Task<Status> copy_extents(StoredExtents extents) {
-    if (extents.empty()) {
-      co_await sleep_for(server_.runtime, 0s);  // Bounds the length of one step.
-      co_return Status();
-    }
+  Task<Status> copy_extents(StoredExtents extents, StoredExtents& copies) {
     DiskReadPlan plan;
     plan.add_extents(extents);
     CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await read_source(std::move(plan)));
     CO_ASSIGN_OR_RETURN(extents,
-                        co_await target_.append_extents(std::move(extents), std::move(data)));
-    for (const StoredExtent& extent : extents) index_->insert(extent);
+                        co_await store_.append_extents(std::move(extents), std::move(data)));
+    std::ranges::move(extents, std::back_inserter(copies));
     co_return Status();
   }
 
-  Task<Status> copy_batch(BatchPointer batch) {
-    DiskReadPlan plan;
-    plan.add_payload(batch->payload);
-    CO_ASSIGN_OR_RETURN(const ChecksummedData data, co_await read_source(std::move(plan)));
-    CO_RETURN_IF_ERROR(co_await target_.append_batch(batch->encode(), batch->extents,
-                                                     make_contiguous(data.buffers)));
-    const BatchPointer copy = target_.get_state().get_uncommitted_batches().at(batch->id);
-    for (const StoredExtent& extent : copy->get_stored_extents()) batch_extents_.insert(extent);
-    co_return Status();
+  Task<Result<ChecksummedData>> read_source(DiskReadPlan plan) {
+    if (mode_ == CompactionMode::kIdle && !server_.compaction.is_short_of_space) {
+      co_await server_.write_load.pace_maintenance(plan.get_size());
+    }
+    CO_RETURN_IF_ERROR(store_.get_log().get_status());
+    Result<ChecksummedData> data =
+        co_await store_.read(std::move(plan), OutputForm::kVerifiedBlocks);
+    if (data) relocated_bytes_ += get_total_size(data->buffers);
+    co_return data;
+  }
+
+  void count_released_bytes(uint64_t byte_count) {
+    if (byte_count == 0) return;
+    released_bytes_ += byte_count;
+    server_.metrics.reclaimed_bytes.Increment(subtract_saturating(byte_count, relocated_bytes_));
+    spdlog::debug("freed {} of {} after relocating {}", format_size(byte_count),
+                  store_.get_log().get_name(), format_size(relocated_bytes_));
+    relocated_bytes_ = 0;
   }
 
   ServerContext& server_;
-  Replica& replica_;
-  ReplicaStore& source_;
+  ReplicaStore& store_;
   CompactionMode mode_;
-  uint64_t change_count_ = 0;  // Of the source, before its last image was captured.
-  ReplicaStore target_;
-  std::shared_ptr<ExtentIndex> index_ = std::make_shared<ExtentIndex>();
-  ExtentIndex batch_extents_;  // Of the copied batches, which a later pass may find committed.
+  // Later segments, and those that were victims already, are left to the next compaction.
+  uint64_t end_position_;
+  SegmentStarts attempted_;
+  uint64_t released_bytes_ = 0;
+  uint64_t relocated_bytes_ = 0;  // Since the last release.
 };
 
 }  // namespace
 
-Task<Status> compact_replica(ServerContext& server, Replica& replica, StorePointer store,
-                             CompactionMode mode) {
-  const uint64_t old_size = store->get_log().get_size();
-  const uint64_t min_garbage_bytes = std::max(server.options.compaction_min_garbage_bytes,
-                                              old_size / get_log_bytes_per_garbage_byte(mode));
-  if (old_size <= min_garbage_bytes + count_uncommitted_bytes(store->get_state())) {
-    co_return Status();
+Task<Result<uint64_t>> compact_replica(ServerContext& server, StorePointer store,
+                                       CompactionMode mode) {
+  if (store->get_log().get_stored_bytes() <= server.options.compaction_min_garbage_bytes) {
+    co_return 0;
   }
-  const uint64_t durable_size = store->get_log().get_durable_size();
-  const uint64_t max_new_size = estimate_compacted_size(co_await store->capture_image());
-  if (max_new_size + min_garbage_bytes > durable_size) co_return Status();
-  const auto permit = co_await server.compaction.mutex.acquire();
-  CO_RETURN_IF_ERROR(store->get_log().get_status());
-  if (max_new_size > server.storage.get_disk_free_bytes()) {
-    co_return make_error(ErrorCode::kNoSpace, "the new log needs {}", format_size(max_new_size));
-  }
-
-  LogFile log = LogFile::make_empty(server.runtime, replica.get_key());
-  log.name += kTemporarySuffix;
-  Status status = co_await Compaction(server, replica, *store, mode, log).replace_log();
-  if (status) {
-    const uint64_t final_size = store->get_log().get_size();
-    const uint64_t new_size = std::min(replica.get_stored_bytes(), final_size);
-    server.metrics.reclaimed_bytes.Increment(final_size - new_size);
-    spdlog::info("compacted {} from {} to {}", replica.get_key().get_log_name(),
-                 format_size(final_size), format_size(new_size));
-  } else {
-    CO_RETURN_IF_ERROR(co_await server.storage.remove_file(log.name));
-  }
-  store = nullptr;  // The blocks of the old log are free once it is closed.
-  co_await server.storage.refresh_space();
-  co_return status;
+  co_return co_await Compaction(server, *store, mode).run_rounds();
 }
 
 }  // namespace leasefs::data

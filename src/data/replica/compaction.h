@@ -1,19 +1,21 @@
-// Rewrites a log without its overwritten, truncated and aborted data, in offset order.
+// Frees the segments of a log that hold overwritten, truncated or aborted data.
 #pragma once
 
 #include "data/server_context.h"
 
 namespace leasefs::data {
 
+// Selects the segments whose live bytes are relocated. Every mode frees those without any.
 enum class CompactionMode {
-  kIdle,      // Yields to client writes, and is abandoned with kRetryLater if the replica changes.
-  kBusy,      // Runs at full speed, copies later changes too, and pauses writes for the last ones.
-  kShortage,  // Like kBusy, for less garbage.
+  kDeadOnly,
+  kBusy,      // At least half is garbage.
+  kIdle,      // At least a fifth. It yields to client writes, and ends when the version changes.
+  kShortage,  // At least a sixteenth. It ends after the few segments with the most garbage.
 };
 
-// Compacts the replica if enough of its log is garbage. A crash leaves either the old or the new
-// log.
-Task<Status> compact_replica(ServerContext& server, Replica& replica, StorePointer store,
-                             CompactionMode mode);
+// Relocates the live bytes of a few segments at a time to the end of the log, writes a manifest and
+// frees those segments. Writes and reads continue. Returns the size of the freed segments.
+Task<Result<uint64_t>> compact_replica(ServerContext& server, StorePointer store,
+                                       CompactionMode mode);
 
 }  // namespace leasefs::data

@@ -11,31 +11,29 @@
 namespace leasefs::data {
 
 struct CompactionState {
-  // One search for garbage by the Reclaimer.
+  // A search for garbage after which the Reclaimer could free no more.
   struct GarbageScan {
     uint64_t version = 0;
     bool was_short_of_space = false;
-    // The disk's free space before a compaction that failed and may succeed if it is repeated.
+    // The disk's free space after a compaction that failed and may succeed if it is repeated.
     std::optional<uint64_t> free_bytes_at_failure;
   };
 
-  explicit CompactionState(Runtime& runtime) : mutex(runtime, 1), writes_resumed(runtime) {}
+  explicit CompactionState(Runtime& runtime)
+      : shortage_started(runtime), relocation_mutex(runtime, 1) {}
 
-  bool is_short_of_space = false;  // From the metadata server.
-  // Held while a new log exists, so that only one at a time needs extra space.
-  Semaphore mutex;
-  // The replica that takes no writes, because its compaction copies the last changes.
-  std::optional<ReplicaKey> paused_key;
-  Condition writes_resumed;
-  absl::btree_map<ReplicaKey, GarbageScan> garbage_scans;  // The last of each loaded replica.
-
-  [[nodiscard]] bool is_running() const { return !mutex.can_acquire(1); }
-  // A waiting write delays fences and holds a receive buffer, so it soon fails with kNotReady.
-  Task<Status> wait_until_resumed() {
-    constexpr Duration kTimeout = 200ms;
-    if (co_await writes_resumed.wait(kTimeout)) co_return Status();
-    co_return make_error(ErrorCode::kNotReady, "the replica is being compacted");
+  [[nodiscard]] bool is_running() const { return running_round_count > 0; }
+  // `is_short` comes from the metadata server.
+  void set_short_of_space(bool is_short) {
+    if (!std::exchange(is_short_of_space, is_short) && is_short) shortage_started.notify_all();
   }
+
+  bool is_short_of_space = false;
+  Condition shortage_started;
+  // Held while live bytes are stored twice, so that only one round at a time needs extra space.
+  Semaphore relocation_mutex;
+  size_t running_round_count = 0;
+  absl::btree_map<ReplicaKey, GarbageScan> garbage_scans;  // The last of each reclaimable replica.
 };
 
 }  // namespace leasefs::data

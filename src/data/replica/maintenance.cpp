@@ -9,7 +9,7 @@ namespace leasefs::data {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
-// A replica that never becomes idle still gets a snapshot this often, if one is due.
+// A replica that never becomes idle still gets a manifest this often, if one is due.
 constexpr Duration kMaxMaintenanceDelay = 1min;
 constexpr size_t kMaxRunningMaintenanceCount = 8;
 
@@ -72,15 +72,16 @@ Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
   CO_ASSIGN_OR_RETURN(StorePointer store, co_await replica.load_store());
   context_.unmaintained.erase(replica.get_key());
   CO_RETURN_IF_ERROR(co_await store->sync_records());
-  if (store->is_snapshot_due()) CO_RETURN_IF_ERROR(co_await store->write_snapshot());
-  co_await store->seal();
-  // Until a copy has finished, its data and uncommitted batches may yet become visible.
-  if (!replica.needs_copy()) {
-    CO_RETURN_IF_ERROR(
-        co_await compact_replica(server_, replica, std::move(store),
-                                 is_idle ? CompactionMode::kIdle : CompactionMode::kBusy));
-    if (is_idle) co_return Status();
+  // Until a copy has finished, the data that it has fetched appears as garbage.
+  Result<uint64_t> released_bytes = make_error(ErrorCode::kRetryLater, "the replica is incomplete");
+  if (!replica.is_incomplete()) {
+    released_bytes = co_await compact_replica(
+        server_, store, is_idle ? CompactionMode::kIdle : CompactionMode::kBusy);
   }
+  if (store->is_manifest_due()) CO_RETURN_IF_ERROR(co_await store->write_manifest());
+  co_await store->seal();
+  CO_RETURN_IF_ERROR(released_bytes);
+  if (is_idle && !store->has_retired_segments()) co_return Status();
   co_return make_error(ErrorCode::kRetryLater, "the replica is busy");
 }
 

@@ -1,4 +1,4 @@
-// Background maintenance of replicas: snapshots, sealing, compaction and unloading.
+// Background maintenance of replicas: compaction, manifests, sealing and unloading.
 #pragma once
 
 #include "data/server_context.h"

@@ -1,15 +1,16 @@
 // Compacts replicas, also under writes, while the server is low on space.
 #pragma once
 
-#include "data/server_context.h"
+#include "data/replica/compaction.h"
 
 namespace leasefs::data {
 
-// True if a removal or a compaction is running, or a compaction may be about to start.
+// True while a removal or a compaction may still raise the free space. In a shortage, that holds
+// from the arrival of a stripe record until its garbage has been measured and freed.
 bool is_reclaiming_space(ServerContext& server);
 
-// Turns kNoSpace into kNotReady while space is being reclaimed. A compaction's new log may have
-// taken the space that was granted to the write.
+// Turns kNoSpace into kNotReady while space is being reclaimed. Relocated bytes may have taken the
+// space that was granted to the write.
 Status postpone_full_disk(ServerContext& server, Status status);
 
 class Reclaimer {
@@ -17,9 +18,17 @@ class Reclaimer {
   explicit Reclaimer(ServerContext& server);
 
  private:
+  struct Candidate {
+    ReplicaPointer replica;
+    CompactionState::GarbageScan scan;
+  };
+
   Task<> run_reclaiming();
-  // Garbage from before the start of the process is in logs that may never be loaded.
-  void schedule_largest_logs();
+  // Tries the cheaper modes on all candidates first. In a shortage, it ends after the first mode
+  // that frees space, since that may suffice.
+  Task<> compact_candidates(std::vector<ReplicaPointer> replicas);
+  // Returns the size of the freed segments.
+  Task<uint64_t> compact_candidate(Candidate& candidate, CompactionMode mode);
 
   ServerContext& server_;
   TaskScope scope_;

@@ -21,8 +21,7 @@ ReplicaContext::ReplicaContext(Storage& shared_storage)
 Replica::Replica(ReplicaContext& context, ReplicaKey key, std::optional<uint64_t> stored_bytes)
     : context_(context),
       key_(key),
-      has_log_(stored_bytes.has_value()),
-      is_version_known_(!has_log_),
+      state_(stored_bytes ? State::kUnread : State::kAbsent),
       file_mutex_(context.storage.get_runtime(), 1),
       version_changed_(context.storage.get_runtime()),
       batches_copied_(context.storage.get_runtime()) {
@@ -46,12 +45,12 @@ Task<Status> Replica::open_store() {
   if (context_.has_many_open_logs()) context_.unload_needed.notify_all();
   Semaphore::Permit permit = co_await context_.open_logs.acquire();
   Result<RecoveredReplica> recovered;
-  if (has_log_) {
+  if (has_log()) {
     recovered = co_await recover_replica(storage, key_);
   } else {
     recovered->log = LogFile::make_empty(storage.get_runtime(), key_);
   }
-  has_load_failed_ = !recovered;
+  state_ = recovered ? State::kLoaded : State::kLoadFailed;
   schedule_maintenance();
   if (!recovered) {
     const auto error = make_error(ErrorCode::kIo, "cannot load log {}: {}", key_.get_log_name(),
@@ -63,7 +62,6 @@ Task<Status> Replica::open_store() {
   store_ = std::make_shared<ReplicaStore>(
       storage, std::move(*recovered), [this] { refresh(); }, std::move(permit));
   context_.loaded.insert(key_);
-  is_version_known_ = true;
   refresh();
   co_return Status();
 }
@@ -80,6 +78,7 @@ Task<Result<StorePointer>> Replica::wait_for_version(uint64_t version, Duration 
 
 void Replica::release_store() {
   if (!store_) return;
+  state_ = has_log() ? State::kUnloaded : State::kAbsent;
   std::exchange(store_, nullptr)->close();
   context_.loaded.erase(key_);
 }
@@ -89,18 +88,8 @@ bool Replica::try_unload() {
   return !store_;
 }
 
-Task<Status> Replica::replace_log(ReplicaStore& store, uint64_t change_count, std::string name) {
-  const auto permit = co_await file_mutex_.acquire();
-  // Only the current store is open, and a closed one is never clean.
-  CO_RETURN_IF_ERROR(store.check_unchanged(change_count));
-  release_store();
-  co_await store.get_log().wait_until_stopped();
-  Storage& storage = context_.storage;
-  Status status = co_await storage.await_operation(
-      storage.get_disk().rename_file(std::move(name), key_.get_log_name()));
-  if (status) status = co_await storage.sync_directory();
-  const Status open_status = co_await open_store();
-  co_return status ? open_status : status;
+bool Replica::has_log() const {
+  return state_ == State::kLoaded ? store_->get_log().has_files() : state_ != State::kAbsent;
 }
 
 void Replica::schedule_maintenance() {
@@ -115,28 +104,22 @@ Task<> Replica::remove() {
   needs_copy_round_ = false;
   last_round_ = {};
   unrepairable_since_.reset();
-  StorePointer store_at_call = store_;
+  const StorePointer store_at_call = store_;
   release_store();
   const auto permit = co_await file_mutex_.acquire();
-  const StorePointer store = store_ ? store_ : std::exchange(store_at_call, nullptr);
+  const StorePointer store = store_ ? store_ : store_at_call;
   release_store();
   if (store) co_await store->get_log().wait_until_stopped();
-  if (has_log_ || store) {
-    Storage& storage = context_.storage;
-    Status status;
-    if (store.use_count() > 1 || store_at_call) {
-      // Another task may still read the log.
-      status = co_await storage.remove_file(key_.get_log_name());
-    } else {
-      status = co_await storage.get_recycler().recycle_log(key_.get_log_name(), stored_bytes_,
-                                                           get_time() - last_change_time_);
-    }
+  if (has_log() || store) {
+    SegmentMap segments = store ? store->get_log().get_segments() : SegmentMap();
+    const Status status = co_await context_.storage.get_segment_pool().remove_log(
+        key_, std::move(segments), stored_bytes_);
     if (!status) spdlog::error("cannot remove {}: {}", key_.get_log_name(), status.error().message);
   }
-  has_log_ = has_load_failed_ = false;
-  is_version_known_ = true;
+  state_ = State::kAbsent;
   version_ = durable_version_ = end_offset_ = 0;
   set_stored_bytes(0);
+  set_max_reclaimable_bytes(0);
 }
 
 void Replica::apply_update(Assignment assignment, uint64_t first_version,
@@ -160,18 +143,23 @@ void Replica::apply_update(Assignment assignment, uint64_t first_version,
   refresh();
 }
 
+Task<> Replica::read_sealed_header() {
+  const auto permit = co_await file_mutex_.acquire();
+  if (state_ != State::kUnread) co_return;
+  const Result<OpenedLog> opened = co_await open_log(context_.storage, key_);
+  if (!opened || !opened->is_sealed()) co_return;
+  state_ = State::kUnloaded;
+  version_ = durable_version_ = opened->log.header.sealed_version;
+  set_max_reclaimable_bytes(opened->log.header.max_reclaimable_bytes);
+}
+
 Task<> Replica::reconcile_assignment() {
-  {
-    const auto permit = co_await file_mutex_.acquire();
-    if (!is_version_known_) {
-      const auto version = co_await read_sealed_version(context_.storage, key_);
-      is_version_known_ = version && *version;
-      if (is_version_known_) version_ = durable_version_ = **version;
-    }
-  }
+  co_await read_sealed_header();
   queued_records_.erase(queued_records_.begin(), queued_records_.upper_bound(version_));
   // A failure is reported through has_failed().
-  if (!is_version_known_ || !queued_records_.empty()) std::ignore = co_await load_store();
+  if (state_ == State::kUnread || state_ == State::kLoadFailed || !queued_records_.empty()) {
+    std::ignore = co_await load_store();
+  }
   if (is_ahead()) {
     if (const Result<StorePointer> store = co_await load_store()) {
       end_offset_ = (co_await (*store)->get_view()).index->get_end_offset();
@@ -186,15 +174,15 @@ void Replica::refresh() {
   if (store_) {
     apply_queued_records();
     LogWriter& log = store_->get_log();
-    if (version_ != store_->get_version() || stored_bytes_ != log.get_size()) {
+    if (version_ != store_->get_version() || stored_bytes_ != log.get_stored_bytes()) {
       schedule_maintenance();
       last_use_time_ = last_change_time_;
     }
     if (version_ != store_->get_version()) version_changed_.notify_all();
     version_ = store_->get_version();
     durable_version_ = store_->get_durable_version();
-    has_log_ = log.get_file() != nullptr;
-    set_stored_bytes(log.get_size());
+    set_stored_bytes(log.get_stored_bytes());
+    set_max_reclaimable_bytes(store_->get_max_reclaimable_bytes());
     if (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_ &&
         log.get_status()) {
       store_->flush_records();
@@ -227,13 +215,22 @@ void Replica::set_stored_bytes(uint64_t stored_bytes) {
   context_.storage.record_resize(std::exchange(stored_bytes_, stored_bytes), stored_bytes);
 }
 
+void Replica::set_max_reclaimable_bytes(uint64_t byte_count) {
+  if (byte_count > context_.min_garbage_bytes) {
+    context_.reclaimable.insert(key_);
+  } else {
+    context_.reclaimable.erase(key_);
+  }
+}
+
 bool Replica::is_incomplete() const {
   return is_behind() || needs_copy_round_ ||
          (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_);
 }
 
 bool Replica::has_failed() const {
-  return has_load_failed_ || (store_ && has_error(store_->get_log().get_status(), ErrorCode::kIo));
+  return state_ == State::kLoadFailed ||
+         (store_ && has_error(store_->get_log().get_status(), ErrorCode::kIo));
 }
 
 std::optional<pb::ReplicaReport> Replica::make_report() const {

@@ -23,9 +23,12 @@ struct ReplicaContext {
   absl::btree_set<ReplicaKey> loaded;
   absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
   absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
-  uint64_t memory_bytes = 0;                 // Of the loaded replicas, as last measured.
-  Condition unload_needed;                   // Notified when has_many_open_logs() holds.
-  Condition report_urgent;                   // Notified when a report should not wait.
+  // Loaded or not, with more than min_garbage_bytes that reclaiming might free.
+  absl::btree_set<ReplicaKey> reclaimable;
+  uint64_t min_garbage_bytes = kMiB;
+  uint64_t memory_bytes = 0;  // Of the loaded replicas, as last measured.
+  Condition unload_needed;    // Notified when has_many_open_logs() holds.
+  Condition report_urgent;    // Notified when a report should not wait.
   std::function<void(ReplicaKey)>
       start_copy;  // Invoked whenever needs_copy() may have become true.
 };
@@ -43,6 +46,15 @@ struct Assignment {
 // calls it must hold a ReplicaPointer.
 class Replica {
  public:
+  // docs/data-server.md has the table of transitions.
+  enum class State : uint8_t {
+    kAbsent,      // It has no files, and version 0.
+    kUnread,      // Only the size of its files is known.
+    kUnloaded,    // Its version is known too.
+    kLoaded,      // It has a store, which creates the files with its first append.
+    kLoadFailed,  // A disk error has prevented the last load.
+  };
+
   // `stored_bytes` is the size of the log, or nullopt if there is none.
   Replica(ReplicaContext& context, ReplicaKey key, std::optional<uint64_t> stored_bytes);
   ~Replica();
@@ -53,8 +65,6 @@ class Replica {
   Task<Result<StorePointer>> wait_for_version(uint64_t version, Duration timeout);
   // Frees the store if it is clean and no task holds it.
   bool try_unload();
-  // Renames `name` over the log, provided that `store` is open and unchanged at `change_count`.
-  Task<Status> replace_log(ReplicaStore& store, uint64_t change_count, std::string name);
   // Asks for maintenance as if the replica had just changed.
   void schedule_maintenance();
   // Deletes the log and forgets the assignment. The replica is then as if it were new.
@@ -108,10 +118,15 @@ class Replica {
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
   // Null if it is not loaded.
   [[nodiscard]] const StorePointer& get_store() const { return store_; }
-  [[nodiscard]] bool has_log() const { return has_log_; }
+  [[nodiscard]] bool has_log() const;
+  [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_incomplete() const;
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+  // What a copy of the replica would store: as far as is known, without garbage.
+  [[nodiscard]] uint64_t get_copy_bytes() const {
+    return store_ ? store_->estimate_live_bytes() : stored_bytes_;
+  }
   [[nodiscard]] LocalTime get_last_use_time() const { return last_use_time_; }
   [[nodiscard]] LocalTime get_last_change_time() const { return last_change_time_; }
 
@@ -137,7 +152,10 @@ class Replica {
   // Returns true once the lost extents have been unrepairable for kLossConfirmationDelay.
   bool confirm_loss(const CopyRound& round);
   Task<Status> open_store();
+  // Moves from kUnread to kUnloaded if the log is sealed.
+  Task<> read_sealed_header();
   void release_store();
+  void set_max_reclaimable_bytes(uint64_t byte_count);
   void set_stored_bytes(uint64_t stored_bytes);
   // Applies the queued records that can be applied and publishes any change.
   void refresh();
@@ -149,16 +167,14 @@ class Replica {
   Assignment assignment_;
   absl::btree_map<uint64_t, StripeRecord> queued_records_;  // Not yet applied, by version.
   StorePointer store_;
-  // Copies of the store's values that outlive it. The versions are valid once is_version_known_.
+  // Copies of the store's values that outlive it. The versions are 0 in State::kUnread.
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t end_offset_ =
       0;  // Of the visible bytes when reconcile_assignment() last found the replica ahead.
-  bool has_log_;
-  bool is_version_known_;
+  State state_;
   bool is_reconciled_ = true;
-  bool has_load_failed_ = false;
   // A syncing replica is complete after a copy round, and at this durable version.
   bool needs_copy_round_ = false;
   uint64_t required_version_ = 0;
@@ -171,7 +187,7 @@ class Replica {
   ReportedState reported_state_;
   LocalTime last_use_time_;
   LocalTime last_change_time_;
-  Semaphore file_mutex_;  // Held while the log is opened, replaced or removed.
+  Semaphore file_mutex_;  // Held while the log is opened or removed.
   Condition version_changed_;
   Condition batches_copied_;
 };

@@ -33,19 +33,19 @@ void insert_batches(const std::vector<const StoredBatch*>& batches, ExtentIndex&
 
 }  // namespace
 
-std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, uint64_t position,
+std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, LogLocation location,
                                                    uint32_t size) {
   const auto& checksums = message.chunk_checksums();
-  return std::make_shared<StoredPayload>(position, size,
-                                         std::vector(checksums.begin(), checksums.end()),
-                                         BlockTable::decode(message.blocks(), size).value());
+  return std::make_shared<StoredPayload>(
+      location.position, size, std::vector(checksums.begin(), checksums.end()),
+      BlockTable::decode(message.blocks(), size).value(), std::move(location.segment));
 }
 
-Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, uint64_t position,
+Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, LogLocation location,
                                          uint32_t size) {
   ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(message, size));
   return std::make_shared<StoredBatch>(get_batch_id(message), std::move(extents),
-                                       make_stored_payload(message, position, size));
+                                       make_stored_payload(message, std::move(location), size));
 }
 
 pb::Batch StoredBatch::encode() const {

@@ -12,7 +12,7 @@
 namespace leasefs::data {
 
 // `message` must be valid for a payload of `size` stored bytes.
-std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, uint64_t position,
+std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, LogLocation location,
                                                    uint32_t size);
 
 struct StoredBatch {
@@ -22,7 +22,7 @@ struct StoredBatch {
 
   // Checks `message` as decode_batch() does.
   static Result<std::shared_ptr<const StoredBatch>> decode(const pb::Batch& message,
-                                                           uint64_t position, uint32_t size);
+                                                           LogLocation location, uint32_t size);
   [[nodiscard]] pb::Batch encode() const;
   // `payload_offset` is the total length of the extents before `index`.
   [[nodiscard]] StoredExtent get_stored_extent(size_t index, uint32_t payload_offset) const;

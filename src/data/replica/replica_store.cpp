@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/arithmetic.h"
 #include "common/checksum.h"
-#include "data/log/snapshot.h"
 #include "data/log/stored_parts.h"
 #include "protocol/compression/piece_map.h"
 
@@ -14,11 +14,11 @@ namespace {
 // to share a sync with.
 constexpr Duration kRecordFlushDelay = 1s;
 
-// A snapshot is due after this many entries, provided that replaying them, at one block each,
-// reads at least half as much as the last snapshot has. That bounds the space of all snapshots.
-constexpr uint64_t kMinEntriesPerSnapshot = 64;
+// A manifest is due after this many entries, provided that replaying them, at one block each,
+// reads at least half as much as the last manifest has. That bounds the space of all manifests.
+constexpr uint64_t kMinEntriesPerManifest = 64;
 
-// The peak, while the index is built from batches or a snapshot.
+// The peak, while the index is built from batches or a manifest.
 constexpr uint64_t kMemoryBytesPerExtent = 64;
 constexpr uint64_t kMemoryBytesPerEntry = 256;
 
@@ -49,12 +49,6 @@ Task<Result<CompressedPayload>> make_payload(Storage& storage, ChecksummedData d
   co_return std::move(*payload);
 }
 
-pb::LogEntry make_entry(const std::vector<uint32_t>& chunk_checksums) {
-  pb::LogEntry entry;
-  entry.mutable_chunk_checksums()->Add(chunk_checksums.begin(), chunk_checksums.end());
-  return entry;
-}
-
 }  // namespace
 
 ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
@@ -69,12 +63,15 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
                     state_.count_uncommitted_extents()),
       durable_version_(state_.get_version()),
       appended_version_(durable_version_),
-      replay_cost_(recovered.replay_cost),
+      manifest_(std::move(recovered.manifest)),
+      entry_count_(recovered.replayed_entry_count),
+      replay_segments_(std::move(recovered.record_segments)),
       corrupt_region_count_(recovered.corrupt_region_count),
       index_mutex_(storage.get_runtime(), 1),
-      snapshot_mutex_(storage.get_runtime(), 1),
+      manifest_mutex_(storage.get_runtime(), 1),
       records_flushed_(storage.get_runtime()),
       log_(storage, std::move(recovered.log), on_change_) {
+  record_committed_segments(0);
   register_lost_extents();
 }
 
@@ -92,21 +89,21 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
   auto& promises = appending_batches_[get_batch_id(batch)];
   Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
   if (promises.size() > 1) return future;
-  auto location = make_stored_payload(batch, 0, payload.size());
+  auto location = make_stored_payload(batch, {}, payload.size());
   auto stored = std::make_shared<StoredBatch>(get_batch_id(batch), std::move(extents), location);
   pb::LogEntry entry;
   *entry.mutable_batch() = std::move(batch);
-  ++replay_cost_.entry_count;
+  ++entry_count_;
   log_.append(std::move(entry), std::move(payload),
-              [this, location, stored](Result<uint64_t> position) {
+              [this, location, stored](Result<LogLocation> appended) {
                 Status status;
-                if (position) {
-                  location->position = *position;
+                if (appended) {
+                  location->position = appended->position;
+                  location->segment = std::move(appended->segment);
                   extent_count_ += stored->extents.size();
                   state_.add_batch(stored);
-                  ++change_count_;
                 } else {
-                  status = tl::unexpected(position.error());
+                  status = tl::unexpected(appended.error());
                 }
                 const auto waiters = appending_batches_.extract(stored->id);
                 for (const Promise<Status>& promise : waiters.mapped()) promise.set_value(status);
@@ -114,25 +111,15 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
   return future;
 }
 
-Future<Result<uint64_t>> ReplicaStore::append_entry(pb::LogEntry entry, Buffer payload) {
-  Promise<Result<uint64_t>> promise(storage_.get_runtime());
-  ++replay_cost_.entry_count;
-  log_.append(std::move(entry), std::move(payload),
-              [promise](Result<uint64_t> position) { promise.set_value(std::move(position)); });
-  return promise.get_future();
-}
-
 Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
                                                          ChecksummedData data) {
   CO_ASSIGN_OR_RETURN(CompressedPayload payload,
                       co_await make_payload(storage_, std::move(data), get_total_length(extents)));
-  pb::LogEntry entry = make_entry(payload.chunk_checksums);
-  payload.blocks.store_in(entry);
-  CO_ASSIGN_OR_RETURN(const uint64_t position,
-                      co_await append_entry(std::move(entry), payload.bytes));
-  const auto location = std::make_shared<StoredPayload>(position, payload.bytes.size(),
-                                                        std::move(payload.chunk_checksums),
-                                                        std::move(payload.blocks));
+  ++entry_count_;
+  CO_ASSIGN_OR_RETURN(
+      const PayloadPointer location,
+      co_await log_.append_payload({}, std::move(payload.bytes), std::move(payload.chunk_checksums),
+                                   std::move(payload.blocks)));
   uint32_t payload_offset = 0;
   for (StoredExtent& extent : extents) {
     extent.payload = location;
@@ -143,11 +130,20 @@ Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
 }
 
 bool ReplicaStore::apply_record(const StripeRecord& record) {
+  const size_t change_count = index_changes_.size();
   if (!state_.apply_record(record, index_changes_)) return false;
-  ++change_count_;
+  record_committed_segments(change_count);
   unsynced_records_.push_back(record);
   schedule_record_flush();
   return true;
+}
+
+void ReplicaStore::record_committed_segments(size_t first_index) {
+  for (const IndexChange& change : std::span(index_changes_).subspan(first_index)) {
+    if (const auto* batch = std::get_if<BatchPointer>(&change)) {
+      replay_segments_.insert(get_segment_start((*batch)->payload));
+    }
+  }
 }
 
 void ReplicaStore::schedule_record_flush() {
@@ -166,10 +162,13 @@ void ReplicaStore::flush_records() {
     append_stripe_record(unsynced_records_[i], *entry.mutable_records());
   }
   entry.mutable_records()->set_first_version(std::exchange(appended_version_, version) + 1);
-  ++replay_cost_.entry_count;
-  log_.append(std::move(entry), {}, [this, version](Result<uint64_t> position) {
+  ++entry_count_;
+  log_.append(std::move(entry), {}, [this, version](Result<LogLocation> location) {
     records_flushed_.notify_all();
-    if (position) return advance_durable_version(version);
+    if (location) {
+      replay_segments_.insert(location->segment->id.start);
+      return advance_durable_version(version);
+    }
     appended_version_ = durable_version_;
     schedule_record_flush();
   });
@@ -230,8 +229,7 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
 }
 
 Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm form) {
-  ReadOutcome outcome =
-      co_await execute_read_plan(storage_, log_.get_file(), std::move(plan), form);
+  ReadOutcome outcome = co_await execute_read_plan(storage_, std::move(plan), form);
   if (outcome.corrupt_chunks.empty()) co_return std::move(outcome.data);
   const std::string message =
       fmt::format("log {} has {} corrupt chunks from position {}", log_.get_name(),
@@ -245,32 +243,28 @@ Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm f
   co_return make_error(ErrorCode::kCorrupt, "{}", message);
 }
 
-Task<Status> ReplicaStore::append_snapshot(ReplicaImage image, uint64_t replay_position) {
-  const uint64_t entry_count = replay_cost_.entry_count;
-  const auto encoded = std::make_shared<Result<ChecksummedData>>();
-  const uint64_t extent_count = image.count_extents();
-  co_await storage_.process_extents(extent_count, [encoded, image = std::move(image)] {
-    *encoded = encode_snapshot(image).map([](const Buffer& bytes) {
-      return ChecksummedData{{bytes}, compute_chunk_checksums({bytes})};
-    });
-  });
-  CO_ASSIGN_OR_RETURN(const ChecksummedData data, std::move(*encoded));
-  pb::LogEntry entry = make_entry(data.chunk_checksums);
-  replay_position = std::max(replay_position, kFirstGroupPosition);
-  entry.mutable_snapshot()->set_replay_position(replay_position);
-  CO_RETURN_IF_ERROR(co_await append_entry(std::move(entry), data.buffers.front()));
-  replay_cost_ = {replay_position, data.buffers.front().size(),
-                  replay_cost_.entry_count - entry_count};
+Task<Status> ReplicaStore::save_image(ReplicaImage image, uint64_t replay_position,
+                                      SegmentStarts evacuated) {
+  const uint64_t entry_count = entry_count_;
+  CO_ASSIGN_OR_RETURN(manifest_, co_await append_manifest(storage_, log_, std::exchange(image, {}),
+                                                          replay_position, manifest_, evacuated));
+  entry_count_ -= entry_count;
   corrupt_region_count_ = 0;
   co_return Status();
 }
 
-Task<Status> ReplicaStore::write_snapshot() {
-  const auto permit = co_await snapshot_mutex_.acquire();
+Task<Status> ReplicaStore::write_manifest(SegmentStarts evacuated) {
+  const auto permit = co_await manifest_mutex_.acquire();
   const uint64_t replay_position = log_.get_durable_size();
+  SegmentStarts superseded_segments = std::exchange(replay_segments_, {});
   ReplicaImage image = co_await capture_image();
   const uint64_t version = image.state.get_version();
-  CO_RETURN_IF_ERROR(co_await append_snapshot(std::move(image), replay_position));
+  Status status =
+      co_await save_image(std::exchange(image, {}), replay_position, std::move(evacuated));
+  if (!status) {
+    replay_segments_.merge(superseded_segments);
+    co_return status;
+  }
   advance_durable_version(version);
   on_change_();
   co_return Status();
@@ -278,36 +272,89 @@ Task<Status> ReplicaStore::write_snapshot() {
 
 Task<Status> ReplicaStore::install_image(RecordSummary summary,
                                          std::shared_ptr<const ExtentIndex> index) {
-  const auto snapshot_permit = co_await snapshot_mutex_.acquire();
+  const auto manifest_permit = co_await manifest_mutex_.acquire();
   const uint64_t version = summary.version;
   if (version < get_version()) co_return Status();
   ReplicaImage image{state_, index};
   image.state.set_summary(summary);
-  CO_RETURN_IF_ERROR(co_await append_snapshot(std::move(image), log_.get_durable_size()));
+  // The revisions of `index` and index_ are unrelated.
+  manifest_.forget_revisions();
+  replay_segments_.insert(kNoSegment);
+  CO_RETURN_IF_ERROR(co_await save_image(std::move(image), log_.get_durable_size(), {}));
   const auto index_permit = co_await index_mutex_.acquire();
   if (version >= get_version()) {
     state_.set_summary(std::move(summary));
     index_ = std::move(index);
     index_changes_.clear();
+    replay_segments_.erase(kNoSegment);
     register_lost_extents();
-    ++change_count_;
     extent_count_ = index_->get_extent_count() + state_.count_uncommitted_extents();
+  } else {
+    manifest_.forget_revisions();
   }
   advance_durable_version(version);
   on_change_();
   co_return Status();
 }
 
-Task<Status> ReplicaStore::relocate_extents(StoredExtents extents) {
+Task<Status> ReplicaStore::relocate_extents(StoredExtents extents, SegmentStarts evacuated) {
   index_changes_.emplace_back(Relocation{std::move(extents)});
-  ++change_count_;
-  return write_snapshot();
+  replay_segments_.insert(kNoSegment);
+  return write_manifest(std::move(evacuated));
 }
 
-bool ReplicaStore::is_snapshot_due() const {
+bool ReplicaStore::is_manifest_due() const {
   return corrupt_region_count_ > 0 ||
-         replay_cost_.entry_count >=
-             std::max(kMinEntriesPerSnapshot, replay_cost_.snapshot_size / 2 / kBlockSize);
+         entry_count_ >= std::max(kMinEntriesPerManifest, manifest_.get_size() / 2 / kBlockSize);
+}
+
+LogWriter::SealedState ReplicaStore::get_sealed_state() const {
+  return {durable_version_, manifest_.replay_position, get_max_reclaimable_bytes()};
+}
+
+Task<std::vector<SegmentUsage>> ReplicaStore::measure_segments() {
+  const View view = co_await get_view();
+  std::vector<SegmentUsage> usages =
+      measure_segment_usage(log_.get_segments(), *view.index, state_, manifest_);
+  Measurement& measurement = measurement_.emplace(view.version, log_.get_durable_size());
+  for (const SegmentUsage& usage : usages) {
+    measurement.live_bytes += usage.size - usage.get_garbage_bytes();
+    measurement.has_retired_segments |= usage.is_retired && usage.size > 0;
+    if (usage.has_garbage_fraction(kMinGarbageDivisor)) {
+      measurement.reclaimable_bytes += usage.get_garbage_bytes();
+    }
+  }
+  on_change_();
+  co_return usages;
+}
+
+uint64_t ReplicaStore::get_max_reclaimable_bytes() const {
+  const bool is_measured = measurement_ && measurement_->version == get_version();
+  return is_measured ? measurement_->reclaimable_bytes : log_.get_stored_bytes();
+}
+
+uint64_t ReplicaStore::estimate_live_bytes() const {
+  if (!measurement_) return log_.get_stored_bytes();
+  return std::min(
+      log_.get_stored_bytes(),
+      measurement_->live_bytes + subtract_saturating(log_.get_size(), measurement_->log_size));
+}
+
+Task<uint64_t> ReplicaStore::release_segments() {
+  return log_.release_segments(
+      [this](const LogSegment& segment) { return !manifest_.needs_segment(segment); });
+}
+
+Task<uint64_t> ReplicaStore::release_segments_without_manifest() {
+  const auto permit = co_await manifest_mutex_.acquire();
+  // Recovery takes a missing segment for the start of the torn tail unless it is proved durable.
+  const uint64_t sealed_size = log_.get_durable_size();
+  if (!co_await log_.sync_header(get_sealed_state())) co_return 0;
+  co_return co_await log_.release_segments([&](const LogSegment& segment) {
+    const ByteRange range{segment.id.start, segment.get_end()};
+    return range.end <= sealed_size && !range.overlaps(manifest_.log_range) &&
+           !replay_segments_.contains(range.offset) && !replay_segments_.contains(kNoSegment);
+  });
 }
 
 void ReplicaStore::close() {
@@ -340,7 +387,7 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
         for (StoredExtent& part : needed) part.length = 1;
         plan->add_extents(needed);
       });
-  const auto outcome = co_await execute_read_plan(storage_, log_.get_file(), std::move(*plan));
+  const auto outcome = co_await execute_read_plan(storage_, std::move(*plan));
   for (const uint64_t chunk : suspects) corrupt_chunks_.erase(chunk);
   corrupt_chunks_.insert(outcome.corrupt_chunks.begin(), outcome.corrupt_chunks.end());
   StoredExtents corrupt;
@@ -355,18 +402,17 @@ bool ReplicaStore::has_batch(BatchId id) const {
 }
 
 bool ReplicaStore::is_intact(const StoredPayload& payload) const {
-  const auto chunk = corrupt_chunks_.lower_bound(payload.position);
-  return chunk == corrupt_chunks_.end() || *chunk >= payload.position + payload.size;
+  return is_intact(ByteRange{payload.position, payload.position + payload.size});
 }
 
-Status ReplicaStore::check_unchanged(uint64_t change_count) const {
-  if (is_clean() && change_count_ == change_count) return {};
-  return make_error(ErrorCode::kRetryLater, "log {} has changed", log_.get_name());
+bool ReplicaStore::is_intact(ByteRange log_range) const {
+  const auto chunk = corrupt_chunks_.lower_bound(log_range.offset);
+  return chunk == corrupt_chunks_.end() || *chunk >= log_range.end;
 }
 
 uint64_t ReplicaStore::estimate_memory_bytes() const {
-  return extent_count_ * kMemoryBytesPerExtent + replay_cost_.entry_count * kMemoryBytesPerEntry +
-         log_.get_size() / kChecksumChunkSize * sizeof(uint32_t);
+  return extent_count_ * kMemoryBytesPerExtent + entry_count_ * kMemoryBytesPerEntry +
+         log_.get_stored_bytes() / kChecksumChunkSize * sizeof(uint32_t);
 }
 
 }  // namespace leasefs::data

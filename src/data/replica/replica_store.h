@@ -6,6 +6,7 @@
 #include "data/log/log_recovery.h"
 #include "data/log/payload_reader.h"
 #include "data/log/prefetcher.h"
+#include "data/replica/segment_usage.h"
 
 namespace leasefs::data {
 
@@ -48,14 +49,36 @@ class ReplicaStore {
 
   // Durably jumps to `summary` and `index`, unless the store is already at a later version.
   Task<Status> install_image(RecordSummary summary, std::shared_ptr<const ExtentIndex> index);
-  // Durably points the visible bytes of `extents` at their new location.
-  Task<Status> relocate_extents(StoredExtents extents);
-  // Persists the index, so that recovery need not replay the entries so far.
-  Task<Status> write_snapshot();
-  // True if the replay of the log costs enough to justify a snapshot, or would meet corruption.
-  [[nodiscard]] bool is_snapshot_due() const;
+  // Durably points the visible bytes of `extents` at their new location. The new manifest refers to
+  // no index in the segments `evacuated`.
+  Task<Status> relocate_extents(StoredExtents extents, SegmentStarts evacuated = {});
+  // Persists the state, so that recovery needs neither the entries so far nor the dead segments.
+  Task<Status> write_manifest(SegmentStarts evacuated = {});
+  // True if the replay of the log costs enough to justify a manifest, or would meet corruption.
+  [[nodiscard]] bool is_manifest_due() const;
   // See LogWriter::seal().
-  Task<> seal() { return log_.seal(durable_version_, replay_cost_.position); }
+  Task<> seal() { return log_.seal(get_sealed_state()); }
+
+  // Measures the live bytes of each segment. Updates the three results below.
+  Task<std::vector<SegmentUsage>> measure_segments();
+  // An upper bound for what reclaiming can free.
+  [[nodiscard]] uint64_t get_max_reclaimable_bytes() const;
+  // What a copy of the replica would store; it counts the garbage since the last measurement.
+  [[nodiscard]] uint64_t estimate_live_bytes() const;
+  // True if it found dead segments that only wait for the reads and copies that refer to them.
+  [[nodiscard]] bool has_retired_segments() const {
+    return measurement_ && measurement_->has_retired_segments;
+  }
+  // An upper bound for the space of the last manifest, without the segment indexes.
+  [[nodiscard]] uint64_t estimate_manifest_bytes() const {
+    return manifest_.get_size() == 0 ? 0 : manifest_.get_size() + 2 * kBlockSize;
+  }
+  // Frees the segments that the last manifest does not need and nothing reads. Returns their size.
+  Task<uint64_t> release_segments();
+  // For a disk that has no room for a manifest: also frees dead segments that the last manifest
+  // lists, if the replay does not need them. After a crash, their extents are lost extents until
+  // the records that made them dead are applied again.
+  Task<uint64_t> release_segments_without_manifest();
   // Refuses further changes. The store stays readable.
   void close();
 
@@ -69,10 +92,11 @@ class ReplicaStore {
   }
   // Appends the parts of `extent` that lie in known corrupt chunks to `parts`.
   void find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const;
-  // The corrupt regions that recovery found, until a snapshot supersedes them.
+  // The corrupt regions that recovery found, until a manifest supersedes them.
   [[nodiscard]] size_t get_corrupt_region_count() const { return corrupt_region_count_; }
   // True if no chunk of `payload` is known to be corrupt.
   [[nodiscard]] bool is_intact(const StoredPayload& payload) const;
+  [[nodiscard]] bool is_intact(ByteRange log_range) const;
   // True if the batch is stored with no known corruption, or its transaction is finished.
   [[nodiscard]] bool has_batch(BatchId id) const;
 
@@ -83,21 +107,28 @@ class ReplicaStore {
   [[nodiscard]] Prefetcher& get_prefetcher() { return prefetcher_; }
   // True if a recovery of the log would give the present state.
   [[nodiscard]] bool is_clean() const { return log_.is_idle() && unsynced_records_.empty(); }
-  // Increases with every change of what capture_image() returns.
-  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
-  // Fails with kRetryLater unless the store is clean and still at `change_count`.
-  [[nodiscard]] Status check_unchanged(uint64_t change_count) const;
   [[nodiscard]] uint64_t estimate_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 
  private:
-  Future<Result<uint64_t>> append_entry(pb::LogEntry entry, Buffer payload);
+  // The outcome of the last measure_segments().
+  struct Measurement {
+    uint64_t version = 0;
+    uint64_t log_size = 0;
+    uint64_t live_bytes = 0;
+    uint64_t reclaimable_bytes = 0;
+    bool has_retired_segments = false;
+  };
+
+  [[nodiscard]] LogWriter::SealedState get_sealed_state() const;
   void schedule_record_flush();
   void advance_durable_version(uint64_t version);
   // Needs index_mutex_.
   Task<> update_index();
-  // Needs snapshot_mutex_. `image` reflects the groups before `replay_position`.
-  Task<Status> append_snapshot(ReplicaImage image, uint64_t replay_position);
+  // Needs manifest_mutex_. `image` reflects the groups before `replay_position`.
+  Task<Status> save_image(ReplicaImage image, uint64_t replay_position, SegmentStarts evacuated);
+  // Adds the segments of the commits in index_changes_, from `first_index` on, to replay_segments_.
+  void record_committed_segments(size_t first_index);
   // Makes the lost extents of index_ a known corrupt chunk, which has them repaired.
   void register_lost_extents();
 
@@ -108,16 +139,20 @@ class ReplicaStore {
   std::shared_ptr<const ExtentIndex> index_;
   std::vector<IndexChange> index_changes_;
   uint64_t extent_count_;  // In the index, its changes and the batches; an upper estimate.
-  uint64_t change_count_ = 0;
   uint64_t durable_version_;
   uint64_t appended_version_;                  // The records up to it are in the log's queue.
   std::deque<StripeRecord> unsynced_records_;  // Those after durable_version_.
-  ReplayCost replay_cost_;
+  Manifest manifest_;
+  uint64_t entry_count_;  // Appended since manifest_.replay_position.
+  // The segments with records, or with batches that were committed, since manifest_. It contains
+  // kNoSegment if index_ may have lost extents of any segment other than by a record.
+  SegmentStarts replay_segments_;
+  std::optional<Measurement> measurement_;
   size_t corrupt_region_count_;
   absl::btree_set<uint64_t> corrupt_chunks_;  // Log positions.
   absl::btree_map<BatchId, absl::InlinedVector<Promise<Status>, 1>> appending_batches_;
   Semaphore index_mutex_;
-  Semaphore snapshot_mutex_;
+  Semaphore manifest_mutex_;
   Condition records_flushed_;
   bool is_flush_scheduled_ = false;
   Timer flush_timer_;

@@ -19,10 +19,16 @@ Assignment decode_assignment(uint64_t epoch, const pb::ReplicaUpdate& update) {
 }  // namespace
 
 void ReplicaTable::add_stored_logs(const std::vector<DiskEntry>& files) {
+  context_.storage.get_segment_pool().add_stored_files(files);
+  absl::btree_map<ReplicaKey, uint64_t> stored_bytes;
   for (const DiskEntry& file : files) {
-    if (const auto key = ReplicaKey::parse_log_name(file.name)) {
-      replicas_.emplace(*key, std::make_shared<Replica>(context_, *key, file.size));
+    if (const auto key = ReplicaKey::parse_log_name(file.name)) stored_bytes[*key] += file.size;
+    if (const auto id = SegmentId::parse_file_name(file.name)) {
+      stored_bytes[id->identity.key] += file.size;
     }
+  }
+  for (const auto& [key, byte_count] : stored_bytes) {
+    replicas_.emplace(key, std::make_shared<Replica>(context_, key, byte_count));
   }
 }
 

@@ -26,18 +26,29 @@ Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, DiskReadPla
 // Returns the number of transfers that met corruption.
 Task<uint64_t> verify_payloads(ServerContext& server, ReplicaStore& store,
                                pb::ScrubProgress& progress) {
-  const ReplicaImage image = co_await store.capture_image();
   uint64_t corrupt_count = 0;
   TaskGroup pipeline(server.runtime, kPipelineDepth);
-  for (ExtentCursor cursor(*image.index); cursor.has_extents();) {
+  // Only the running transfers hold extents, so that a slow scrub keeps no dead segment. Batches
+  // go first, because a commit moves their bytes to the index.
+  const auto& batches = store.get_state().get_uncommitted_batches();
+  for (auto next = batches.begin(); next != batches.end();) {
+    const BatchId id = next->first;
     DiskReadPlan plan;
-    plan.add_extents(cursor.take_extents(kTransferSize));
+    plan.add_payload(next->second->payload);
     co_await pipeline.start_task(
         verify_plan(server, store, std::move(plan), progress, corrupt_count));
+    next = batches.upper_bound(id);
   }
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+  const uint64_t end_offset = (co_await store.get_view()).index->get_end_offset();
+  for (uint64_t offset = 0; offset < end_offset;) {
     DiskReadPlan plan;
-    plan.add_payload(batch->payload);
+    {
+      const ReplicaStore::View view = co_await store.get_view();
+      const StoredExtents extents = ExtentCursor(*view.index, offset).take_extents(kTransferSize);
+      if (extents.empty()) break;
+      offset = extents.back().get_range().end;
+      plan.add_extents(extents);
+    }
     co_await pipeline.start_task(
         verify_plan(server, store, std::move(plan), progress, corrupt_count));
   }
@@ -54,7 +65,7 @@ Task<bool> wait_for_repair(Runtime& runtime, const Replica& replica, const Repli
   co_return true;
 }
 
-// Checks the stored descriptors and snapshot of a loaded replica by recovering from them, if it is
+// Checks the stored descriptors and manifest of a loaded replica by recovering from them, if it is
 // not in use.
 Task<Result<StorePointer>> reload_store(Replica& replica) {
   if (const StorePointer store = replica.get_store(); store && co_await store->sync_records()) {
@@ -77,7 +88,7 @@ Task<> scrub_replica(ServerContext& server, Replica& replica, pb::ScrubProgress&
   if (corrupt_count == 0) co_return;
   progress.set_corrupt_count(progress.corrupt_count() + corrupt_count);
   if (!co_await wait_for_repair(server.runtime, replica, store)) co_return;
-  if (store.get_corrupt_region_count() == 0 || co_await store.write_snapshot()) {
+  if (store.get_corrupt_region_count() == 0 || co_await store.write_manifest()) {
     co_await store.seal();
     progress.set_repaired_count(progress.repaired_count() + corrupt_count);
   }

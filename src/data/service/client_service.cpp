@@ -204,9 +204,6 @@ Task<Status> ClientService::store_batch(ServerContext& disk, Replica& replica,
                                         const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
                                         std::vector<Extent> extents) {
   pb::Batch& batch = *call.request.mutable_batch();
-  if (disk.compaction.paused_key == replica.get_key()) {
-    CO_RETURN_IF_ERROR(co_await disk.compaction.wait_until_resumed());
-  }
   CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
   if (!store->has_batch(get_batch_id(batch)) && !check_index_size(disk, *store)) {
@@ -217,8 +214,6 @@ Task<Status> ClientService::store_batch(ServerContext& disk, Replica& replica,
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   if (store->has_batch(get_batch_id(batch))) co_return Status();
   CO_RETURN_IF_ERROR(disk.storage.check_space(call.payload.size()));
-  store->get_log().get_size_estimate().record_batch(extents,
-                                                    {ticket.stripe_unit(), ticket.stripe_count()});
   co_return co_await store->append_batch(std::move(batch), std::move(extents),
                                          std::move(call.payload));
 }

@@ -27,7 +27,7 @@ void encode_resized_replicas(ServerContext& disk, pb::SpaceReport& report) {
     pb::ReplicaSize& size = *report.add_resized_replicas();
     size.set_file_id(key.file_id);
     size.set_stripe(key.stripe);
-    size.set_stored_bytes(replica->get_stored_bytes());
+    size.set_stored_bytes(replica->get_copy_bytes());
   }
 }
 
@@ -87,7 +87,7 @@ void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   granted_file_ids_.assign(reply.granted_file_ids().begin(), reply.granted_file_ids().end());
   for (const DiskPointer& disk : router_.list_disks()) {
     disk->get_storage().set_granted_bytes(reply.granted_bytes());
-    disk->get_context().compaction.is_short_of_space = is_short_of_space_;
+    disk->get_context().compaction.set_short_of_space(is_short_of_space_);
   }
   reply_received_.notify_all();
 }

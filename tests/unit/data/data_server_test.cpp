@@ -172,7 +172,7 @@ TEST_F(DataServerTest, FullServerKeepsRecordsAndRecoversOnAbort) {
   add_record({pb::RECORD_ABORT, 0, 1, 0});
   simulator_.run_for(10s);
   EXPECT_FALSE(get_state(0).heartbeat.is_full());
-  EXPECT_LT(hosts_[0].disk.get_used_bytes(), 32 * kKiB);
+  EXPECT_LT(hosts_[0].disk.get_used_bytes(), 36 * kKiB);
   EXPECT_EQ(get_error_code(write_batch(0, batch_)), ErrorCode::kFenced);
   commit_bytes(500, kMiB);
   EXPECT_TRUE(has_bytes(read_content(0), content_));
@@ -224,16 +224,25 @@ TEST_F(DataServerTest, CompactionKeepsVisibleAndUncommittedBytesThroughPowerLoss
   trim_records();
   const uint32_t digest = inspect_replica(0).index_digest();
   cut_power(1);
+  const auto files = hosts_[0].disk.take_snapshot();
+  // The first segment then exceeds the limit, as a log of format version 1 can.
+  hosts_[0].options.capacity_bytes = 32 * kMiB;
+  hosts_[0].options.compaction_delay = 50ms;
   // Each attempt gets a little further than the one before.
   int interruption_count = 0;
   for (Duration delay = 0us; hosts_[0].disk.get_used_bytes() > 2 * kMiB; delay += 200us) {
-    ASSERT_TRUE(simulator_.run_until(
-        [&] { return hosts_[0].disk.take_snapshot().contains("9-0.log.tmp"); }, 20s));
+    cut_power(0);
+    hosts_[0].disk.restore_snapshot(files);
+    get_value(start_server(0));
+    const uint64_t used_bytes = hosts_[0].disk.get_used_bytes();
+    ASSERT_TRUE(
+        simulator_.run_until([&] { return hosts_[0].disk.get_used_bytes() != used_bytes; }, 20s));
     simulator_.run_for(delay);
     cut_power(0);
     get_value(start_server(0));
     ASSERT_TRUE(has_bytes(read_content(0), content_));
     ++interruption_count;
+    ASSERT_LT(delay, 1s);
   }
   EXPECT_GT(interruption_count, 5);
   EXPECT_EQ(inspect_replica(0).index_digest(), digest);
@@ -245,14 +254,14 @@ TEST_F(DataServerTest, CompactionKeepsBatchThatArrivesAtAnyInstant) {
   hosts_[0].options.compaction_delay = 100ms;
   hosts_[0].options.compaction_min_garbage_bytes = 1;
   hosts_[0].disk.get_options().latency = {1ms, 1ms};
-  // Enough entries for a snapshot to precede the compaction, and nothing visible for it to read.
+  // Nothing stays visible for the compaction to read.
   for (int i = 0; i < 64; ++i) commit_bytes(0, 1);
   add_record({pb::RECORD_TRUNCATE, 0, 0, ++metadata_.epoch});
   trim_records();
   cut_power(1);
   const auto files = hosts_[0].disk.take_snapshot();
   int compacted_count = 0;
-  // The delays span the maintenance that follows a start, from its snapshot to its rename.
+  // The delays span the maintenance that follows a start, up to the release of the segment.
   for (Duration delay = 0ms; delay < 300ms; delay += 250us) {
     cut_power(0);
     hosts_[0].disk.restore_snapshot(files);

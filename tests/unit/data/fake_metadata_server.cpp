@@ -66,6 +66,7 @@ pb::Heartbeat::Reply FakeMetadataServer::receive_heartbeat(rpc::Call<pb::Heartbe
   pb::Heartbeat::Reply reply;
   reply.set_term(kTerm);
   reply.set_serve_until(get_time() + kLease.count());
+  reply.set_is_short_of_space(is_short_of_space);
   reply.set_scrub_id(scrub_id);
   reply.set_copy_bytes_per_second(copy_bytes_per_second);
   reply.set_scrub_bytes_per_second(scrub_bytes_per_second);

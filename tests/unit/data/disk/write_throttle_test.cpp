@@ -59,7 +59,7 @@ TEST_F(WriteThrottleTest, LargeReadDoesNotBoundQueue) {
 class ThrottledLogTest : public testing::Test, public StoreFixture {};
 
 TEST_F(ThrottledLogTest, EntriesThatWaitForThrottleShareOneGroup) {
-  commit_append(kMiB);
+  commit_append(100);
   WriteThrottle& throttle = storage->get_write_throttle();
   throttle.record_read(100, 0);
   Semaphore::Permit permit = simulator.run_task(throttle.admit_write(kGiB));

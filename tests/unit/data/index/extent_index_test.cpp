@@ -4,7 +4,7 @@
 #include <rapidcheck.h>
 
 #include "data/copy/extent_cursor.h"
-#include "data/log/snapshot.h"
+#include "data/log/state_codec.h"
 
 namespace leasefs::data {
 namespace {
@@ -150,7 +150,20 @@ TEST(ExtentIndexTest, ReleasesPayloadWithItsLastVisibleByte) {
   EXPECT_EQ(payload.use_count(), 1);
 }
 
-TEST(ExtentIndexTest, KeepsExtremeValuesInEveryInsertionOrderAndInSnapshotParts) {
+// Encodes `index` as a manifest, and decodes that for a log of `log_size` bytes.
+Result<std::shared_ptr<const ExtentIndex>> copy_through_manifest(const ExtentIndex& index,
+                                                                 uint64_t log_size) {
+  ManifestEncoder encoder;
+  for (const StoredExtent& extent : index) encoder.add_extent(extent);
+  const Buffer bytes = encoder.take_payload().value().bytes;
+  std::vector<pb::Manifest> messages(1);
+  EXPECT_TRUE(messages[0].ParseFromArray(bytes.data(), bytes.size()));
+  const SegmentMap segments = {{0, std::make_shared<LogSegment>(SegmentId(), log_size)}};
+  ASSIGN_OR_RETURN(const DecodedImage decoded, decode_image(messages, segments, log_size));
+  return decoded.image.index;
+}
+
+TEST(ExtentIndexTest, KeepsExtremeValuesInEveryInsertionOrderAndInManifestPieces) {
   constexpr uint64_t kExtentCount = 40'000;
   StoredExtents expected;
   PayloadPointer payload;
@@ -171,19 +184,18 @@ TEST(ExtentIndexTest, KeepsExtremeValuesInEveryInsertionOrderAndInSnapshotParts)
   for (const uint64_t stride : {uint64_t{1}, kExtentCount - 1, uint64_t{7919}}) {
     const auto index = std::make_shared<ExtentIndex>();
     for (uint64_t i = 0; i < kExtentCount; ++i) index->insert(expected[i * stride % kExtentCount]);
-    const auto image = decode_snapshot(encode_snapshot({.index = index}).value().get_view(), kGiB);
+    const auto copy = copy_through_manifest(*index, kGiB).value();
     EXPECT_TRUE(std::ranges::equal(*index, expected, {}, get_fields, get_fields));
-    EXPECT_TRUE(std::ranges::equal(*image.value().index, expected, {}, get_fields, get_fields));
+    EXPECT_TRUE(std::ranges::equal(*copy, expected, {}, get_fields, get_fields));
   }
 }
 
-TEST(ExtentIndexTest, SurvivesSnapshotEncoding) {
+TEST(ExtentIndexTest, SurvivesManifestEncoding) {
   EXPECT_TRUE(rc::check([] {
     const auto [index, model] = generate_index();
-    const auto bytes = encode_snapshot({.index = std::make_shared<ExtentIndex>(index)});
-    const auto image = decode_snapshot(bytes.value().get_view(), kGiB);
-    RC_ASSERT(expand_extents(image.value().index->find_extents(kWholeFile)) == model);
-    RC_ASSERT(decode_snapshot(bytes->get_view(), 0).has_value() == (index.get_extent_count() == 0));
+    const auto copy = copy_through_manifest(index, kGiB).value();
+    RC_ASSERT(expand_extents(copy->find_extents(kWholeFile)) == model);
+    RC_ASSERT(copy_through_manifest(index, 0).has_value() == (index.get_extent_count() == 0));
   }));
 }
 

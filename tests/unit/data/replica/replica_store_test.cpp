@@ -74,28 +74,29 @@ TEST_F(ReplicaStoreTest, ConcurrentSmallWritesShareGroups) {
 }
 
 TEST_F(ReplicaStoreTest, SealReleasesPreallocationAndRecordsVersion) {
-  for (int i = 0; i < 3; ++i) commit_append(kMiB);
+  for (int i = 0; i < 6; ++i) commit_append(kMiB);
   EXPECT_GT(disk.get_used_bytes(), get_log_size());
-  EXPECT_EQ(get_value(simulator.run_task(read_sealed_version(*storage, kKey))), std::nullopt);
+  EXPECT_EQ(read_sealed_version(), std::nullopt);
   simulator.run_task(store->seal());
   EXPECT_EQ(disk.get_used_bytes(), get_log_size());
-  EXPECT_EQ(get_value(simulator.run_task(read_sealed_version(*storage, kKey))), 3);
+  EXPECT_EQ(read_sealed_version(), 6);
   commit_append(1);
-  EXPECT_EQ(get_value(simulator.run_task(read_sealed_version(*storage, kKey))), std::nullopt);
+  EXPECT_EQ(read_sealed_version(), std::nullopt);
 }
 
-TEST_F(ReplicaStoreTest, RecoveryTimeDoesNotGrowWithEntriesBeforeSnapshot) {
+TEST_F(ReplicaStoreTest, RecoveryTimeDoesNotGrowWithEntriesBeforeManifest) {
   disk.get_options().latency = {1ms, 1ms};
   for (int i = 0; i < 200; ++i) commit_append(50000);
-  EXPECT_TRUE(store->is_snapshot_due());
-  get_value(simulator.run_task(store->write_snapshot()));
+  EXPECT_TRUE(store->is_manifest_due());
+  get_value(simulator.run_task(store->write_manifest()));
   simulator.run_task(store->seal());
-  EXPECT_FALSE(store->is_snapshot_due());
+  EXPECT_FALSE(store->is_manifest_due());
   kill_process();
   const auto start_time = simulator.get_time();
   open_store();
   const int64_t disk_operation_count = (simulator.get_time() - start_time) / 1ms;
-  EXPECT_LE(disk_operation_count, 6);
+  // The listing, two files, the header, the groups, the manifest and the index of one segment.
+  EXPECT_LE(disk_operation_count, 9);
   EXPECT_TRUE(has_bytes(read_content(), content));
 }
 
@@ -173,18 +174,18 @@ TEST_F(ReplicaStoreTest, RefusesOtherFormatVersion) {
   words[2] = 0;
   words[2] = compute_crc32c({reinterpret_cast<const char*>(words.data()), sizeof(words)});
   std::memcpy(block.data(), words.data(), sizeof(words));
-  get_value(simulator.run_task(store->get_log().get_file()->write(0, {block})));
+  get_value(simulator.run_task(store->get_log().get_segments().at(0)->file->write(0, {block})));
   EXPECT_EQ(get_error_code(simulator.run_task(recover_replica(*storage, kKey))),
             ErrorCode::kNotSupported);
 }
 
-// Flips one bit at a time in the headers, descriptors, payloads and snapshot of a log.
+// Flips one bit at a time in the headers, descriptors, payloads and manifest of a log.
 TEST(ReplicaStoreCorruptionTest, NoFlippedBitGivesWrongBytes) {
   StoreFixture fixture;
   const std::vector<size_t> end_offsets = {0, 60, 120, 180, 240};
   for (int i = 1; i <= 4; ++i) {
     fixture.commit_append(60);
-    if (i == 2) get_value(fixture.simulator.run_task(fixture.store->write_snapshot()));
+    if (i == 2) get_value(fixture.simulator.run_task(fixture.store->write_manifest()));
   }
   fixture.simulator.run_task(fixture.store->seal());
   const uint64_t log_size = fixture.get_log_size();
@@ -208,19 +209,20 @@ TEST(ReplicaStoreCorruptionTest, NoFlippedBitGivesWrongBytes) {
 }
 
 // Makes one block of a sealed log unreadable at a time.
-TEST_F(ReplicaStoreTest, BadSectorFailsLoadOnlyInDescriptorAfterSnapshot) {
-  for (int i = 0; i < 3; ++i) commit_append(3 * kMiB);
-  const uint64_t snapshot_position = get_log_size();
-  get_value(simulator.run_task(store->write_snapshot()));
+TEST_F(ReplicaStoreTest, BadSectorFailsLoadOnlyInDescriptorAfterManifest) {
+  // The checksums in the manifest exceed a block, and the log stays in one file.
+  for (int i = 0; i < 3; ++i) commit_append(kMiB + 300 * kKiB);
+  const uint64_t manifest_position = get_log_size();
+  get_value(simulator.run_task(store->write_manifest()));
   const uint64_t batch_position = get_log_size();
-  ASSERT_GT(batch_position, snapshot_position + kBlockSize);
+  ASSERT_GT(batch_position, manifest_position + kBlockSize);
   commit_append(20000);
   simulator.run_task(store->seal());
   const uint64_t log_size = get_log_size();
-  const std::set descriptor_positions = {snapshot_position, batch_position, log_size - kBlockSize};
+  const std::set descriptor_positions = {manifest_position, batch_position, log_size - kBlockSize};
   const auto files = disk.take_snapshot();
   for (uint64_t position = 0; position < log_size;
-       position = std::max(position + kBlockSize, snapshot_position)) {
+       position = std::max(position + kBlockSize, manifest_position)) {
     SCOPED_TRACE(position);
     disk.get_options().unreadable_offset = position;
     const auto recovered = simulator.run_task(recover_replica(*storage, kKey));
@@ -235,8 +237,9 @@ TEST_F(ReplicaStoreTest, BadSectorFailsLoadOnlyInDescriptorAfterSnapshot) {
   }
 }
 
-TEST_F(ReplicaStoreTest, UnreadableSnapshotOfCopiedDataFailsLoad) {
-  for (int i = 0; i < 3; ++i) commit_append(3 * kMiB);
+TEST_F(ReplicaStoreTest, UnreadableManifestOfCopiedDataFailsLoad) {
+  // The checksums in the manifest exceed a block, and the log stays in one file.
+  for (int i = 0; i < 3; ++i) commit_append(kMiB + 300 * kKiB);
   RecordSummary summary = store->get_state().get_summary();
   summary.version = 10;
   get_value(simulator.run_task(
@@ -282,7 +285,7 @@ TEST(ReplicaStoreCrashTest, BatchRecoveredAfterFailedSyncSurvivesPowerLoss) {
   EXPECT_TRUE(has_bytes(fixture.read_content(), fixture.content));
 }
 
-// Runs random writes, commits, snapshots and seals up to a random instant, then crashes.
+// Runs random writes, commits, manifests and seals up to a random instant, then crashes.
 class CrashScenario : public StoreFixture {
  public:
   using StoreFixture::StoreFixture;
@@ -295,7 +298,7 @@ class CrashScenario : public StoreFixture {
       if (random.draw_boolean(0.7)) scope.spawn(write_next_transaction());
       if (random.draw_boolean(0.3)) commit_acknowledged_transactions();
       if (random.draw_boolean(0.3)) store->flush_records();
-      if (random.draw_boolean(0.1)) scope.spawn(write_snapshot_and_seal());
+      if (random.draw_boolean(0.1)) scope.spawn(write_manifest_and_seal());
       simulator.run_for(random.draw_boolean(0.02) ? 3s : random.draw_duration({0us, 800us}));
     }
     const uint64_t durable_version = store->get_durable_version();
@@ -330,8 +333,9 @@ class CrashScenario : public StoreFixture {
     }
   }
 
-  Task<> write_snapshot_and_seal() {
-    if (simulator.get_random().draw_boolean()) std::ignore = co_await store->write_snapshot();
+  Task<> write_manifest_and_seal() {
+    if (simulator.get_random().draw_boolean()) std::ignore = co_await store->write_manifest();
+    co_await store->release_segments();
     co_await store->seal();
   }
 
@@ -351,7 +355,7 @@ class CrashScenario : public StoreFixture {
 
 TEST(ReplicaStoreCrashTest, AcknowledgedBatchesAndDurableVersionsSurvive) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
-    CrashScenario scenario(seed);
+    CrashScenario scenario(seed, seed % 4 * 32 * kKiB);
     for (int round = 0; round < 8; ++round) {
       ASSERT_NO_FATAL_FAILURE(scenario.run_round()) << "seed " << seed << ", round " << round;
     }
