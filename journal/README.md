@@ -60,15 +60,16 @@ Some decisions have been [superseded](#superseded-decisions).
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
-| [replica-log](replica-log.md) | One log per replica, with its index as an entry | A sealed replica loads in 6 disk operations |
+| [replica-log](replica-log.md) | One log per replica, with its index as an entry | A restart reads no stored file data |
 | [group-commit](group-commit.md) | Each batch is durable at its reply; small ones wait for the running sync | Strided at 392 MiB/s, from 259 |
 | [direct-io](direct-io.md) | Direct writes, buffered reads, prefetching in offset order | A quarter less CPU time; 11,000 disk requests for a grid, from 85,000 |
-| [space-reclamation](space-reclamation.md) | A new log overwrites a removed one | Later checkpoints at 71 to 96% of the limit, from 47 to 59% |
+| [space-reclamation](space-reclamation.md) | New logs overwrite the blocks of removed ones | Later checkpoints at 71 to 96% of the limit, from 47 to 59% |
 | [index-memory](index-memory.md) | A compressed index, and a budget for read buffers | A peak of 720 MiB, from 1,200 |
 | [read-latency](read-latency.md) | At most 8 MiB of running writes while small reads arrive | A p99 of 40 to 50 ms, from 125 to 150 |
 | [memory-speed](memory-speed.md) | No preallocation on tmpfs; checksums on receipt | About 5,000 MiB/s, from 3,100 |
 | [background-work](background-work.md) | A separate thread pool for long work on indexes | No server is marked down under 64 B records, from 2 to 10 times per run |
-| [compaction-under-writes](compaction-under-writes.md) | Copy in passes, and pause writes from the third | Continuous overwrites use at most 162 MiB per server, where they had filled 512 |
+| [compaction-under-writes](compaction-under-writes.md) | Copy in passes; since replaced by segments | Continuous overwrites use at most 162 MiB per server, where they had filled 512 |
+| [segments](segments.md) | Bounded segment files, an index per segment, and a manifest | Space comes back without room for a second copy |
 
 ## Network and client
 
