@@ -6,7 +6,7 @@
 #include "cli/settings.h"
 #include "cluster/local_cluster.h"
 #include "metadata/metadata_server.h"
-#include "metadata/placement/placement_selection.h"
+#include "protocol/server_ring.h"
 
 namespace leasefs::cli {
 namespace {
@@ -67,7 +67,7 @@ Status check_mirror_count(const cluster::ClusterShape& shape) {
   if (const auto setting = shape.metadata_settings.find("mirrors");
       setting != shape.metadata_settings.end()) {
     ASSIGN_OR_RETURN(mirror_count, parse_size(std::get<std::string>(setting->second)));
-    RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, metadata::kMaxMirrorCount));
+    RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, kMaxMirrorCount));
   }
   if (shape.data_server_count == 0 || shape.data_server_count >= mirror_count) return {};
   return make_error(ErrorCode::kInvalidArgument,

@@ -1,6 +1,6 @@
 #include "cli/metadata_settings.h"
 
-#include "metadata/placement/placement_selection.h"
+#include "protocol/server_ring.h"
 #include "rpc/address.h"
 
 namespace leasefs::cli {
@@ -43,7 +43,7 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   RETURN_IF_ERROR(rpc::check_addresses("etcd_endpoints", etcd_endpoints));
   RETURN_IF_ERROR(check_timeout("lease", options.lease, kMinLease));
   RETURN_IF_ERROR(check_timeout("failure_timeout", options.failure_timeout, kMinFailureTimeout));
-  RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, metadata::kMaxMirrorCount));
+  RETURN_IF_ERROR(check_range("mirrors", mirror_count, 1, kMaxMirrorCount));
   RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,
                               kMaxSnapshotEntryCount));

@@ -28,6 +28,7 @@ struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
   bool observes_stamp_margins = false;
+  bool accepts_server_rings = false;
   ClusterTime ticket_expiry = 0;
   // When the server ends the lease, or forgets the client if it has ended. No ticket outlives it.
   ClusterTime deadline = 0;

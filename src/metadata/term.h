@@ -6,7 +6,7 @@
 #include "metadata/layout/soft_layouts.h"
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
-#include "metadata/placement/server_ring.h"
+#include "metadata/placement/ring_selector.h"
 #include "metadata/space/space_ledger.h"
 #include "metadata/state/pending_changes.h"
 #include "metadata/state/state.h"
@@ -71,7 +71,7 @@ class Term {
   const MetadataServerOptions& options;
   Metrics& metrics;
   const uint64_t number;
-  ServerRing server_ring;  // Not journaled.
+  RingSelector ring_selector;
   SpaceLedger space_ledger;
   SoftLayouts soft_layouts{number};
 

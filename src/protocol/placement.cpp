@@ -4,57 +4,96 @@
 #include <numeric>
 
 namespace leasefs {
+namespace {
 
-pb::Placement encode_placement(const Placement& placement) {
+void append_stripe(const StripePlacement& stripe, pb::Placement& message) {
+  message.add_replica_counts(stripe.replicas.size());
+  message.add_changed_epochs(stripe.changed_epoch);
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    message.add_server_ids(replica.server_id);
+    message.add_states(replica.state);
+  }
+}
+
+Status check_placement(const pb::Placement& message, uint32_t stripe_count) {
+  const auto& counts = message.replica_counts();
+  const auto& stripes = message.explicit_stripes();
+  const int64_t replica_count = std::accumulate(counts.begin(), counts.end(), int64_t{0});
+  if (message.stripe_unit() < kMinStripeUnit || message.stripe_unit() > kMaxStripeUnit ||
+      stripe_count == 0 || stripe_count > kMaxStripeCount ||
+      stripes.size() != (message.has_window() ? counts.size() : 0) ||
+      std::ranges::adjacent_find(stripes, std::greater_equal()) != stripes.end() ||
+      (!stripes.empty() && *stripes.rbegin() >= stripe_count) ||
+      (!message.changed_epochs().empty() && message.changed_epochs_size() != counts.size()) ||
+      message.server_ids_size() != replica_count ||
+      (!message.states().empty() && message.states_size() != replica_count) ||
+      !std::ranges::all_of(message.states(), pb::ReplicaState_IsValid)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "malformed placement: stripe_unit={}, stripe_count={}, replica_count={}",
+                      message.stripe_unit(), stripe_count, replica_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+pb::Placement encode_placement(const Placement& placement, PlacementForm form) {
   pb::Placement message;
   message.set_epoch(placement.epoch);
   message.set_stripe_unit(placement.stripe_unit);
   message.set_compression(placement.compression);
-  const bool has_changed = std::ranges::any_of(
-      placement.stripes, [](const StripePlacement& stripe) { return stripe.changed_epoch != 1; });
-  const bool is_in_sync = std::ranges::all_of(placement.stripes, [](const StripePlacement& stripe) {
-    return std::ranges::all_of(stripe.replicas, [](ReplicaPlacement replica) {
-      return replica.state == pb::REPLICA_IN_SYNC;
-    });
-  });
-  for (const StripePlacement& stripe : placement.stripes) {
-    message.add_replica_counts(stripe.replicas.size());
-    if (has_changed) message.add_changed_epochs(stripe.changed_epoch);
-    for (const ReplicaPlacement& replica : stripe.replicas) {
-      message.add_server_ids(replica.server_id);
-      if (!is_in_sync) message.add_states(replica.state);
+  const StripeMap& stripes = placement.stripes;
+  if (form == PlacementForm::kExpanded || stripes.get_ring() == nullptr) {
+    for (const StripePlacement& stripe : stripes) append_stripe(stripe, message);
+  } else {
+    message.mutable_ring()->set_ring_id(stripes.get_ring()->get_id());
+    if (form == PlacementForm::kCompact) stripes.get_ring()->encode_ring(*message.mutable_ring());
+    *message.mutable_window() = encode_window(stripes.get_window(), stripes.size());
+    for (const auto& [index, stripe] : stripes.get_explicit_stripes()) {
+      message.add_explicit_stripes(index);
+      append_stripe(stripe, message);
     }
+  }
+  if (std::ranges::count(message.changed_epochs(), 1U) == message.changed_epochs_size()) {
+    message.clear_changed_epochs();
+  }
+  if (std::ranges::count(message.states(), pb::REPLICA_IN_SYNC) == message.states_size()) {
+    message.clear_states();
   }
   return message;
 }
 
-Result<Placement> decode_placement(const pb::Placement& message) {
+Result<Placement> decode_placement(const pb::Placement& message,
+                                   std::shared_ptr<const ServerRing> known_ring) {
   const auto& counts = message.replica_counts();
-  const int64_t replica_count = std::accumulate(counts.begin(), counts.end(), int64_t{0});
-  const bool has_changed = !message.changed_epochs().empty();
-  const bool is_in_sync = message.states().empty();
-  if (message.stripe_unit() < kMinStripeUnit || message.stripe_unit() > kMaxStripeUnit ||
-      counts.empty() || counts.size() > static_cast<int>(kMaxStripeCount) ||
-      (has_changed && message.changed_epochs_size() != counts.size()) ||
-      message.server_ids_size() != replica_count ||
-      (!is_in_sync && message.states_size() != replica_count) ||
-      !std::ranges::all_of(message.states(), pb::ReplicaState_IsValid)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "malformed placement: stripe_unit={}, stripe_count={}, replica_count={}",
-                      message.stripe_unit(), counts.size(), replica_count);
+  const bool is_compact = message.has_window();
+  const uint32_t stripe_count = is_compact ? message.window().stripe_count() : counts.size();
+  RETURN_IF_ERROR(check_placement(message, stripe_count));
+  std::shared_ptr<const ServerRing> ring;
+  RingWindow window;
+  if (is_compact) {
+    ring = std::move(known_ring);
+    if (ring == nullptr) {
+      ASSIGN_OR_RETURN(ring, ServerRing::decode_ring(message.ring()));
+    }
+    ASSIGN_OR_RETURN(window, ring->decode_window(message.window()));
   }
   Placement placement{.epoch = message.epoch(),
                       .stripe_unit = message.stripe_unit(),
-                      .compression = message.compression()};
-  placement.stripes.resize(counts.size());
+                      .compression = message.compression(),
+                      .stripes = StripeMap(std::move(ring), window, stripe_count)};
+  placement.stripes.reserve_explicit_stripes(counts.size());
   int entry_index = 0;
-  for (int stripe = 0; stripe < counts.size(); ++stripe) {
-    placement.stripes[stripe].changed_epoch = has_changed ? message.changed_epochs(stripe) : 1;
-    for (uint32_t mirror = 0; mirror < counts[stripe]; ++mirror, ++entry_index) {
-      placement.stripes[stripe].replicas.push_back(
+  for (int index = 0; index < counts.size(); ++index) {
+    StripePlacement stripe{
+        .changed_epoch = message.changed_epochs().empty() ? 1 : message.changed_epochs(index)};
+    for (uint32_t mirror = 0; mirror < counts[index]; ++mirror, ++entry_index) {
+      stripe.replicas.push_back(
           {message.server_ids(entry_index),
-           is_in_sync ? pb::REPLICA_IN_SYNC : message.states(entry_index)});
+           message.states().empty() ? pb::REPLICA_IN_SYNC : message.states(entry_index)});
     }
+    placement.stripes.set_stripe(is_compact ? message.explicit_stripes(index) : index,
+                                 std::move(stripe));
   }
   return placement;
 }

@@ -1,9 +1,8 @@
 // Striping arithmetic and the decoded form of a placement.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "protocol/limits.h"
+#include "protocol/stripe_map.h"
 #include "protocol/types.pb.h"
 
 namespace leasefs {
@@ -26,28 +25,11 @@ struct Striping {
   }
 };
 
-struct ReplicaPlacement {
-  ServerId server_id = 0;
-  pb::ReplicaState state = pb::REPLICA_IN_SYNC;
-
-  [[nodiscard]] bool is_writable() const { return state != pb::REPLICA_RETIRED; }
-  bool operator==(const ReplicaPlacement&) const = default;
-};
-
-struct StripePlacement {
-  absl::InlinedVector<ReplicaPlacement, 2> replicas;
-  // The last epoch in which a server started to receive this stripe's writes. Acknowledgements
-  // under an earlier epoch must be confirmed again.
-  uint64_t changed_epoch = 0;
-
-  bool operator==(const StripePlacement&) const = default;
-};
-
 struct Placement {
   uint64_t epoch = 0;
   uint32_t stripe_unit = kDefaultStripeUnit;
-  std::vector<StripePlacement> stripes;
   pb::Compression compression = pb::COMPRESSION_UNSPECIFIED;
+  StripeMap stripes;
 
   [[nodiscard]] Striping get_striping() const {
     return {stripe_unit, static_cast<uint32_t>(stripes.size())};
@@ -55,7 +37,16 @@ struct Placement {
   bool operator==(const Placement&) const = default;
 };
 
-pb::Placement encode_placement(const Placement& placement);
-Result<Placement> decode_placement(const pb::Placement& message);
+enum class PlacementForm : uint8_t {
+  kExpanded,    // Lists every stripe.
+  kCompact,     // Has the ring, and lists the explicit stripes.
+  kWithRingId,  // As kCompact, for a receiver that knows the ring.
+};
+
+pb::Placement encode_placement(const Placement& placement,
+                               PlacementForm form = PlacementForm::kExpanded);
+// Uses `known_ring`, unless it is null, in place of the message's ring.
+Result<Placement> decode_placement(const pb::Placement& message,
+                                   std::shared_ptr<const ServerRing> known_ring = nullptr);
 
 }  // namespace leasefs

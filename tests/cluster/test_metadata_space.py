@@ -45,10 +45,13 @@ def test_growth_is_refused_while_everything_else_works(small_cluster, work_direc
     cluster = small_cluster
     files = ExpectedFiles(cluster).write_files(count=1)
     client = cluster.start_client()
-    client.make_directory("/tree", stripe_count=4096)
+    client.make_directory("/tree")
     with pytest.raises(ClientError, match="metadata is full") as caught:
         for index in range(2000):
             client.write_file(f"/tree/{index}", b"")
+            client.call_library("SetExtendedAttribute", request={
+                "location": make_location(f"/tree/{index}"), "name": encode_bytes("user.a"),
+                "value": encode_bytes("x" * 24_000)})
     assert caught.value.errno == errno.ENOSPC
     for method, request in [
             ("MakeNode", {"location": make_location("/directory"), "mode": 0o40755}),

@@ -9,5 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (!placement) return 0;
   LEASEFS_CHECK(placement->get_striping().get_stripe(kMaxFileSize - 1) < placement->stripes.size());
   LEASEFS_CHECK(decode_placement(encode_placement(*placement)).value() == *placement);
+  LEASEFS_CHECK(decode_placement(encode_placement(*placement, PlacementForm::kCompact)).value() ==
+                *placement);
   return 0;
 }

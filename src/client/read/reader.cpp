@@ -86,7 +86,7 @@ Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb:
 
 Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
-  CO_ASSIGN_OR_RETURN(const uint64_t min_version, layout.get_view().get_min_version(stripe));
+  const uint64_t min_version = layout.get_view().get_min_version(stripe);
   layout.get_view()
       .get_lost_ranges()
       .intersect(read.range)

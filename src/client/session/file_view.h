@@ -6,7 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "common/result.h"
 #include "protocol/range_set.h"
 #include "protocol/types.pb.h"
 
@@ -30,8 +29,7 @@ class FileView {
     if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
     view_.Swap(&view);
     absl::erase_if(observed_versions_, [&](const auto& entry) {
-      return std::cmp_less(entry.first, view_.stripe_versions_size()) &&
-             entry.second <= view_.stripe_versions(static_cast<int>(entry.first));
+      return entry.second <= get_view_version(entry.first);
     });
     lost_ranges_ = RangeSet::decode_ranges(view_.lost_ranges());
     ++generation_;
@@ -54,13 +52,9 @@ class FileView {
   [[nodiscard]] uint64_t get_unseen_end() const { return unseen_end_; }
 
   // Returns the lowest version of `stripe` that a read may accept.
-  [[nodiscard]] Result<uint64_t> get_min_version(uint32_t stripe) const {
-    if (stripe >= static_cast<uint32_t>(view_.stripe_versions_size())) {
-      return make_error(ErrorCode::kIo, "the metadata server sent no version for stripe {}",
-                        stripe);
-    }
+  [[nodiscard]] uint64_t get_min_version(uint32_t stripe) const {
     const auto observed = observed_versions_.find(stripe);
-    return std::max(view_.stripe_versions(static_cast<int>(stripe)),
+    return std::max(get_view_version(stripe),
                     observed == observed_versions_.end() ? 0 : observed->second);
   }
 
@@ -68,7 +62,7 @@ class FileView {
   [[nodiscard]] bool has_observed_later_version() const { return !observed_versions_.empty(); }
   // Records that a read has returned `version` of `stripe`.
   void observe_version(uint32_t stripe, uint64_t version) {
-    if (version <= get_min_version(stripe).value_or(version)) return;
+    if (version <= get_min_version(stripe)) return;
     observed_versions_[stripe] = version;
     ++generation_;
   }
@@ -81,6 +75,11 @@ class FileView {
   }
 
  private:
+  [[nodiscard]] uint64_t get_view_version(uint32_t stripe) const {
+    const bool is_listed = std::cmp_less(stripe, view_.stripe_versions_size());
+    return is_listed ? view_.stripe_versions(static_cast<int>(stripe)) : 0;
+  }
+
   uint64_t& close_count_;
   pb::FileView view_;
   RangeSet lost_ranges_;

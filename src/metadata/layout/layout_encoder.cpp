@@ -68,14 +68,20 @@ void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb
   message.set_view_lease_ns(view_leases_.grant_lease(layout, message.ticket_expiry()).count());
   message.set_time(term_.get_time());
   const File& file = term_.state.files.at(layout.file_id);
+  const bool is_compact = sessions_.get_session(layout.client_id).accepts_server_rings;
   SharedParts uncached_parts;
-  SharedParts& parts = file.layout_ids.size() > 1 ? shared_parts_[file.id] : uncached_parts;
+  SharedParts& parts =
+      file.layout_ids.size() > 1 ? shared_parts_[file.id].at(is_compact ? 1 : 0) : uncached_parts;
   if (std::exchange(parts.view_change_count, file.change_count) != file.change_count) {
-    encode_view(file).SerializeToString(&parts.view);
+    encode_view(file, is_compact).SerializeToString(&parts.view);
   }
   add_serialized_field(message, pb::Layout::kViewFieldNumber) = parts.view;
   if (known_epoch == file.placement.epoch) return;
-  if (parts.placement.empty()) encode_placement(file.placement).SerializeToString(&parts.placement);
+  if (parts.placement.empty()) {
+    encode_placement(file.placement,
+                     is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded)
+        .SerializeToString(&parts.placement);
+  }
   add_serialized_field(message, pb::Layout::kPlacementFieldNumber) = parts.placement;
 }
 

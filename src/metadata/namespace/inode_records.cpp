@@ -73,10 +73,8 @@ Status place_file(Term& term, const DataServers& servers, pb::StripingOptions st
     }
   }
   file.set_mirror_count(striping.mirror_count());
-  // The files of one checkpoint then share an order.
-  if (term.state.written_file_ids.empty()) term.server_ring.discard_order();
-  *file.mutable_placement() = encode_placement(
-      select_placement(term.runtime, term.server_ring, std::move(candidates), striping));
+  *file.mutable_placement() = term.state.encode_stored_placement(
+      select_placement(term.runtime, term.ring_selector, std::move(candidates), striping));
   return {};
 }
 

@@ -30,7 +30,7 @@ bool is_repair_due(const Term& term, const RegisteredServer& server) {
 
 std::optional<FilePlan> FilePlanner::plan_file() {
   std::optional<FilePlan> plan;
-  for (uint32_t stripe = 0; stripe < file_.stripes.size(); ++stripe) {
+  for (const uint32_t stripe : list_relevant_stripes()) {
     if (is_regular(stripe)) continue;
     if (!plan) plan = FilePlan{.placement = file_.placement};
     plan_irregular_stripe(stripe, *plan);
@@ -40,7 +40,7 @@ std::optional<FilePlan> FilePlanner::plan_file() {
 
 void FilePlanner::count_copies(CopyCounts& counts) const {
   if (file_.writer_ids.empty()) return;
-  for (uint32_t stripe = 0; stripe < file_.stripes.size(); ++stripe) {
+  for (const uint32_t stripe : list_relevant_stripes()) {
     if (is_regular(stripe)) continue;
     for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
       ++counts[replica.server_id];
@@ -48,9 +48,23 @@ void FilePlanner::count_copies(CopyCounts& counts) const {
   }
 }
 
-ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
+StripeList FilePlanner::list_relevant_stripes() const {
+  if (!options_.is_written) return list_used_stripes(file_);
+  if (file_.stripes.size() * file_.mirror_count <= servers_.get_servers().size()) {
+    return list_all_stripes(file_.stripes.size());
+  }
+  StripeList stripes = list_used_stripes(file_);
+  for (const RegisteredServer& server : servers_.get_servers()) {
+    if (get_server_availability(server.id) == ServerAvailability::kHealthy) continue;
+    const StripeList placed = file_.placement.stripes.find_stripes(server.id);
+    stripes.insert(stripes.end(), placed.begin(), placed.end());
+  }
+  normalize_stripe_list(stripes);
+  return stripes;
+}
+
+ServerAvailability FilePlanner::get_server_availability(ServerId server_id) const {
   const RegisteredServer& server = servers_.get_server(server_id);
-  const bool is_draining = term_.state.get_server(server_id).is_draining();
   if (server.health == Health::kConnecting) return ServerAvailability::kAbsent;
   if (server.health == Health::kDown) {
     const bool is_due = options_.is_written || is_repair_due(term_, server);
@@ -59,18 +73,30 @@ ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId serve
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
   const bool is_avoided =
       now_ < server.slow_until || (rejected_until != nullptr && now_ < *rejected_until);
-  if ((options_.is_written && is_avoided) || tracker_.has_failed(file_.id, stripe, server_id)) {
+  if (options_.is_written && (is_avoided || server.report.is_full())) {
     return ServerAvailability::kUnwritable;
   }
-  if (server.report.is_full()) {
-    const ReplicaPlacement* replica = find_replica(file_.placement.stripes[stripe], server_id);
-    const bool is_syncing = replica != nullptr && replica->state == pb::REPLICA_SYNCING;
-    if (options_.is_written || is_syncing) return ServerAvailability::kUnwritable;
+  return term_.state.get_server(server_id).is_draining() ? ServerAvailability::kLeaving
+                                                         : ServerAvailability::kHealthy;
+}
+
+ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
+  const ServerAvailability availability = get_server_availability(server_id);
+  if (availability != ServerAvailability::kHealthy &&
+      availability != ServerAvailability::kLeaving) {
+    return availability;
+  }
+  if (tracker_.has_failed(file_.id, stripe, server_id)) return ServerAvailability::kUnwritable;
+  if (servers_.get_server(server_id).report.is_full()) {
+    const StripePlacement placement = file_.placement.stripes[stripe];
+    const ReplicaPlacement* replica = find_replica(placement, server_id);
+    if (replica != nullptr && replica->state == pb::REPLICA_SYNCING) {
+      return ServerAvailability::kUnwritable;
+    }
   }
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
-  if (is_draining || (move != nullptr && move->source_id == server_id))
-    return ServerAvailability::kLeaving;
-  return ServerAvailability::kHealthy;
+  return move != nullptr && move->source_id == server_id ? ServerAvailability::kLeaving
+                                                         : availability;
 }
 
 bool FilePlanner::is_regular(uint32_t stripe) const {
@@ -115,7 +141,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
                                       std::span<const uint32_t> excluded_domains) {
     return find_target(stripe, placement, excluded_domains);
   };
-  StripePlacement& placement = plan.placement.stripes[stripe];
+  StripePlacement placement = file_.placement.stripes[stripe];
   const StripePlan result =
       plan_stripe({.mirror_count = file_.mirror_count,
                    .is_empty = file_.stripes[stripe].version == 0 && file_.writer_ids.empty(),
@@ -131,6 +157,8 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   if (result.has_new_writable_replica || result.has_lost_writable_replica) {
     plan.placement.epoch = next_epoch;
   }
+  if (placement != file_.placement.stripes[stripe])
+    plan.placement.stripes.set_stripe(stripe, placement);
   if (!result.lacks_target) return;
   for (const ReplicaPlacement& replica : placement.replicas) {
     if (replica.is_writable() &&
@@ -143,8 +171,11 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
 std::vector<Candidate>& FilePlanner::get_candidates() {
   if (candidates_) return *candidates_;
   std::vector<uint32_t> replica_counts(servers_.get_servers().size() + 1);
-  for (const StripePlacement& stripe : file_.placement.stripes) {
-    for (const ReplicaPlacement& replica : stripe.replicas) ++replica_counts[replica.server_id];
+  for (const uint32_t stripe :
+       options_.is_written ? list_all_stripes(file_.stripes.size()) : list_used_stripes(file_)) {
+    for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+      ++replica_counts[replica.server_id];
+    }
   }
   CopyCounts copy_counts;
   count_copies(copy_counts);

@@ -1,4 +1,5 @@
-// Applies the stripe planner to every stripe of a file, given the health of the servers.
+// Applies the stripe planner to a file, given the health of the servers. Stripes that are not used
+// are planned only for writers.
 #pragma once
 
 #include "metadata/placement/replica_tracker.h"
@@ -57,6 +58,10 @@ class FilePlanner {
   void count_copies(CopyCounts& counts) const;
 
  private:
+  // Returns a superset of the stripes that fail is_regular() and are used or about to be written.
+  [[nodiscard]] StripeList list_relevant_stripes() const;
+  // The part of get_availability() that is the same for all stripes.
+  [[nodiscard]] ServerAvailability get_server_availability(ServerId server_id) const;
   [[nodiscard]] ServerAvailability get_availability(uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
   // True if the stripe needs a new replica only for a drain or a rebalance.

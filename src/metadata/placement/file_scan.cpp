@@ -9,8 +9,13 @@ constexpr Duration kPauseDuration = 1ms;
 
 }  // namespace
 
+size_t count_planned_stripes(const File& file) {
+  if (file.is_restored || !file.writer_ids.empty()) return file.stripes.size();
+  return file.stripes.get_entries().size() + file.placement.stripes.get_explicit_stripes().size();
+}
+
 bool ScanPacer::count_file(const File& file) {
-  stripe_count_ += kStripesPerFile + file.stripes.size();
+  stripe_count_ += kStripesPerFile + count_planned_stripes(file);
   return stripe_count_ >= runtime_.get_size_limit(kStripesPerStep);
 }
 

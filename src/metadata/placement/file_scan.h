@@ -7,6 +7,9 @@
 
 namespace leasefs::metadata {
 
+// Estimates the number of stripes that a pass over `file` visits.
+size_t count_planned_stripes(const File& file);
+
 // Divides a loop into steps of about a millisecond.
 class ScanPacer {
  public:

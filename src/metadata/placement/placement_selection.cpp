@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <tuple>
 
-#include "metadata/placement/server_ring.h"
+#include "metadata/placement/ring_selector.h"
 
 namespace leasefs::metadata {
 namespace {
 
 // A server with less than this share of the mean free space gets no stripes of new files.
 constexpr double kMinFreeSpaceShare = 0.05;
-// Limits the bandwidth that a file leaves unused to 2%.
-constexpr size_t kServersPerSpare = 50;
+// A failed server is rebuilt over `mirror_count` links per round of stripes. More rounds shorten
+// that, but multiply the commit records of interleaved writes. See journal/failure-stall.md.
+constexpr size_t kMaxRoundCount = 4;
+// Up to this many stripes, a file that does not use all servers is placed stripe by stripe.
+constexpr uint32_t kMaxExplicitStripeCount = 8;
 
 // Drops suspected and nearly full servers, unless too few failure domains would remain.
 void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_count) {
@@ -25,38 +28,38 @@ void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_co
   if (count_domains(preferred) >= mirror_count) candidates = std::move(preferred);
 }
 
-// Returns by how much the default stripe count is below the number of candidates. Without spare
-// bandwidth, a server that takes over a failed replica has three to write where all others have
-// two, and the checkpoint waits for it. See journal/failure-stall.md.
-size_t count_spares(std::span<const Candidate> candidates, uint32_t mirror_count) {
-  if (mirror_count == 1 || candidates.size() < kServersPerSpare) return 0;
-  // With no further domain, all replicas of a failed server would need the same spare.
-  if (count_domains(candidates) <= mirror_count) return 0;
-  return candidates.size() < kServersPerSpare * mirror_count ? 1 : mirror_count;
+// Further rounds help only while each replica of a failed server has its own source and target.
+size_t count_rounds(size_t server_count, uint32_t mirror_count) {
+  if (mirror_count == 1) return 1;
+  return std::clamp<size_t>((server_count - 1) / (size_t{2} * mirror_count), 1, kMaxRoundCount);
 }
 
-uint32_t choose_stripe_count(const pb::StripingOptions& striping, size_t server_count) {
+uint32_t choose_stripe_count(const pb::StripingOptions& striping, size_t server_count,
+                             size_t slot_count) {
   if (striping.stripe_count() != 0) return striping.stripe_count();
-  uint64_t count = std::min<uint64_t>(server_count, kMaxStripeCount);
+  const size_t round_count =
+      std::min(count_rounds(server_count, striping.mirror_count()), kMaxStripeCount / slot_count);
+  uint64_t count = round_count > 0 ? round_count * slot_count : kMaxStripeCount;
   if (striping.size_hint() != 0) {
     count = std::min(count, (striping.size_hint() - 1) / striping.stripe_unit() + 1);
   }
   return count;
 }
 
-void place_greedily(Runtime& runtime, std::vector<Candidate> candidates, uint32_t mirror_count,
-                    Placement& placement) {
-  for (StripePlacement& stripe : placement.stripes) {
+StripeMap place_greedily(Runtime& runtime, std::vector<Candidate> candidates,
+                         uint32_t replica_count, uint32_t stripe_count) {
+  std::vector<StripePlacement> stripes(stripe_count, {.changed_epoch = 1});
+  for (StripePlacement& stripe : stripes) {
     absl::InlinedVector<uint32_t, kMaxMirrorCount> used_domains;
-    while (stripe.replicas.size() < mirror_count) {
+    while (stripe.replicas.size() < replica_count) {
       const Candidate* target = select_target(runtime, candidates, [&](const Candidate& candidate) {
         return std::ranges::count(used_domains, candidate.domain_index) == 0;
       });
-      if (target == nullptr) break;
       used_domains.push_back(target->domain_index);
       stripe.replicas.push_back({target->server_id});
     }
   }
+  return StripeMap(stripes);
 }
 
 }  // namespace
@@ -117,22 +120,21 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
   return target;
 }
 
-Placement select_placement(Runtime& runtime, ServerRing& ring, std::vector<Candidate> candidates,
+Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,
                            const pb::StripingOptions& striping) {
-  const uint32_t mirror_count = striping.mirror_count();
-  drop_poor_candidates(candidates, mirror_count);
+  drop_poor_candidates(candidates, striping.mirror_count());
+  const uint32_t replica_count =
+      std::min<size_t>(striping.mirror_count(), count_domains(candidates));
+  const std::shared_ptr<const ServerRing> ring = rings.select_ring(candidates, replica_count);
+  const uint32_t stripe_count =
+      choose_stripe_count(striping, candidates.size(), ring->get_slot_count());
   Placement placement{
       .epoch = 1, .stripe_unit = striping.stripe_unit(), .compression = striping.compression()};
-  const size_t spare_count = count_spares(candidates, mirror_count);
-  const size_t full_width = candidates.size() - spare_count;
-  placement.stripes.resize(choose_stripe_count(striping, full_width), {.changed_epoch = 1});
-  // Each replica of a failed server needs its own target. One spare stripe leaves `mirror_count`
-  // servers a replica short; idle servers also have the bandwidth to copy what was written.
-  const size_t idle_count =
-      placement.stripes.size() == full_width && spare_count == mirror_count ? spare_count : 0;
-  if (placement.stripes.size() < full_width ||
-      !ring.place_stripes(runtime, candidates, idle_count, mirror_count, placement)) {
-    place_greedily(runtime, std::move(candidates), mirror_count, placement);
+  if (stripe_count <= kMaxExplicitStripeCount && stripe_count < ring->get_slot_count()) {
+    placement.stripes = place_greedily(runtime, std::move(candidates), replica_count, stripe_count);
+  } else {
+    placement.stripes =
+        StripeMap(ring, rings.select_window(*ring, replica_count, stripe_count), stripe_count);
   }
   return placement;
 }

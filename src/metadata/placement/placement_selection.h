@@ -13,9 +13,7 @@
 
 namespace leasefs::metadata {
 
-class ServerRing;
-
-inline constexpr uint32_t kMaxMirrorCount = 8;
+class RingSelector;
 
 // A server that can take new replicas.
 struct Candidate {
@@ -43,7 +41,7 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
 
 // Returns the placement of a new file. `candidates` must not be empty, and `striping` must have a
 // stripe_unit and a mirror_count. With too few failure domains, stripes have fewer replicas.
-Placement select_placement(Runtime& runtime, ServerRing& ring, std::vector<Candidate> candidates,
+Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,
                            const pb::StripingOptions& striping);
 
 }  // namespace leasefs::metadata

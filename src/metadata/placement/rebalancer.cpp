@@ -44,19 +44,19 @@ class Rebalancer::Balance {
     capacities_.resize(loads_.size(), std::numeric_limits<double>::infinity());
     absl::flat_hash_map<ServerId, size_t> replica_counts;
     size_t total_count = 0;
-    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-      if (file.stripes[stripe].version == 0) continue;
-      for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+    for (const auto& entry : file.stripes.get_entries()) {
+      for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
         ++replica_counts[replica.server_id];
         ++total_count;
       }
     }
     // No server gets more than its share of one file, which would slow that file down.
     const size_t max_count = (total_count + targets_.size() - 1) / targets_.size();
-    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+    for (const auto& entry : file.stripes.get_entries()) {
+      const uint32_t stripe = entry.index;
       const uint64_t bytes = estimate_replica_bytes(file, stripe);
       const StripePlacement& placement = file.placement.stripes[stripe];
-      if (bytes == 0 || placement.replicas.size() != file.mirror_count ||
+      if (placement.replicas.size() != file.mirror_count ||
           servers_.count_available_replicas(placement) != file.mirror_count) {
         continue;
       }
@@ -168,7 +168,7 @@ bool Rebalancer::is_ready_to_plan() const {
   for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {
     if (++file_count > kMaxCheckedFileCount) break;
     const File& file = term_.state.files.at(id);
-    for (const StripePlacement& stripe : file.placement.stripes) {
+    for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
       if (stripe.replicas.size() > file.mirror_count &&
           servers_.count_available_replicas(stripe) >= file.mirror_count) {
         return false;

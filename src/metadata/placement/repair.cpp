@@ -114,7 +114,7 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
     stored::Record record;
     stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
     change.set_file_id(file.id);
-    *change.mutable_placement() = encode_placement(plan->placement);
+    *change.mutable_placement() = term_.state.encode_stored_placement(plan->placement);
     if (plan->placement.epoch > file.placement.epoch) term_.add_epoch_fence(record, file);
     term_.metrics.placement_changes.Increment();
     term_.write_record(std::move(record));
@@ -204,24 +204,35 @@ Task<> Repair::plan_backlog() {
     has_drain_space_ = check_drain_space(term_.state, servers_).has_value();
     std::vector<const FileIdSet*> repaired_sets{&index.get_irregular_file_ids()};
     std::vector<const FileIdSet*> drained_sets;
+    const bool starts_drain_pass = is_pass_due(drain_pass_);
+    if (starts_drain_pass) drained_written_ids_ = {};
     for (const RegisteredServer& server : servers_.get_servers()) {
       const ServerReplicas& replicas = index.get_replicas(server.id);
       const bool is_due = is_repair_due(term_, server);
-      if (is_due) repaired_sets.push_back(&replicas.stored_file_ids);
+      if (is_due) repaired_sets.push_back(&replicas.file_ids);
       if (term_.state.get_server(server.id).is_draining() && (is_due || has_drain_space_)) {
         drained_sets.push_back(&replicas.file_ids);
+        if (!starts_drain_pass || term_.state.get_server(server.id).is_removed()) continue;
+        for (const FileId file_id : term_.state.list_written_files(server.id)) {
+          drained_written_ids_.set_membership(file_id, true);
+        }
       }
     }
     advance_pass(repair_pass_, repaired_sets);
+    if (!drained_sets.empty()) drained_sets.push_back(&drained_written_ids_);
     advance_pass(drain_pass_, drained_sets);
   }
 }
 
+bool Repair::is_pass_due(const BacklogPass& pass) const {
+  return pass.last_file_id == 0 && term_.runtime.get_time() >= pass.next_start_time &&
+         can_start_copy();
+}
+
 void Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
-  const LocalTime now = term_.runtime.get_time();
   if (pass.last_file_id == 0) {
-    if (now < pass.next_start_time || !can_start_copy()) return;
-    pass.next_start_time = now + kPassInterval;
+    if (!is_pass_due(pass)) return;
+    pass.next_start_time = term_.runtime.get_time() + kPassInterval;
     ++pass.number;
   }
   size_t stripe_count = 0;
@@ -234,9 +245,10 @@ void Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> f
     }
     pass.last_file_id = next_id;
     if (next_id == 0) return;
-    const File& file = term_.state.files.at(next_id);
-    stripe_count += file.stripes.size();
-    plan_background_file(file);
+    const File* file = term_.state.find_file(next_id);
+    if (file == nullptr) continue;
+    stripe_count += count_planned_stripes(*file);
+    plan_background_file(*file);
   }
 }
 

@@ -53,6 +53,7 @@ class Repair {
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
+  [[nodiscard]] bool is_pass_due(const BacklogPass& pass) const;
   // Plans the next members of `file_id_sets`, and starts over at the end.
   void advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
   void update_copying_files();
@@ -68,6 +69,8 @@ class Repair {
 
   BacklogPass repair_pass_;
   BacklogPass drain_pass_;
+  // As of the start of drain_pass_. The index lacks stripes that have only uncommitted batches.
+  FileIdSet drained_written_ids_;
   bool has_drain_space_ = false;
   std::map<ServerId, uint64_t>
       blocked_passes_;  // The last drain pass in which a server was blocked.

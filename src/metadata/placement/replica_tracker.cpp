@@ -11,8 +11,8 @@ constexpr Duration kTrimInterval = 250ms;
 
 bool is_fully_replicated(const File& file) {
   return count_syncing_replicas(file) == 0 &&
-         std::ranges::all_of(file.stripes,
-                             [](const Stripe& stripe) { return stripe.records.empty(); });
+         std::ranges::all_of(file.stripes.get_entries(),
+                             [](const auto& entry) { return entry.value.records.empty(); });
 }
 
 }  // namespace
@@ -28,8 +28,8 @@ size_t count_syncing_replicas(const StripePlacement& stripe) {
 
 size_t count_syncing_replicas(const File& file) {
   size_t count = 0;
-  for (const StripePlacement& stripe : file.placement.stripes) {
-    count += count_syncing_replicas(stripe);
+  for (const auto& entry : file.placement.stripes.get_explicit_stripes()) {
+    count += count_syncing_replicas(entry.value);
   }
   return count;
 }
@@ -150,8 +150,7 @@ void ReplicaTracker::trim_file(const File& file) {
   stored::Record record;
   stored::TrimRecords& change = *record.add_mutations()->mutable_trim_records();
   change.set_file_id(file.id);
-  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
-    const Stripe& stripe = file.stripes[index];
+  for (const auto& [index, stripe] : file.stripes.get_entries()) {
     if (stripe.records.empty()) continue;
     uint64_t version = stripe.version;
     uint32_t writable_count = 0;

@@ -55,6 +55,7 @@ class ReplicaTracker {
 
 // Returns the replica of `stripe` on `server_id`, or null.
 const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id);
+const ReplicaPlacement* find_replica(const StripePlacement&& stripe, ServerId server_id) = delete;
 size_t count_syncing_replicas(const StripePlacement& stripe);
 size_t count_syncing_replicas(const File& file);
 

@@ -11,7 +11,8 @@ bool matches_placement(const State& state, ServerId server_id, const pb::StoredR
       stored.stripe() >= file->stripes.size()) {
     return false;
   }
-  const auto* replica = find_replica(file->placement.stripes[stored.stripe()], server_id);
+  const StripePlacement stripe = file->placement.stripes[stored.stripe()];
+  const auto* replica = find_replica(stripe, server_id);
   return replica != nullptr && replica->state == stored.state();
 }
 
@@ -81,16 +82,17 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
 void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report) {
   const File* file = term_.state.find_file(report.file_id());
   if (file == nullptr || report.stripe() >= file->stripes.size() || report.durable_version() == 0 ||
-      !servers_.accepts_unplaced_replicas(*file, report.stripe()) ||
-      find_replica(file->placement.stripes[report.stripe()], server_id) != nullptr) {
+      !servers_.accepts_unplaced_replicas(*file, report.stripe())) {
     return;
   }
   Placement placement = file->placement;
-  placement.stripes[report.stripe()].replicas.push_back({server_id, pb::REPLICA_RETIRED});
+  StripePlacement& stripe = placement.stripes.edit_stripe(report.stripe());
+  if (find_replica(stripe, server_id) != nullptr) return;
+  stripe.replicas.push_back({server_id, pb::REPLICA_RETIRED});
   stored::Record record;
   stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
   change.set_file_id(file->id);
-  *change.mutable_placement() = encode_placement(placement);
+  *change.mutable_placement() = term_.state.encode_stored_placement(placement);
   term_.write_record(std::move(record));
 }
 

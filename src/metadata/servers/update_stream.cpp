@@ -20,7 +20,6 @@ constexpr size_t kMaxIntervalMultiple = 4;
 constexpr size_t kMinCoalescedChangeCount = 4;
 constexpr Duration kBusyIntervalPerUpdate = 500us;
 constexpr Duration kMaxBusyInterval = 100ms;
-constexpr size_t kMaxStripeIndexCount = 1024;
 constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
@@ -32,9 +31,7 @@ constexpr SizeLimit kFilesPerPoll{"files_per_poll", 4096};
 
 // False if no server can store anything for the stripe.
 bool may_have_data(const File& file, uint32_t stripe) {
-  return file.stripes[stripe].version > 0 || file.is_restored || !file.writer_ids.empty() ||
-         !file.aborted_layout_ids.empty() ||
-         count_syncing_replicas(file.placement.stripes[stripe]) > 0;
+  return may_have_uncommitted_batches(file) || is_stripe_used(file, stripe);
 }
 
 Duration select_round_interval(size_t server_count, size_t change_count, size_t update_count) {
@@ -89,15 +86,16 @@ void UpdateStream::handle_effects(const Effects& effects) {
     request_distribution();
   }
   for (const auto& [file_id, stripe, previous] : effects.changed_stripes) {
-    stripe_indexes_.erase(file_id);
     const File& file = term_.state.files.at(file_id);
     if (!may_have_data(file, stripe) && count_syncing_replicas(previous) == 0) continue;
     queue_stripe(file_id, previous);
     queue_stripe(file_id, file.placement.stripes[stripe]);
   }
   for (const File& file : effects.deleted_files) {
-    for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-      if (may_have_data(file, stripe)) queue_stripe(file.id, file.placement.stripes[stripe]);
+    for (const uint32_t stripe : may_have_uncommitted_batches(file)
+                                     ? list_all_stripes(file.stripes.size())
+                                     : list_used_stripes(file)) {
+      queue_stripe(file.id, file.placement.stripes[stripe]);
     }
   }
 }
@@ -107,7 +105,7 @@ void UpdateStream::queue_stripe(FileId file_id, const StripePlacement& stripe) {
 }
 
 void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
-  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
+  for (const uint32_t index : list_used_stripes(file)) {
     const Stripe& stripe = file.stripes[index];
     for (const ReplicaPlacement& replica : file.placement.stripes[index].replicas) {
       const bool is_syncing = replica.state == pb::REPLICA_SYNCING;
@@ -128,18 +126,14 @@ void UpdateStream::start_listing(ServerId server_id) {
   Stream& stream = streams_[server_id - 1];
   stream.listing = Listing::kRunning;
   stream.last_listed_id = 0;
-  const State& state = term_.state;
-  const FileIdSet& placed_ids = state.replicas.get_replicas(server_id).file_ids;
-  const auto queue_if_placed = [&](FileId file_id) {
-    if (placed_ids.contains(file_id)) stream.dirty_file_ids.insert(file_id);
-  };
-  std::ranges::for_each(state.written_file_ids, queue_if_placed);
-  state.file_ids_with_aborts.visit_ids(queue_if_placed);
+  for (const FileId file_id : term_.state.list_written_files(server_id)) {
+    stream.dirty_file_ids.insert(file_id);
+  }
 }
 
 void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
   Stream& stream = streams_[server_id - 1];
-  const FileIdSet& file_ids = term_.state.replicas.get_replicas(server_id).stored_file_ids;
+  const FileIdSet& file_ids = term_.state.replicas.get_replicas(server_id).file_ids;
   term_.runtime.reach_fault_point("listing_page");
   while (stream.dirty_file_ids.size() < max_file_count) {
     stream.last_listed_id = file_ids.find_next(stream.last_listed_id);
@@ -249,13 +243,6 @@ pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
   return request;
 }
 
-std::span<const uint32_t> UpdateStream::find_stripes(const File& file, ServerId server_id) {
-  if (stripe_indexes_.size() > kMaxStripeIndexCount) stripe_indexes_.clear();
-  const auto entry =
-      stripe_indexes_.try_emplace(file.id, file.placement, term_.state.servers.size());
-  return entry.first->second.get_stripes(server_id);
-}
-
 size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update) {
   update.set_file_id(file_id);
   const File* file = term_.state.find_file(file_id);
@@ -264,18 +251,21 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     return 0;
   }
   update.set_epoch(file->placement.epoch);
+  const StripeList stripes = file->placement.stripes.find_stripes(server_id);
   for (uint32_t index = 0; file->is_restored && index < file->stripes.size(); ++index) {
-    if (find_replica(file->placement.stripes[index], server_id) == nullptr &&
+    if (!std::ranges::binary_search(stripes, index) &&
         servers_.accepts_unplaced_replicas(*file, index)) {
       update.add_unprotected_stripes(index);
     }
   }
   size_t record_count = 0;
-  for (const uint32_t index : find_stripes(*file, server_id)) {
-    const StripePlacement& stripe = file->placement.stripes[index];
-    const ReplicaPlacement* replica = find_replica(stripe, server_id);
+  for (const uint32_t index : stripes) {
     pb::ReplicaUpdate& message = *update.add_replicas();
     message.set_stripe(index);
+    // An empty stripe is listed too, because a new writer's batches may overtake this update.
+    if (!may_have_data(*file, index)) continue;
+    const StripePlacement& stripe = file->placement.stripes[index];
+    const ReplicaPlacement* replica = find_replica(stripe, server_id);
     message.set_state(replica->state);
     message.set_version(file->stripes[index].version);
     message.set_is_urgent(servers_.count_available_replicas(stripe) < file->mirror_count);

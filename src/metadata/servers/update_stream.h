@@ -3,7 +3,6 @@
 
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/servers/data_servers.h"
-#include "metadata/state/stripe_index.h"
 
 namespace leasefs::metadata {
 
@@ -50,7 +49,6 @@ class UpdateStream {
 
   Task<> send_updates(ServerId server_id, rpc::ChannelPointer channel);
   pb::UpdateReplicas::Request take_update(ServerId server_id);
-  std::span<const uint32_t> find_stripes(const File& file, ServerId server_id);
   // Each returns the number of stripe records that it has encoded.
   size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
   size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
@@ -68,7 +66,6 @@ class UpdateStream {
   bool has_new_stream_ = false;
   bool needs_distribution_ = false;
   size_t change_count_ = 0;  // Of stripe records, since the last round.
-  absl::flat_hash_map<FileId, StripeIndex> stripe_indexes_;  // A cache.
   // The mirrors of a stripe mostly get the same records in a round. By file, stripe and versions.
   absl::flat_hash_map<std::tuple<FileId, uint32_t, uint64_t, uint64_t>, std::string>
       serialized_records_;

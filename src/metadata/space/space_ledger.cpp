@@ -22,12 +22,13 @@ constexpr Duration kMaxReportAge = 2s;
 // The presumed age of free_bytes in a heartbeat without a SpaceReport.
 constexpr Duration kUnreportedSampleAge = 1s;
 
-const ReplicaPlacement* find_writable_replica(const Placement& placement, uint32_t stripe,
-                                              ServerId server_id) {
-  if (stripe >= placement.stripes.size()) return nullptr;
+std::optional<ReplicaPlacement> find_writable_replica(const Placement& placement, uint32_t stripe,
+                                                      ServerId server_id) {
+  if (stripe >= placement.stripes.size()) return std::nullopt;
   const auto& replicas = placement.stripes[stripe].replicas;
   const auto* replica = std::ranges::find(replicas, server_id, &ReplicaPlacement::server_id);
-  return replica != replicas.end() && replica->is_writable() ? replica : nullptr;
+  return replica != replicas.end() && replica->is_writable() ? std::optional(*replica)
+                                                             : std::nullopt;
 }
 
 pb::SpaceAmount get_total_amount(const SpaceLedger::FileSpace& file) {
@@ -246,8 +247,8 @@ SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
 void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize& size) {
   FileSpace* file = find_value(files_, size.file_id());
   if (file == nullptr) return;
-  const auto* replica = find_writable_replica(file->placement, size.stripe(), server_id);
-  if (replica == nullptr) return;
+  const auto replica = find_writable_replica(file->placement, size.stripe(), server_id);
+  if (!replica) return;
   if (replica->state == pb::REPLICA_IN_SYNC) {
     file->stored_bytes[size.stripe()] = size.stored_bytes();
   }
@@ -268,9 +269,9 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   for (auto entry = server.replica_bytes.begin(); entry != server.replica_bytes.end();) {
     const auto [file_id, stripe] = entry->first;
     const FileSpace* file = find_file(file_id);
-    const ReplicaPlacement* replica =
-        file != nullptr ? find_writable_replica(file->placement, stripe, server_id) : nullptr;
-    if (replica == nullptr) {
+    const auto replica =
+        file != nullptr ? find_writable_replica(file->placement, stripe, server_id) : std::nullopt;
+    if (!replica) {
       entry = server.replica_bytes.erase(entry);
       continue;
     }

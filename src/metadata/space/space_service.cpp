@@ -346,10 +346,11 @@ void SpaceService::start_commit_round() {
 std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerId server_id,
                                                        uint64_t required_bytes) const {
   std::optional<ServerId> absent_target_id;
-  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-    const auto& replicas = file.placement.stripes[stripe].replicas;
-    const ReplicaPlacement* source = find_replica(file.placement.stripes[stripe], server_id);
-    if (source == nullptr || !source->is_writable()) continue;
+  for (const uint32_t stripe : file.placement.stripes.find_stripes(server_id)) {
+    const StripePlacement placement = file.placement.stripes[stripe];
+    const auto& replicas = placement.replicas;
+    const ReplicaPlacement* source = find_replica(placement, server_id);
+    if (!source->is_writable()) continue;
     const uint64_t min_bytes = ledger_.get_replica_bytes(file.id, stripe) + required_bytes;
     for (const RegisteredServer& target : servers_.get_servers()) {
       const auto excludes_target = [&](const ReplicaPlacement& replica) {

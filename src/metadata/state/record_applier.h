@@ -70,7 +70,12 @@ class RecordApplier {
   Status create_file(FileId file_id, const stored::File& message);
   void delete_file(File& file);
   void append_record(File& file, uint32_t stripe_index, const StripeRecord& record);
+  // Calls `change`, which may raise the stripe's version or alter the states of its replicas.
+  void change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change);
   Result<Placement> decode_checked_placement(const pb::Placement& message) const;
+  // Add and remove the file's stripes in the replica index, the ring table and namespace_bytes.
+  void add_stripes(const File& file);
+  void remove_stripes(const File& file);
   Status commit_transaction(const stored::Commit& commit);
   void abort_transaction(File& file, LayoutId layout_id);
   Status flush_aborts(FileId file_id);

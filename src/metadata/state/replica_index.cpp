@@ -26,19 +26,6 @@ class SizeEstimator {
   uint64_t remainder_;
 };
 
-bool is_regular(const File& file, const StripePlacement& stripe) {
-  return stripe.replicas.size() == file.mirror_count &&
-         std::ranges::all_of(stripe.replicas, [](const ReplicaPlacement& replica) {
-           return replica.state == pb::REPLICA_IN_SYNC;
-         });
-}
-
-bool is_regular(const File& file) {
-  return std::ranges::all_of(file.placement.stripes, [&](const StripePlacement& stripe) {
-    return is_regular(file, stripe);
-  });
-}
-
 // A negative `bytes` wraps around.
 void add_bytes(ServerReplicas& server, const ReplicaPlacement& replica, absl::uint128 bytes) {
   server.estimated_bytes += bytes;
@@ -51,36 +38,34 @@ uint64_t estimate_replica_bytes(const File& file, uint32_t stripe) {
   return file.stripes[stripe].version == 0 ? 0 : SizeEstimator(file).estimate_bytes(stripe);
 }
 
-void ReplicaIndex::add_file(const File& file) {
-  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-    count_stripe(file, stripe, 1);
-    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-      servers_[replica.server_id - 1].replicas.file_ids.set_membership(file.id, true);
+void ReplicaIndex::count_file(const File& file, int sign) {
+  for (const uint32_t stripe : list_used_stripes(file)) {
+    const StripePlacement placement = file.placement.stripes[stripe];
+    count_stripe(file, stripe, placement, sign);
+    for (const ReplicaPlacement& replica : placement.replicas) {
+      servers_[replica.server_id - 1].replicas.file_ids.set_membership(file.id, sign > 0);
     }
   }
-  irregular_file_ids_.set_membership(file.id, !is_regular(file));
-}
-
-void ReplicaIndex::remove_file(const File& file) {
-  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-    count_stripe(file, stripe, -1);
-    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-      ServerReplicas& server = servers_[replica.server_id - 1].replicas;
-      server.file_ids.set_membership(file.id, false);
-      server.stored_file_ids.set_membership(file.id, false);
-    }
-  }
-  irregular_file_ids_.set_membership(file.id, false);
+  irregular_file_ids_.set_membership(file.id, sign > 0 && !is_file_regular(file));
 }
 
 void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
                                  absl::FunctionRef<void()> change) {
-  const bool was_regular = is_regular(file, file.placement.stripes[stripe]);
-  count_stripe(file, stripe, -1);
+  const StripePlacement previous = file.placement.stripes[stripe];
+  count_stripe(file, stripe, previous, -1);
   change();
-  count_stripe(file, stripe, 1);
-  if (was_regular != is_regular(file, file.placement.stripes[stripe])) {
-    irregular_file_ids_.set_membership(file.id, was_regular || !is_regular(file));
+  const StripePlacement current = file.placement.stripes[stripe];
+  count_stripe(file, stripe, current, 1);
+  const bool was_regular = is_stripe_regular(file, previous);
+  if (was_regular != is_stripe_regular(file, current)) {
+    irregular_file_ids_.set_membership(file.id, was_regular || !is_file_regular(file));
+  }
+  const auto is_used = [&](uint32_t index) { return is_stripe_used(file, index); };
+  for (const ReplicaPlacement& replica : current.replicas) {
+    servers_[replica.server_id - 1].replicas.file_ids.set_membership(
+        file.id,
+        is_used(stripe) ||
+            std::ranges::any_of(file.placement.stripes.find_stripes(replica.server_id), is_used));
   }
 }
 
@@ -89,27 +74,24 @@ void ReplicaIndex::resize_file(File& file, uint64_t size) {
   const SizeEstimator previous(file);
   file.size = size;
   const SizeEstimator current(file);
-  for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
+  for (const auto& entry : file.stripes.get_entries()) {
+    const uint32_t stripe = entry.index;
     const absl::uint128 growth =
         absl::uint128(current.estimate_bytes(stripe)) - previous.estimate_bytes(stripe);
-    if (growth == 0 || file.stripes[stripe].version == 0) continue;
+    if (growth == 0) continue;
     for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
       add_bytes(servers_[replica.server_id - 1].replicas, replica, growth);
     }
   }
 }
 
-void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, int sign) {
-  const auto& replicas = file.placement.stripes[stripe].replicas;
+void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement,
+                                int sign) {
+  const auto& replicas = placement.replicas;
   const int64_t syncing_count =
       std::ranges::count(replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state);
   syncing_replica_count_ += sign * syncing_count;
   const uint64_t bytes = estimate_replica_bytes(file, stripe);
-  if (sign > 0 && (bytes > 0 || syncing_count > 0 || file.is_restored)) {
-    for (const ReplicaPlacement& replica : replicas) {
-      servers_[replica.server_id - 1].replicas.stored_file_ids.set_membership(file.id, true);
-    }
-  }
   if (bytes == 0) return;
   MirrorSet set{file.mirror_count, {}};
   for (const ReplicaPlacement& replica : replicas) {

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "metadata/state/file_id_set.h"
+#include "protocol/stripe_map.h"
 
 namespace leasefs::metadata {
 
@@ -19,9 +20,7 @@ struct File;
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
 struct ServerReplicas {
-  FileIdSet file_ids;
-  // A superset of the files whose replica on this server has data, is being copied or was restored.
-  FileIdSet stored_file_ids;
+  FileIdSet file_ids;          // The files with a used stripe on this server; see is_stripe_used().
   uint64_t replica_count = 0;  // With data.
   absl::uint128 estimated_bytes = 0;
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
@@ -30,8 +29,8 @@ struct ServerReplicas {
 class ReplicaIndex {
  public:
   void resize_servers(size_t server_count) { servers_.resize(server_count); }
-  void add_file(const File& file);
-  void remove_file(const File& file);
+  void add_file(const File& file) { count_file(file, 1); }
+  void remove_file(const File& file) { count_file(file, -1); }
   // Calls `change`, which may alter the stripe's version and the states of its replicas.
   void update_stripe(const File& file, uint32_t stripe, absl::FunctionRef<void()> change);
   // Sets File::size.
@@ -56,8 +55,9 @@ class ReplicaIndex {
     absl::flat_hash_map<MirrorSet, uint64_t> stripe_counts;
   };
 
-  // In both, `sign` is 1 to add and -1 to remove.
-  void count_stripe(const File& file, uint32_t stripe, int sign);
+  // In all three, `sign` is 1 to add and -1 to remove.
+  void count_file(const File& file, int sign);
+  void count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement, int sign);
   void count_mirror_set(MirrorSet set, int sign);
 
   std::deque<ServerEntry> servers_;

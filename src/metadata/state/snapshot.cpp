@@ -1,6 +1,9 @@
 #include "metadata/state/snapshot.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <google/protobuf/io/coded_stream.h>
+
+#include <utility>
 
 #include "metadata/state/state.h"
 
@@ -49,12 +52,22 @@ void encode_released_ranges(const ReleasedRanges& ranges, stored::ReleasedRanges
   if (!ranges.exclusive.is_empty()) *message.mutable_exclusive() = encode_range(ranges.exclusive);
 }
 
-void encode_file(const File& file, stored::File& message) {
-  *message.mutable_placement() = encode_placement(file.placement);
+// The first file with a ring stores it, and adds it to `ring_ids`.
+void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stored::File& message) {
+  const auto& ring = file.placement.stripes.get_ring();
+  const bool is_new_ring = ring != nullptr && ring_ids.insert(ring->get_id()).second;
+  *message.mutable_placement() = encode_placement(
+      file.placement, is_new_ring ? PlacementForm::kCompact : PlacementForm::kWithRingId);
   message.set_mirror_count(file.mirror_count);
-  *message.mutable_view() = encode_view(file);
-  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
-    const Stripe& stripe = file.stripes[index];
+  pb::FileView& view = *message.mutable_view() = encode_view(file, /*is_compact=*/true);
+  const auto entries = file.stripes.get_entries();
+  const bool has_gaps = std::cmp_less(entries.size(), view.stripe_versions_size());
+  if (has_gaps) view.clear_stripe_versions();
+  for (const auto& [index, stripe] : entries) {
+    if (has_gaps) {
+      message.add_written_stripes(index);
+      view.add_stripe_versions(stripe.version);
+    }
     if (stripe.records.empty()) continue;
     stored::PendingRecords& pending = *message.add_pending_records();
     pending.set_stripe(index);
@@ -72,13 +85,16 @@ void encode_file(const File& file, stored::File& message) {
 }
 
 void write_inodes(const State& state, SnapshotWriter& writer) {
+  absl::flat_hash_set<uint64_t> ring_ids;
   for (const auto& [file_id, inode] : state.inodes) {
     if (file_id == kRootId) {
       *writer.add_mutation().mutable_set_attributes() = inode.attributes;
     } else {
       stored::CreateInode& creation = *writer.add_mutation().mutable_create_inode();
       *creation.mutable_attributes() = inode.attributes;
-      if (inode.is_regular()) encode_file(state.files.at(file_id), *creation.mutable_file());
+      if (inode.is_regular()) {
+        encode_file(state.files.at(file_id), ring_ids, *creation.mutable_file());
+      }
     }
     for (const auto& [name, value] : inode.extended_attributes) {
       stored::ExtendedAttribute& message = *writer.add_mutation().mutable_set_extended_attribute();

@@ -28,6 +28,28 @@ std::vector<const Layout*> State::prefetch_layouts(
   return result;
 }
 
+bool State::is_drained(ServerId id) const {
+  return get_server(id).is_draining() && replicas.get_replicas(id).file_ids.is_empty() &&
+         list_written_files(id).empty();
+}
+
+std::vector<FileId> State::list_written_files(ServerId id) const {
+  std::vector<FileId> file_ids;
+  const auto add_if_placed = [&](FileId file_id) {
+    if (!files.at(file_id).placement.stripes.find_stripes(id).empty()) file_ids.push_back(file_id);
+  };
+  std::ranges::for_each(written_file_ids, add_if_placed);
+  file_ids_with_aborts.visit_ids(add_if_placed);
+  return file_ids;
+}
+
+pb::Placement State::encode_stored_placement(const Placement& placement) const {
+  const auto& ring = placement.stripes.get_ring();
+  const bool is_known = ring != nullptr && rings.contains(ring->get_id());
+  return encode_placement(placement,
+                          is_known ? PlacementForm::kWithRingId : PlacementForm::kCompact);
+}
+
 std::vector<ClientId> State::get_sorted_client_ids() const {
   std::vector<ClientId> client_ids;
   client_ids.reserve(clients.size());
@@ -65,13 +87,15 @@ bool has_open_handle(const State& state, const Client& client, const File& file,
       });
 }
 
-pb::FileView encode_view(const File& file) {
+pb::FileView encode_view(const File& file, bool is_compact) {
   pb::FileView view;
   view.set_change_count(file.change_count);
   view.set_size(file.size);
   auto& versions = *view.mutable_stripe_versions();
-  versions.Reserve(static_cast<int>(file.stripes.size()));
-  for (const Stripe& stripe : file.stripes) versions.AddAlreadyReserved(stripe.version);
+  const auto entries = file.stripes.get_entries();
+  const size_t written_end = entries.empty() ? 0 : entries.back().index + 1;
+  versions.Resize(static_cast<int>(is_compact ? written_end : file.stripes.size()), 0);
+  for (const auto& [index, stripe] : entries) versions.Set(static_cast<int>(index), stripe.version);
   file.lost_ranges.encode_ranges(*view.mutable_lost_ranges());
   return view;
 }

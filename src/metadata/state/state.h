@@ -15,6 +15,7 @@
 #include "metadata/layout/lock_table.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
+#include "metadata/state/stripe_usage.h"
 #include "metadata/state/trash_table.h"
 #include "metadata/state/usage.h"
 #include "protocol/placement.h"
@@ -98,7 +99,7 @@ struct File {
   uint64_t change_count = 0;
   uint32_t mirror_count = 0;
   Placement placement;
-  std::vector<Stripe> stripes;
+  SparseArray<Stripe> stripes;  // Has an entry for each stripe with a version above 0.
 
   absl::btree_set<LayoutId> layout_ids;
   absl::btree_set<LayoutId> writer_ids;  // Layouts with a writable segment.
@@ -151,6 +152,11 @@ struct Client {
   absl::btree_map<uint64_t, RequestOutcome> outcomes;  // By request id.
 };
 
+struct SharedRing {
+  std::shared_ptr<const ServerRing> ring;
+  uint64_t file_count = 0;
+};
+
 struct State {
   // Creates the initial state: an empty root directory with mode 01777.
   State();
@@ -161,9 +167,12 @@ struct State {
   [[nodiscard]] const Client* find_client(ClientId id) const { return find_value(clients, id); }
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
   [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
-  [[nodiscard]] bool is_drained(ServerId id) const {
-    return get_server(id).is_draining() && replicas.get_replicas(id).file_ids.is_empty();
-  }
+  [[nodiscard]] bool is_drained(ServerId id) const;
+  // Returns the files for which may_have_uncommitted_batches() holds and that place a stripe on
+  // `id`.
+  [[nodiscard]] std::vector<FileId> list_written_files(ServerId id) const;
+  // kWithRingId if the state has the ring of `placement`; else kCompact.
+  [[nodiscard]] pb::Placement encode_stored_placement(const Placement& placement) const;
   [[nodiscard]] std::vector<ClientId> get_sorted_client_ids() const;
   // Returns the layouts with these ids, faster than separate lookups.
   [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
@@ -178,7 +187,8 @@ struct State {
   // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
   uint64_t namespace_bytes = 0;
   std::map<FileId, File> files;
-  absl::btree_set<FileId> written_file_ids;  // Files whose writer_ids is not empty.
+  absl::btree_map<uint64_t, SharedRing> rings;  // By id.
+  absl::btree_set<FileId> written_file_ids;     // Files whose writer_ids is not empty.
   absl::btree_set<FileId> incomplete_file_ids;
   absl::btree_set<FileId> retained_file_ids;  // See stored::RetainFile.
   FileIdSet file_ids_with_records;            // Of any stripe.
@@ -242,7 +252,8 @@ bool has_open_handle(const State& state, const Client& client, const File& file,
 // Returns the inode that the directory and name of `entry` lead to, or 0.
 FileId find_entry(const State& state, const stored::Entry& entry);
 
-pb::FileView encode_view(const File& file);
+// With `is_compact`, the versions end at the last one above 0.
+pb::FileView encode_view(const File& file, bool is_compact = false);
 pb::Attributes encode_attributes(const State& state, const Inode& inode);
 // Returns the mode of a file after a change of its owner, or of its data by an ordinary user.
 uint32_t clear_set_id_bits(uint32_t mode);

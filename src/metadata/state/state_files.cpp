@@ -6,14 +6,26 @@
 namespace leasefs::metadata {
 namespace {
 
-Result<Stripe*> get_stripe(File& file, uint32_t stripe) {
-  if (stripe < file.stripes.size()) return &file.stripes[stripe];
+// Estimates of snapshot bytes.
+constexpr uint64_t kBytesPerWrittenStripe = 4;
+constexpr uint64_t kBytesPerExplicitStripe = 2;
+constexpr uint64_t kBytesPerReplica = 2;
+constexpr uint64_t kBytesPerSlot = 3;
+
+uint64_t estimate_stripe_bytes(const File& file) {
+  return file.stripes.get_entries().size() * kBytesPerWrittenStripe +
+         file.placement.stripes.get_explicit_stripes().size() *
+             (kBytesPerExplicitStripe + file.mirror_count * kBytesPerReplica);
+}
+
+Status check_stripe(const File& file, uint32_t stripe) {
+  if (stripe < file.stripes.size()) return {};
   return make_error(ErrorCode::kCorrupt, "file {} has no stripe {}", file.id, stripe);
 }
 
 bool has_records(const File& file) {
-  return std::ranges::any_of(file.stripes,
-                             [](const Stripe& stripe) { return !stripe.records.empty(); });
+  return std::ranges::any_of(file.stripes.get_entries(),
+                             [](const auto& entry) { return !entry.value.records.empty(); });
 }
 
 ReleasedRanges decode_released_ranges(const stored::ReleasedRanges& message) {
@@ -21,18 +33,28 @@ ReleasedRanges decode_released_ranges(const stored::ReleasedRanges& message) {
 }
 
 Status decode_stripes(const stored::File& message, File& file) {
-  file.stripes.resize(file.placement.stripes.size());
-  for (uint32_t index = 0; uint64_t version : message.view().stripe_versions()) {
-    ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(file, index++));
-    stripe->version = version;
+  file.stripes = SparseArray<Stripe>(file.placement.stripes.size());
+  const auto& versions = message.view().stripe_versions();
+  const auto& indexes = message.written_stripes();
+  if (!indexes.empty() && indexes.size() != versions.size()) {
+    return make_error(ErrorCode::kCorrupt, "file {} has {} written stripes and {} versions",
+                      file.id, indexes.size(), versions.size());
+  }
+  file.stripes.reserve_entries(versions.size() - std::ranges::count(versions, 0U));
+  for (int position = 0; position < versions.size(); ++position) {
+    const uint32_t index = indexes.empty() ? position : indexes[position];
+    RETURN_IF_ERROR(check_stripe(file, index));
+    if (versions[position] > 0) file.stripes.edit_element(index).version = versions[position];
   }
   for (const stored::PendingRecords& pending : message.pending_records()) {
-    ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(file, pending.stripe()));
-    ASSIGN_OR_RETURN(stripe->records, decode_stripe_records(pending.records()));
-    if (stripe->records.size() > stripe->version) {
+    RETURN_IF_ERROR(check_stripe(file, pending.stripe()));
+    ASSIGN_OR_RETURN(auto records, decode_stripe_records(pending.records()));
+    const uint64_t version = file.stripes[pending.stripe()].version;
+    if (records.size() > version) {
       return make_error(ErrorCode::kCorrupt, "stripe {} of file {} has {} records at version {}",
-                        pending.stripe(), file.id, stripe->records.size(), stripe->version);
+                        pending.stripe(), file.id, records.size(), version);
     }
+    if (version > 0) file.stripes.edit_element(pending.stripe()).records = std::move(records);
   }
   return {};
 }
@@ -56,7 +78,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
   replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
-  state_.replicas.add_file(file);
+  add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
   state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
   state_.files.emplace(file_id, std::move(file));
@@ -65,7 +87,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
 
 void RecordApplier::delete_file(File& file) {
   const FileId file_id = file.id;
-  state_.replicas.remove_file(file);
+  remove_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, false);
   state_.file_ids_with_aborts.set_membership(file_id, false);
   state_.incomplete_file_ids.erase(file_id);
@@ -73,25 +95,57 @@ void RecordApplier::delete_file(File& file) {
   state_.files.erase(file_id);
 }
 
-void RecordApplier::append_record(File& file, uint32_t stripe_index, const StripeRecord& record) {
-  Stripe& stripe = file.stripes[stripe_index];
-  file.is_restored = false;
-  if (stripe.version == 0) {
-    state_.replicas.update_stripe(file, stripe_index, [&] { stripe.version = 1; });
-  } else {
-    ++stripe.version;
+void RecordApplier::add_stripes(const File& file) {
+  state_.replicas.add_file(file);
+  state_.namespace_bytes += estimate_stripe_bytes(file);
+  const auto& ring = file.placement.stripes.get_ring();
+  if (ring != nullptr &&
+      state_.rings.try_emplace(ring->get_id(), SharedRing{ring}).first->second.file_count++ == 0) {
+    state_.namespace_bytes += ring->get_slot_count() * kBytesPerSlot;
   }
-  if (stripe.records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
-  stripe.records.push_back(record);
+}
+
+void RecordApplier::remove_stripes(const File& file) {
+  state_.replicas.remove_file(file);
+  state_.namespace_bytes -= estimate_stripe_bytes(file);
+  const auto& ring = file.placement.stripes.get_ring();
+  if (ring != nullptr && --state_.rings.at(ring->get_id()).file_count == 0) {
+    state_.rings.erase(ring->get_id());
+    state_.namespace_bytes -= ring->get_slot_count() * kBytesPerSlot;
+  }
+}
+
+void RecordApplier::change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change) {
+  state_.namespace_bytes -= estimate_stripe_bytes(file);
+  state_.replicas.update_stripe(file, stripe, change);
+  state_.namespace_bytes += estimate_stripe_bytes(file);
+}
+
+void RecordApplier::append_record(File& file, uint32_t stripe_index, const StripeRecord& record) {
+  if (file.is_restored) {
+    remove_stripes(file);
+    file.is_restored = false;
+    add_stripes(file);
+  }
+  if (file.stripes[stripe_index].version == 0) {
+    change_stripe(file, stripe_index, [&] { file.stripes.edit_element(stripe_index).version = 1; });
+  } else {
+    ++file.stripes.edit_element(stripe_index).version;
+  }
+  std::vector<StripeRecord>& records = file.stripes.edit_element(stripe_index).records;
+  if (records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
+  records.push_back(record);
 }
 
 Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& message) const {
-  for (ServerId server_id : message.server_ids()) {
-    if (!state_.has_server(server_id)) {
+  for (const auto* server_ids : {&message.server_ids(), &message.ring().server_ids()}) {
+    for (const ServerId server_id : *server_ids) {
+      if (state_.has_server(server_id)) continue;
       return make_error(ErrorCode::kCorrupt, "a placement names the unknown server {}", server_id);
     }
   }
-  return decode_placement(message);
+  const SharedRing* shared = find_value(state_.rings, message.ring().ring_id());
+  return decode_placement(message, shared != nullptr ? shared->ring : nullptr);
 }
 
 Status RecordApplier::commit_transaction(const stored::Commit& commit) {
@@ -102,7 +156,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   File& file = get_layout_file(*layout);
   for (int index = 0; index < commit.stripes_size(); ++index) {
-    RETURN_IF_ERROR(get_stripe(file, commit.stripes(index)));
+    RETURN_IF_ERROR(check_stripe(file, commit.stripes(index)));
     append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
@@ -154,10 +208,9 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   const UsageUpdate update(state_, file->id);
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
-    for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
-      if (file->stripes[stripe].version == 0) continue;
+    for (const auto& entry : file->stripes.get_entries()) {
       append_record(
-          *file, stripe,
+          *file, entry.index,
           {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);
@@ -186,23 +239,22 @@ Status RecordApplier::set_placement(const stored::SetPlacement& change) {
     return make_error(ErrorCode::kCorrupt, "the placement with epoch {} does not fit file {}",
                       placement.epoch, file->id);
   }
-  for (uint32_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
-    if (placement.stripes[stripe] == previous.stripes[stripe]) continue;
+  for (const uint32_t stripe : find_changed_stripes(placement.stripes, previous.stripes)) {
     effects_.changed_stripes.push_back({file->id, stripe, previous.stripes[stripe]});
   }
   if (placement.epoch > previous.epoch) {
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
-  state_.replicas.remove_file(*file);
+  remove_stripes(*file);
   previous = std::move(placement);
-  state_.replicas.add_file(*file);
+  add_stripes(*file);
   return {};
 }
 
 Status RecordApplier::set_replica_state(const stored::SetReplicaState& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
-  RETURN_IF_ERROR(get_stripe(*file, change.stripe()));
-  StripePlacement& stripe = file->placement.stripes[change.stripe()];
+  RETURN_IF_ERROR(check_stripe(*file, change.stripe()));
+  StripePlacement stripe = file->placement.stripes[change.stripe()];
   auto* replica =
       std::ranges::find(stripe.replicas, change.server_id(), &ReplicaPlacement::server_id);
   if (replica == stripe.replicas.end() || !replica->is_writable() ||
@@ -211,7 +263,9 @@ Status RecordApplier::set_replica_state(const stored::SetReplicaState& change) {
                       file->id, change.stripe(), change.server_id());
   }
   effects_.changed_stripes.push_back({file->id, change.stripe(), stripe});
-  state_.replicas.update_stripe(*file, change.stripe(), [&] { replica->state = change.state(); });
+  replica->state = change.state();
+  change_stripe(*file, change.stripe(),
+                [&] { file->placement.stripes.set_stripe(change.stripe(), stripe); });
   return {};
 }
 
@@ -222,15 +276,18 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
                       change.stripes_size(), change.versions_size());
   }
   for (int index = 0; index < change.stripes_size(); ++index) {
-    ASSIGN_OR_RETURN(Stripe * stripe, get_stripe(*file, change.stripes(index)));
+    const uint32_t stripe_index = change.stripes(index);
+    RETURN_IF_ERROR(check_stripe(*file, stripe_index));
     const uint64_t version = change.versions(index);
-    if (version > stripe->version) {
-      const uint32_t stripe_index = change.stripes(index);
-      state_.replicas.update_stripe(*file, stripe_index, [&] { stripe->version = version; });
+    if (version == 0) continue;
+    if (version > file->stripes[stripe_index].version) {
+      change_stripe(*file, stripe_index,
+                    [&] { file->stripes.edit_element(stripe_index).version = version; });
       ++file->change_count;
       effects_.changed_stripes.push_back(
           {file->id, stripe_index, file->placement.stripes[stripe_index]});
     }
+    Stripe* stripe = &file->stripes.edit_element(stripe_index);
     const auto kept_count = std::min<uint64_t>(stripe->version - version, stripe->records.size());
     stripe->records.erase(stripe->records.begin(), stripe->records.end() - kept_count);
     // A stripe that keeps records is still being written, and would only grow again.

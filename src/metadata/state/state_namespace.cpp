@@ -7,14 +7,11 @@ namespace {
 // The estimates depend only on fields that never change, so a removal subtracts what was added.
 constexpr uint64_t kBytesPerInode = 96;
 constexpr uint64_t kBytesPerName = 20;
-constexpr uint64_t kBytesPerStripe = 2;
-constexpr uint64_t kBytesPerReplica = 2;
+constexpr uint64_t kBytesPerFile = 32;
 
-uint64_t estimate_inode_bytes(const State& state, const Inode& inode) {
-  const File* file = state.find_file(inode.get_id());
-  if (file == nullptr) return kBytesPerInode + inode.attributes.symlink_target().size();
-  return kBytesPerInode +
-         file->stripes.size() * (kBytesPerStripe + file->mirror_count * kBytesPerReplica);
+uint64_t estimate_inode_bytes(const Inode& inode) {
+  return kBytesPerInode + (inode.is_regular() ? kBytesPerFile : 0) +
+         inode.attributes.symlink_target().size();
 }
 
 uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {}) {
@@ -38,7 +35,7 @@ Status RecordApplier::create_inode(const stored::CreateInode& change) {
   Inode inode{.attributes = change.attributes()};
   if (inode.is_directory()) inode.link_count = 1;  // The entry ".".
   if (inode.is_regular()) RETURN_IF_ERROR(create_file(file_id, change.file()));
-  state_.namespace_bytes += estimate_inode_bytes(state_, inode);
+  state_.namespace_bytes += estimate_inode_bytes(inode);
   if (inode.is_directory()) state_.usage.add_directory(file_id);
   state_.inodes.emplace(file_id, std::move(inode));
   state_.usage.add_charge(compute_charge(state_, file_id));
@@ -152,7 +149,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   if ((file != nullptr && !file->layout_ids.empty()) || state_.trash.has_inode(file_id)) return {};
   state_.usage.remove_charge(compute_charge(state_, file_id));
   remove_inode_policies(*inode);
-  state_.namespace_bytes -= estimate_inode_bytes(state_, *inode);
+  state_.namespace_bytes -= estimate_inode_bytes(*inode);
   for (const auto& [name, value] : inode->extended_attributes) {
     state_.namespace_bytes -= estimate_name_bytes(name, value);
   }

@@ -42,7 +42,9 @@ void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
   });
   monitor.observe_layouts([this](const pb::Layout& layout) {
     if (!layout.has_view()) return;
-    const auto& versions = layout.view().stripe_versions();
+    auto versions = layout.view().stripe_versions();
+    const pb::Ticket ticket = verify_ticket(layout.ticket(), ticket_key_).value();
+    versions.Resize(static_cast<int>(ticket.stripe_count()), 0);
     files_[layout.file_id()].views.insert(
         {layout.view().change_count(), layout.view().size(), {versions.begin(), versions.end()}});
   });

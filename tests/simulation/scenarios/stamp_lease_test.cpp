@@ -306,6 +306,9 @@ TEST_F(StampLeaseScenario, IrregularWritesWaitForTheMarginOnlyWhileLeasesExist) 
   obtain_lease(*holder_);
   EXPECT_GT(measure_wait(), 2 * kRoundTrip);
   simulator.run_for(kStampLeaseDuration + kLease / 2);
+  // This commit probes the clock. Drift since a probe at a random time would add up to 2.5 ms.
+  write_range(*other_, {0, 1});
+  ASSERT_THAT(run_task(other_->file->sync_file()), is_ok());
   EXPECT_LT(measure_wait(), 3 * kRoundTrip / 2);
   expect_content();
 }

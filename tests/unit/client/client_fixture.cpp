@@ -10,9 +10,10 @@ ClientTest::ClientTest() {
   for (ScriptedDataServer& server : data_servers) {
     for (ScriptedDataServer& peer : data_servers) server.peers.push_back(&peer);
   }
-  file.placement = {.epoch = 1, .stripe_unit = kStripeUnit};
+  file.placement = {.epoch = 1, .stripe_unit = kStripeUnit, .stripes = {nullptr, {}, kStripeCount}};
   for (uint32_t stripe = 0; stripe < kStripeCount; ++stripe) {
-    file.placement.stripes.push_back({{{stripe + 1}, {(stripe + 1) % kStripeCount + 1}}, 1});
+    file.placement.stripes.set_stripe(stripe,
+                                      {{{stripe + 1}, {(stripe + 1) % kStripeCount + 1}}, 1});
     file.view.add_stripe_versions(0);
   }
 }
@@ -68,7 +69,8 @@ std::string ClientTest::generate_bytes(size_t length) {
 }
 
 void ClientTest::replace_server(ServerId server_id, bool notify) {
-  for (StripePlacement& stripe : file.placement.stripes) {
+  for (uint32_t index = 0; index < kStripeCount; ++index) {
+    StripePlacement& stripe = file.placement.stripes.edit_stripe(index);
     const auto replica =
         std::ranges::find(stripe.replicas, server_id, &ReplicaPlacement::server_id);
     if (replica == stripe.replicas.end()) continue;

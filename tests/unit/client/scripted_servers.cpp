@@ -323,7 +323,7 @@ void ScriptedMetadataServer::check_evidence(const pb::LayoutCommit::Request& req
   }
   reply.set_is_applied(reply.stale_server_ids().empty() &&
                        std::ranges::all_of(request.stripes(), [&](uint32_t stripe) {
-                         return file_.placement.stripes.at(stripe).changed_epoch <=
+                         return file_.placement.stripes[stripe].changed_epoch <=
                                 request.known_epoch();
                        }));
   for (int index = 0; reply.is_applied() && index < request.stripes_size(); ++index) {

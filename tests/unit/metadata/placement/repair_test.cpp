@@ -28,6 +28,11 @@ class RepairTest : public ClusterFixture {
     request.set_is_full(is_full);
     return client_.call<pb::LayoutError>(request);
   }
+  pb::Layout open_with_one_round(std::string_view path) {
+    pb::Open::Request request = make_open_request(path);
+    request.mutable_striping()->set_stripe_count(data_servers_.size());
+    return get_value(client_.call<pb::Open>(request)).layout();
+  }
   void expect_regular_placement(std::string_view path) {
     for (const StripePlacement& stripe : get_placement(path).stripes) {
       ASSERT_EQ(stripe.replicas.size(), 2);
@@ -204,7 +209,7 @@ TEST_F(RepairTest, CopiesOfDifferentWrittenFilesShareNoServer) {
   while (data_servers_.size() < 17) add_data_server().start_process();
   wait_for_data_servers();
   const std::array paths{"/0", "/1", "/2", "/3"};
-  for (const char* path : paths) client_.open_file(path);
+  for (const char* path : paths) open_with_one_round(path);
   set_copies_finishing(false);
   victim_.kill_process();
   simulator_.run_for(1s);
@@ -218,13 +223,44 @@ TEST_F(RepairTest, CopiesOfDifferentWrittenFilesShareNoServer) {
   EXPECT_EQ(server_ids.size(), 17);  // The killed server, eight sources and eight targets.
 }
 
+TEST_F(RepairTest, SixteenServersShareTheRebuildOfOneWrittenFile) {
+  while (data_servers_.size() < 17) add_data_server().start_process();
+  wait_for_data_servers();
+  client_.open_file("/file");
+  set_copies_finishing(false);
+  victim_.kill_process();
+  simulator_.run_for(1s);
+  std::map<ServerId, int> copy_counts;
+  for (const StripePlacement& stripe : get_placement("/file").stripes) {
+    if (stripe.replicas.size() == 2) continue;
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      if (replica.is_writable()) ++copy_counts[replica.server_id];
+    }
+  }
+  EXPECT_THAT(copy_counts,
+              testing::AllOf(testing::SizeIs(16), testing::Each(testing::Pair(testing::_, 1))));
+}
+
+TEST_F(RepairTest, UnwrittenStripesLeaveADrainedServerOnlyForAWriter) {
+  client_.close_layout(client_.open_file("/file"));
+  const Placement placement = get_placement("/file");
+  set_draining(victim_);
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+  simulator_.run_for(2s);
+  EXPECT_EQ(get_placement("/file"), placement);
+  client_.open_file("/file");
+  EXPECT_EQ(count_in_sync("/file", victim_), 0);
+  expect_regular_placement("/file");
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+}
+
 TEST_F(RepairTest, FilesThatAreReportedOneByOneGetDifferentTargets) {
   while (data_servers_.size() < 17) add_data_server().start_process();
   wait_for_data_servers();
   const std::array paths{"/0", "/1", "/2", "/3"};
   std::vector<pb::Layout> layouts;
   layouts.reserve(paths.size());
-  for (const char* path : paths) layouts.push_back(client_.open_file(path));
+  for (const char* path : paths) layouts.push_back(open_with_one_round(path));
   FakeDataServer& spare = add_data_server();  // It has the fewest replicas of each file.
   spare.start_process();
   wait_for_data_servers();
@@ -330,6 +366,7 @@ TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
 
 TEST_F(RepairTest, DrainMovesAWrittenFileAfterItsCloseOrMoveDelay) {
   const pb::Layout layout = client_.open_file("/closed");
+  ASSERT_TRUE(client_.call<pb::LayoutCommit>(make_commit_request(layout, 1, 64 * kMiB)));
   client_.open_file("/open");
   set_draining(victim_);
   simulator_.run_for(options_.move_delay - 5s);

@@ -40,8 +40,6 @@ Summary read_index(const State& state, absl::FunctionRef<bool(ServerId)> is_up) 
                   .degraded_count = state.replicas.count_degraded_stripes(is_up)};
   for (ServerId id = 1; id <= kServerCount; ++id) {
     const ServerReplicas& replicas = state.replicas.get_replicas(id);
-    EXPECT_TRUE(
-        std::ranges::includes(list_ids(replicas.file_ids), list_ids(replicas.stored_file_ids)));
     if (replicas.file_ids.is_empty()) continue;
     summary.file_ids[id] = list_ids(replicas.file_ids);
     summary.loads[id] = {replicas.replica_count, replicas.estimated_bytes, replicas.syncing_bytes};
@@ -49,10 +47,15 @@ Summary read_index(const State& state, absl::FunctionRef<bool(ServerId)> is_up) 
   return summary;
 }
 
-void scan_stripe(const State& state, const File& file, uint32_t stripe,
-                 absl::FunctionRef<bool(ServerId)> is_up, Summary& summary) {
+void scan_stripe(const File& file, uint32_t stripe, absl::FunctionRef<bool(ServerId)> is_up,
+                 Summary& summary) {
   const uint64_t bytes = estimate_replica_bytes(file, stripe);
   const auto& replicas = file.placement.stripes[stripe].replicas;
+  if (bytes == 0 && replicas.size() == file.mirror_count &&
+      std::ranges::count(replicas, pb::REPLICA_IN_SYNC, &ReplicaPlacement::state) ==
+          file.mirror_count) {
+    return;
+  }
   uint32_t available_count = 0;
   for (const auto& [id, replica_state] : replicas) {
     const bool is_syncing = replica_state == pb::REPLICA_SYNCING;
@@ -66,9 +69,6 @@ void scan_stripe(const State& state, const File& file, uint32_t stripe,
     if (replica_state != pb::REPLICA_IN_SYNC || replicas.size() != file.mirror_count) {
       summary.irregular_ids.insert(file.id);
     }
-    if (bytes > 0 || is_syncing) {
-      EXPECT_TRUE(state.replicas.get_replicas(id).stored_file_ids.contains(file.id));
-    }
   }
   if (bytes > 0 && available_count < file.mirror_count) ++summary.degraded_count;
   if (!file.stripes[stripe].records.empty()) summary.ids_with_records.insert(file.id);
@@ -78,7 +78,7 @@ Summary scan_state(const State& state, absl::FunctionRef<bool(ServerId)> is_up) 
   Summary summary;
   for (const auto& [file_id, file] : state.files) {
     for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
-      scan_stripe(state, file, stripe, is_up, summary);
+      scan_stripe(file, stripe, is_up, summary);
     }
     if (!file.aborted_layout_ids.empty()) summary.ids_with_aborts.insert(file_id);
   }
@@ -96,9 +96,24 @@ class ReplicaIndexTest : public testing::Test {
 
   stored::Mutation& add_mutation() { return *record_.add_mutations(); }
 
+  StripeMap draw_ring_stripes(uint32_t stripe_count, uint32_t mirror_count) {
+    if (random_.draw_boolean(0.3)) return {nullptr, {}, stripe_count};
+    pb::ServerRing message;
+    message.set_ring_id(random_.draw_integer(1, 20));
+    for (ServerId id = 0; id < kServerCount; ++id) {
+      message.add_server_ids((id + message.ring_id()) % kServerCount + 1);
+    }
+    const RingWindow window{
+        .first_slot = static_cast<uint16_t>(random_.draw_integer(0, kServerCount - 1)),
+        .replica_count = static_cast<uint16_t>(random_.draw_boolean(0.9) ? mirror_count : 1)};
+    return {ServerRing::decode_ring(message).value(), window, stripe_count};
+  }
+
   pb::Placement draw_placement(size_t stripe_count, uint32_t mirror_count, uint64_t epoch) {
-    Placement placement{.epoch = epoch, .stripes = std::vector<StripePlacement>(stripe_count)};
-    for (StripePlacement& stripe : placement.stripes) {
+    Placement placement{.epoch = epoch, .stripes = draw_ring_stripes(stripe_count, mirror_count)};
+    for (uint32_t index = 0; index < stripe_count; ++index) {
+      if (placement.stripes.get_ring() != nullptr && random_.draw_boolean(0.7)) continue;
+      StripePlacement& stripe = placement.stripes.edit_stripe(index) = {};
       const bool is_regular = random_.draw_boolean(0.7);
       const uint64_t first = random_.draw_integer(0, kServerCount - 1);
       for (uint64_t count = is_regular ? mirror_count : random_.draw_integer(1, 4); count > 0;
@@ -108,7 +123,7 @@ class ReplicaIndexTest : public testing::Test {
                                    static_cast<pb::ReplicaState>(state)});
       }
     }
-    return encode_placement(placement);
+    return state_.encode_stored_placement(placement);
   }
 
   void add_creation() {
@@ -118,7 +133,7 @@ class ReplicaIndexTest : public testing::Test {
     creation.mutable_attributes()->set_mode(S_IFREG);
     creation.mutable_file()->set_mirror_count(random_.draw_integer(1, 3));
     *creation.mutable_file()->mutable_placement() =
-        draw_placement(random_.draw_integer(1, 4), creation.file().mirror_count(), 1);
+        draw_placement(random_.draw_integer(1, 14), creation.file().mirror_count(), 1);
     set_entry(*add_mutation().mutable_add_entry(), next_id_);
   }
 
@@ -206,6 +221,8 @@ TEST_F(ReplicaIndexTest, EqualsAScanAfterEachRecordAndAfterASnapshot) {
     State restored;
     ASSERT_TRUE(restore_snapshot(serialize_snapshot(state_), restored));
     ASSERT_TRUE(read_index(restored, is_up) == expected) << "snapshot of step " << step;
+    ASSERT_EQ(restored.rings.size(), state_.rings.size());
+    ASSERT_EQ(restored.namespace_bytes, state_.namespace_bytes);
   }
 }
 

@@ -1,0 +1,76 @@
+#include "protocol/stripe_map.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace leasefs {
+
+StripeMap::StripeMap(std::span<const StripePlacement> stripes) : explicit_stripes_(stripes.size()) {
+  explicit_stripes_.reserve_entries(stripes.size());
+  for (uint32_t stripe = 0; stripe < stripes.size(); ++stripe) set_stripe(stripe, stripes[stripe]);
+}
+
+// NOLINTNEXTLINE(readability-const-return-type)
+const StripePlacement StripeMap::operator[](uint32_t stripe) const {
+  StripePlacement placement{.changed_epoch = 1};
+  if (const StripePlacement* stored = explicit_stripes_.find_element(stripe)) {
+    placement = *stored;
+  } else if (ring_ != nullptr) {
+    ring_->visit_servers(window_, stripe, [&](ServerId id) { placement.replicas.push_back({id}); });
+  }
+  return placement;
+}
+
+StripePlacement& StripeMap::edit_stripe(uint32_t stripe) {
+  StripePlacement current = (*this)[stripe];
+  return explicit_stripes_.edit_element(stripe) = std::move(current);
+}
+
+StripeList StripeMap::find_stripes(ServerId server_id) const {
+  StripeList stripes;
+  if (ring_ != nullptr) {
+    for (const uint32_t stripe : ring_->find_stripes(window_, size(), server_id)) {
+      if (explicit_stripes_.find_element(stripe) == nullptr) stripes.push_back(stripe);
+    }
+  }
+  for (const auto& [stripe, placement] : get_explicit_stripes()) {
+    if (std::ranges::count(placement.replicas, server_id, &ReplicaPlacement::server_id) > 0) {
+      stripes.push_back(stripe);
+    }
+  }
+  normalize_stripe_list(stripes);
+  return stripes;
+}
+
+bool StripeMap::operator==(const StripeMap& other) const {
+  return size() == other.size() && find_changed_stripes(*this, other).empty();
+}
+
+StripeList find_changed_stripes(const StripeMap& left, const StripeMap& right) {
+  StripeList stripes;
+  if (left.get_ring() == right.get_ring() && left.get_window() == right.get_window()) {
+    for (const StripeMap* map : {&left, &right}) {
+      for (const auto& entry : map->get_explicit_stripes()) stripes.push_back(entry.index);
+    }
+    normalize_stripe_list(stripes);
+  } else {
+    stripes = list_all_stripes(left.size());
+  }
+  const auto equal = std::ranges::remove_if(
+      stripes, [&](uint32_t stripe) { return left[stripe] == right[stripe]; });
+  stripes.erase(equal.begin(), equal.end());
+  return stripes;
+}
+
+void normalize_stripe_list(StripeList& stripes) {
+  if (!std::ranges::is_sorted(stripes)) std::ranges::sort(stripes);
+  stripes.erase(std::ranges::unique(stripes).begin(), stripes.end());
+}
+
+StripeList list_all_stripes(size_t stripe_count) {
+  StripeList stripes(stripe_count);
+  std::iota(stripes.begin(), stripes.end(), 0);
+  return stripes;
+}
+
+}  // namespace leasefs
