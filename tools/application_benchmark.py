@@ -136,16 +136,22 @@ def measure_import(options: argparse.Namespace, directories: list[Path], local: 
     def time_import(path: Path) -> float:
         return time_command("/usr/bin/python3", "-B", "-c", "import xarray", PYTHONPATH=path)
 
-    for name in ["xarray", "pandas", "numpy"]:
-        shutil.copytree(options.packages / name, local / "packages" / name)
-    for metadata in options.packages.glob("xarray-*-info"):
-        shutil.copytree(metadata, local / "packages" / metadata.name)
-    run_command("/usr/bin/python3", "-m", "compileall", "-fq", local / "packages")
-    file_count = sum(path.is_file() for path in (local / "packages").rglob("*"))
-    copy_seconds = time_command("cp", "-a", local / "packages", directories[0])
+    source, target = local / "packages", directories[0] / "packages"
+    for package in [*options.packages.glob("xarray*"), options.packages / "pandas",
+                    options.packages / "numpy"]:
+        shutil.copytree(package, source / package.name, ignore=shutil.ignore_patterns("tests"))
+    run_command("/usr/bin/python3", "-m", "compileall", "-fqj0", source)
+    file_count = sum(path.is_file() for path in (source / "xarray").rglob("*"))
+    copy_seconds = time_command("cp", "-a", source / "xarray", directories[0])
+    with ThreadPoolExecutor(32) as executor:
+        copies = []
+        shutil.copytree(source, target, copy_function=lambda *paths: copies.append(
+            executor.submit(shutil.copy2, *paths)))
+        for copy in copies:
+            copy.result()
     time.sleep(SETTLING_SECONDS)
     results = {"cp_files_per_s": file_count / copy_seconds,
-               "import_local_s": time_import(local / "packages"),
+               "import_local_s": time_import(source),
                "import_first_s": time_import(directories[1] / "packages")}
     time.sleep(3)  # Every lease and idle handle ends.
     results["import_warm_s"] = time_import(directories[1] / "packages")

@@ -17,6 +17,7 @@ struct CheckpointOptions {
   uint32_t repeat_count = 1;
   uint64_t analysis_read_size = 64 * kKiB;
   Duration analysis_read_interval = 10ms;
+  bool reopens_for_analysis = false;  // Each read has its own open and close.
   std::string data_file_path;
   bool keep_files = false;
   bool verify_only = false;  // Verifies the files that a run with `keep_files` left.

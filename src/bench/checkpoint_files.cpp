@@ -117,8 +117,9 @@ Status CheckpointFiles::verify_files(const View& view) const {
 
 Status CheckpointFiles::run_analysis_reads(const View& view) const {
   Rank& rank = view.rank;
-  std::vector<std::unique_ptr<FileHandle>> handles(files_.size());
-  for (uint32_t index = 0; index < files_.size(); ++index) {
+  const uint32_t handle_count = options_.reopens_for_analysis ? 0 : files_.size();
+  std::vector<std::unique_ptr<FileHandle>> handles(handle_count);
+  for (uint32_t index = 0; index < handle_count; ++index) {
     ASSIGN_OR_RETURN(handles[index], rank.get_client().open_file(get_path(view.generation, index),
                                                                  OpenMode::kRead));
   }
@@ -134,8 +135,10 @@ Status CheckpointFiles::run_analysis_reads(const View& view) const {
     const auto offset =
         static_cast<uint64_t>((file_position - index) * (files_[index].size - length));
     const Stopwatch read_time;
-    RETURN_IF_ERROR(verifier.verify_range(*handles[index], get_expected_file(view, index),
-                                          {offset, offset + length}));
+    const ExpectedFile file = get_expected_file(view, index);
+    const ByteRange range{offset, offset + length};
+    RETURN_IF_ERROR(handles.empty() ? verifier.verify_closed_file(file, range, {})
+                                    : verifier.verify_range(*handles[index], file, range));
     rank.record_sample(kAnalysisReadSample, read_time.get_seconds());
     std::this_thread::sleep_for(options_.analysis_read_interval);
   } while (!rank.are_barriers_released());

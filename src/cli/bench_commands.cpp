@@ -184,6 +184,8 @@ void add_checkpoint_command(CLI::App& group) {
   add_size_option(command, "--reader-size", options.analysis_read_size, "Size of each such read");
   add_duration_option(command, "--reader-interval", options.analysis_read_interval,
                       "Pause after each such read");
+  command.add_flag("--reader-reopens", options.reopens_for_analysis,
+                   "Open and close the file for each such read");
   command.add_flag("--keep", options.keep_files, "Keep the last checkpoint");
   command.add_flag("--verify-only", options.verify_only,
                    "Verify what a run with --keep, the same --seed and the same options wrote");

@@ -63,12 +63,13 @@ Status DirectoryLeases::check_change(const Inode& inode) {
                     inode.get_id());
 }
 
-// A file with a lost transaction may be marked as incomplete at any time.
+// A file with a lost transaction may be marked as incomplete at any time. A change time can lie in
+// the future if it is from another server's clock.
 bool DirectoryLeases::may_lease_file(const pb::Attributes& attributes) const {
   return S_ISREG(attributes.mode()) && attributes.size() <= kMaxFileSize &&
          attributes.open_transaction_count() == 0 && attributes.lost_transaction_count() == 0 &&
-         attributes.change_time_ns() + kMinUnchangedDuration.count() <=
-             term_.runtime.get_wall_time_ns() &&
+         std::abs(term_.runtime.get_wall_time_ns() - attributes.change_time_ns()) >=
+             kMinUnchangedDuration.count() &&
          leased_inodes_.size() < kMaxLeasedInodeCount;
 }
 

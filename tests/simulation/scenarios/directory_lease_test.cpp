@@ -130,8 +130,6 @@ TEST_F(DirectoryLeaseScenario, OneRequestRenewsAListingUnlessAnEntryHasChanged) 
   EXPECT_EQ(describe_path("directory/other"), describe_path("directory/other", false));
   fail_over();
   write_file("directory/other", "the longest");
-  // The new server's wall clock may be this far behind, and then takes every file for a new one.
-  simulator.run_for(10min);
   lease_file();
   EXPECT_EQ(describe_path("directory/other"), describe_path("directory/other", false));
 }

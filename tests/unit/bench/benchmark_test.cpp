@@ -76,6 +76,7 @@ TEST_F(BenchmarkTest, EveryPatternVerifiesAndLeavesNoFiles) {
   options_.skew = 0.5;
   for (const auto kind : {PatternKind::kSegmented, PatternKind::kStrided, PatternKind::kGrid}) {
     options_.pattern = kind;
+    options_.reopens_for_analysis = kind == PatternKind::kStrided;
     const auto result = run_checkpoint_benchmark(job_, options_);
     ASSERT_THAT(describe_outcome(result), HasSubstr(kVerified));
     EXPECT_EQ(result->at("stall_s"),
