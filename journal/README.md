@@ -14,6 +14,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
 | [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
 | [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
+| [soft-layouts](soft-layouts.md) | A read-only layout is journaled only when its file loses its last name | A read-only `open` takes one request and no journal record, from two of each |
 | [conflict-queue](conflict-queue.md) | A claim waits for the nearest earlier conflicting one | One wakeup per handover, in place of one per waiter |
 | [batched-aborts](batched-aborts.md) | One abort record for a range of layouts | A killed job adds 1 MiB to the metadata server, in place of 630 |
 | [writable-handle-reads](writable-handle-reads.md) | A read on a writable handle makes the other writers commit | No returned write is missed; doubles the cost if every rank reads |
@@ -104,6 +105,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
+| [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | `ls -l` needs no request per file, and a checkpoint waits for no holder |
 | [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
@@ -138,4 +140,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |
 | [fuse-mount](fuse-mount.md) | The copies of mapped pages, and the cached attributes of directories | [fuse-mappings](fuse-mappings.md), [fuse-names](fuse-names.md) |
 | [fuse-names](fuse-names.md) | The added round trip for current directory attributes | [path-prefetch](path-prefetch.md) |
+| [journaled-layouts](journaled-layouts.md), [small-operations](small-operations.md) | The journal record of a read-only open | [soft-layouts](soft-layouts.md) |
+| [view-leases](view-leases.md) | The holders that a new term inherits | [soft-layouts](soft-layouts.md) |
+| [path-prefetch](path-prefetch.md) | The rejection of leases on directories | [directory-leases](directory-leases.md) |
 | [performance-0.1](performance-0.1.md) | The figures, which are those of release 0.1.0 | [docs/performance.md](../docs/performance.md) |

@@ -171,6 +171,16 @@ MUTATIONS = {
     "view_lease_revocation": Mutation(
         [Edit("src/metadata/layout/view_leases.cpp", "position == holders_.end())", "true)")]
     ),
+    # A change of a leased inode does not wait for the holders of the directory lease.
+    "directory_lease_revocation": Mutation(
+        [Edit("src/metadata/namespace/directory_leases.cpp",
+              "(list_directories(inode.get_id()).empty())", "(true)")]
+    ),
+    # A file that is removed during grace is deleted before its readers have reclaimed it.
+    "unlinked_file_retention": Mutation(
+        [Edit("src/metadata/layout/soft_layout_service.cpp",
+              "add_retention(preceding_record, file_id, true)", "{}")]
+    ),
     # An only writer keeps reading its copies after it has lost and regained that status.
     "own_writes_version": Mutation(
         [Edit("src/client/read/own_writes.cpp", "!= layout_.get_version())", "< LayoutVersion())")]
