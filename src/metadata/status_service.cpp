@@ -70,6 +70,7 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   *status.mutable_flow() = report.flow();
   status.set_heartbeat_age_ns((term_.runtime.get_time() - server.last_heartbeat_time).count());
   *status.mutable_scrub() = report.scrub();
+  *status.mutable_disks() = report.disks();
   status.set_maintenance_remaining_ns(get_remaining_maintenance(term_, server.id).count());
   if (term_.state.is_drained(server.id)) {
     status.set_state("drained");
@@ -97,6 +98,10 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
   if (!is_up) return "it does not answer";
+  for (const pb::DiskStatus& disk : server.report.disks()) {
+    if (disk.state() == pb::DISK_FAILED) return "one of its disks has failed";
+    if (disk.state() == pb::DISK_STALLED) return "one of its disks has stalled";
+  }
   if (server.report.is_full()) return "it is full";
   if (term_.runtime.get_time() < server.slow_until) return "its disk is far slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";

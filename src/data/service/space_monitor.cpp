@@ -84,6 +84,10 @@ void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   if (reply.space_time() < reply_time_ && reply.space_time() != 0) return;
   reply_time_ = reply.space_time();
   is_short_of_space_ = reply.is_short_of_space();
+  // A write may be waiting for the limit of a new file.
+  if (!std::ranges::includes(granted_file_ids_, reply.granted_file_ids())) {
+    server_.heartbeat_urgent.notify_all();
+  }
   granted_file_ids_.assign(reply.granted_file_ids().begin(), reply.granted_file_ids().end());
   for (const DiskPointer& disk : router_.list_disks()) {
     disk->get_storage().set_granted_bytes(reply.granted_bytes());

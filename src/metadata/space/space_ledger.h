@@ -72,6 +72,7 @@ class SpaceLedger {
     return now < get_server(id).shortage_end_time;
   }
   [[nodiscard]] const FileSpace* find_file(FileId id) const { return find_value(files_, id); }
+  [[nodiscard]] const auto& get_files() const { return files_; }
   [[nodiscard]] const ServerSpace& get_server(ServerId id) const;
   // As get_server(), limited to an equal share of a file system that the server shares.
   [[nodiscard]] ServerSpace get_share(ServerId id) const {

@@ -62,6 +62,18 @@ absl::btree_map<ServerId, uint64_t> sum_by_server(const Placement& placement,
   return sums;
 }
 
+bool has_replicas(const SpaceLedger::FileSpace& file, ServerId server_id) {
+  return std::ranges::binary_search(file.replica_counts, server_id, {},
+                                    &SpaceLedger::ReplicaCount::server_id);
+}
+
+std::optional<uint64_t> find_file_limit(const pb::SpaceReport& report, FileId file_id) {
+  const auto& limits = report.file_limits();
+  const auto found = std::ranges::lower_bound(limits, file_id, {}, &pb::FileFreeSpace::file_id);
+  if (found == limits.end() || found->file_id() != file_id) return std::nullopt;
+  return found->free_bytes();
+}
+
 }  // namespace
 
 SpaceService::SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
@@ -147,6 +159,12 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   const ClusterTime now = term_.get_time();
   reply.set_space_time(now);
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
+  if (request.space().is_unbalanced()) {
+    for (const auto& [file_id, file] : ledger_.get_files()) {
+      if (has_replicas(file, server_id)) reply.add_granted_file_ids(file_id);
+    }
+    std::ranges::sort(*reply.mutable_granted_file_ids());
+  }
   if (!ledger_.is_short(server_id, now)) return;
   reply.set_is_short_of_space(true);
   ledger_.record_reclaim_request(server_id, updates_.get_applied_time(server_id), now);
@@ -162,7 +180,8 @@ void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Reque
     const SpaceLedger::FileSpace& file = *ledger_.find_file(layout->file_id);
     const uint64_t max_bytes = std::clamp<uint64_t>(
         kMaxOpenGrantBytes / file.placement.stripes.size(), kMinOpenBaseLimit, kMaxUnrequiredBytes);
-    set_grant(*layout, make_base_amount(choose_base_bytes(file, max_bytes)), 0).is_complete = true;
+    set_grant(*layout, make_base_amount(choose_base_bytes(layout->file_id, max_bytes)), 0)
+        .is_complete = true;
   }
   encode_grant(grants_.at(layout->id), *reply.mutable_space_grant());
 }
@@ -212,10 +231,10 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
 
   pb::GetSpace::Reply reply;
   if (!grant->is_complete) {
-    const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
     const auto required_bytes = sum_by_server(file.placement, request.required());
     for (const auto [server_id, byte_count] : required_bytes) {
-      if (!is_accounted(server_id) || byte_count <= get_available_bytes(server_id, space)) continue;
+      if (!is_accounted(server_id) || byte_count <= get_available_bytes(server_id, file.id))
+        continue;
       ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
                        resolve_shortage(*layout, server_id, byte_count));
       return reply;
@@ -224,9 +243,9 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
       ledger_.record_grant_time(entry.first, term_.get_time());
     set_grant(*layout, add_extra_bytes(request.held(), request.required()), 0);
     set_grant(*layout,
-              add_extra_bytes(grant->amount, limit_desired_bytes(space, request.desired())), 0);
+              add_extra_bytes(grant->amount, limit_desired_bytes(file.id, request.desired())), 0);
     pb::SpaceAmount amount = grant->amount;
-    amount.set_base_bytes(choose_base_bytes(space, kMaxUnrequiredBytes));
+    amount.set_base_bytes(choose_base_bytes(file.id, kMaxUnrequiredBytes));
     set_grant(*layout, std::move(amount), 0).is_complete = true;
     grant->wait_start_time.reset();
   }
@@ -238,23 +257,37 @@ bool SpaceService::is_accounted(ServerId server_id) const {
   return servers_.get_server(server_id).health != Health::kDown;
 }
 
-uint64_t SpaceService::get_available_bytes(ServerId server_id,
-                                           const SpaceLedger::FileSpace& file) const {
-  const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
-  return subtract_saturating(server.get_grantable_bytes(file.target_count),
+// Copies and replacements spread over all disks, so the disk keeps its share of the space for them.
+SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId file_id) const {
+  SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
+  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
+  if (!report.has_min_disk_free_bytes()) return share;
+  const uint64_t free_bytes =
+      find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
+  if (free_bytes >= share.free_bytes) return share;
+  const double fraction = static_cast<double>(free_bytes) / share.free_bytes;
+  share.free_bytes = free_bytes;
+  share.copy_bytes = static_cast<uint64_t>(share.copy_bytes * fraction);
+  share.replacement_bytes = static_cast<uint64_t>(share.replacement_bytes * fraction);
+  return share;
+}
+
+uint64_t SpaceService::get_available_bytes(ServerId server_id, FileId file_id) const {
+  const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
+  return subtract_saturating(server.get_grantable_bytes(ledger_.find_file(file_id)->target_count),
                              server.get_charged_bytes());
 }
 
 // Such grants take at most half of a server's space, so that most requests need no recall, and
 // copies and compaction have room.
-uint64_t SpaceService::choose_base_bytes(const SpaceLedger::FileSpace& file,
-                                         uint64_t max_bytes) const {
+uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) const {
+  const SpaceLedger::FileSpace& file = *ledger_.find_file(file_id);
   const uint64_t share_count =
       grants_.size() + kExpectedLayoutsPerClient * term_.state.clients.size();
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
   const ClusterTime now = term_.get_time();
   for (const auto [server_id, count] : file.replica_counts) {
-    const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+    const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
     if (now < server.recall_end_time) return 0;
     const uint64_t byte_count = subtract_saturating(
         server.get_grantable_bytes(file.target_count) / 2, server.get_charged_bytes());
@@ -263,12 +296,14 @@ uint64_t SpaceService::choose_base_bytes(const SpaceLedger::FileSpace& file,
   return pool_bytes / share_count;
 }
 
-pb::SpaceAmount SpaceService::limit_desired_bytes(const SpaceLedger::FileSpace& file,
+pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
                                                   const pb::SpaceAmount& desired) const {
   double fraction = 1;
-  for (const auto [server_id, byte_count] : sum_by_server(file.placement, desired)) {
+  for (const auto [server_id, byte_count] :
+       sum_by_server(ledger_.find_file(file_id)->placement, desired)) {
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
-    const uint64_t max_bytes = get_available_bytes(server_id, file) / kAvailableBytesPerDesiredByte;
+    const uint64_t max_bytes =
+        get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
     if (byte_count > max_bytes && is_accounted(server_id)) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
     }
@@ -285,9 +320,13 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   const std::string& name = term_.state.get_server(server_id).name();
   if (!ledger_.get_server(server_id).has_report)
     return fmt::format("data server {} has not reported its space", name);
+  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
+  if (report.is_unbalanced() && !find_file_limit(report, layout.file_id)) {
+    return fmt::format("data server {} has not reported the space on the file's disks", name);
+  }
   ledger_.extend_shortage(server_id, term_.get_time());
   recall_grants(server_id);
-  const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+  const SpaceLedger::ServerSpace server = get_file_share(server_id, layout.file_id);
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   if (!wait_start_time) wait_start_time = term_.get_time();
 
@@ -328,9 +367,7 @@ void SpaceService::recall_grants(ServerId server_id) {
     if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
       continue;
     }
-    if (server_ids.size() > 1 ||
-        std::ranges::binary_search(ledger_.find_file(grant.file_id)->replica_counts, server_id, {},
-                                   &SpaceLedger::ReplicaCount::server_id)) {
+    if (server_ids.size() > 1 || has_replicas(*ledger_.find_file(grant.file_id), server_id)) {
       layouts.emplace(layout_id, grant.client_id);
     }
   }

@@ -56,12 +56,12 @@ class SpaceService {
   // True if the free space of the server limits grants. That of a server that is down does not,
   // because its replicas are replaced.
   [[nodiscard]] bool is_accounted(ServerId server_id) const;
-  [[nodiscard]] uint64_t get_available_bytes(ServerId server_id,
-                                             const SpaceLedger::FileSpace& file) const;
+  // The server's share of the space, limited to that of the fullest disk that the file can use.
+  [[nodiscard]] SpaceLedger::ServerSpace get_file_share(ServerId server_id, FileId file_id) const;
+  [[nodiscard]] uint64_t get_available_bytes(ServerId server_id, FileId file_id) const;
   // The bytes for each stripe that a layout gets without having asked for them.
-  [[nodiscard]] uint64_t choose_base_bytes(const SpaceLedger::FileSpace& file,
-                                           uint64_t max_bytes) const;
-  [[nodiscard]] pb::SpaceAmount limit_desired_bytes(const SpaceLedger::FileSpace& file,
+  [[nodiscard]] uint64_t choose_base_bytes(FileId file_id, uint64_t max_bytes) const;
+  [[nodiscard]] pb::SpaceAmount limit_desired_bytes(FileId file_id,
                                                     const pb::SpaceAmount& desired) const;
 
   // Starts a recall of grants, commits, a compaction or a replica move that may free

@@ -1,0 +1,142 @@
+"""Data servers with several directories, on file systems of limited size."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+
+from cluster.workloads import MIB, Checkpoint, ExpectedFiles, generate_bytes
+from support.cluster import get_server_status
+from support.loop_disk import LoopDisk, has_loop_devices
+from support.metrics import fetch_metrics
+from support.processes import wait_until
+
+needs_mounts = pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
+
+
+def make_directories(cluster, node, count):
+    paths = [cluster.directory / node / f"data{index}" for index in range(count)]
+    for path in paths:
+        path.mkdir()
+    return paths
+
+
+def configure_directories(cluster, node, paths):
+    cluster.reconfigure_node(node, data_dir=[str(path) for path in paths])
+
+
+def list_disks(cluster, node):
+    return get_server_status(cluster.get_status(), node)["disks"]
+
+
+def wait_for_disk(cluster, node, index, predicate, description):
+    status = cluster.wait_for_status(
+        lambda status: predicate(get_server_status(status, node)["disks"][index]), description)
+    return get_server_status(status, node)["disks"][index]
+
+
+@pytest.fixture
+def mount_tmpfs(request):
+    def mount(path, size):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], check=True)
+        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", "--quiet", path]))
+
+    return mount
+
+
+@needs_mounts
+def test_failed_disk_is_repaired_and_replaced_without_restart(start_cluster, request):
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    paths = make_directories(cluster, "ds0", 2)
+    disks = [LoopDisk(path.with_suffix(".image"), path, 512 * MIB) for path in paths]
+    request.addfinalizer(lambda: [disk.remove() for disk in disks])
+    configure_directories(cluster, "ds0", paths)
+    pid = cluster.get_pid("ds0")
+    files = ExpectedFiles(cluster).write_files(count=4, size=3 * MIB)
+    intact_inodes = {path.name: path.stat().st_ino for path in paths[0].glob("*.log")}
+    assert intact_inodes and list(paths[1].glob("*.log"))
+
+    with Checkpoint(files):
+        disks[1].cut_power()
+        wait_for_disk(cluster, "ds0", 1, lambda disk: disk["state"] == "failed", "the disk fails")
+    cluster.wait_until_healthy()
+    assert intact_inodes.items() <= {
+        path.name: path.stat().st_ino for path in paths[0].iterdir()}.items()
+    wait_until(lambda: fetch_metrics(cluster, "ds0")["leasefs_data_disk_up"] == 1, "one disk is up")
+
+    disks.pop().remove()
+    wait_for_disk(cluster, "ds0", 1, lambda disk: "no file system is mounted" in disk["problem"],
+                  "the missing mount is reported")
+    assert not list(paths[1].iterdir())
+    replacement = paths[1].with_name("replacement")
+    replacement.mkdir()
+    disks.append(LoopDisk(replacement.with_suffix(".image"), replacement, 512 * MIB))
+    subprocess.run(["mount", "--bind", replacement, paths[1]], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", paths[1]], check=True))
+    wait_for_disk(cluster, "ds0", 1, lambda disk: disk["state"] == "up", "the new disk is in use")
+    files.write_range("/later", 0, 9 * MIB)
+    assert list(paths[1].glob("*.log"))
+    assert cluster.get_pid("ds0") == pid
+    cluster.kill_nodes("ds1")
+    files.verify_files()
+
+
+@needs_mounts
+def test_capacity_is_counted_once_and_can_be_filled(start_cluster, mount_tmpfs):
+    """Each server has a small disk, and two directories that share a large one."""
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    for node in cluster.list_nodes("ds"):
+        small, large = make_directories(cluster, node, 2)
+        mount_tmpfs(small, 32 * MIB)
+        mount_tmpfs(large, 96 * MIB)
+        configure_directories(cluster, node, [small, large / "first", large / "second"])
+    assert [disk["capacity_bytes"] for disk in list_disks(cluster, "ds0")] == [
+        32 * MIB, 48 * MIB, 48 * MIB]
+    assert get_server_status(cluster.get_status(), "ds0")["capacity_bytes"] == 128 * MIB
+
+    mount = cluster.mount()
+    space = os.statvfs(mount.path)
+    free_bytes = space.f_bavail * space.f_frsize
+    assert 120 * MIB < free_bytes <= 128 * MIB
+    contents = {}
+    for index in range(free_bytes // (2 * MIB) + 1):
+        data = generate_bytes(2 * MIB)
+        with open(mount.path / str(index), "wb", buffering=0) as file:
+            try:
+                contents[index] = data[:file.write(data)]
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                break
+    assert sum(map(len, contents.values())) > 0.8 * free_bytes
+    for index, data in contents.items():
+        assert (mount.path / str(index)).read_bytes() == data
+
+
+def test_added_directory_is_used_and_wrong_ones_are_refused(start_cluster):
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    files = ExpectedFiles(cluster).write_files(count=1, size=3 * MIB)
+    original, (added,) = cluster.get_disk_path("ds0"), make_directories(cluster, "ds0", 1)
+    configure_directories(cluster, "ds0", [original, added])
+    files.write_range("/later", 0, 9 * MIB)
+    assert list(added.glob("*.log"))
+    assert str(added) in cluster.run_command("status").stdout
+
+    link = added.with_name("link")
+    link.symlink_to(added)
+    cluster.kill_nodes("ds0")
+
+    def start_with(*paths):
+        flags = [f"--data-dir={path}" for path in paths]
+        config_path = cluster.directory / "ds0" / "config.toml"
+        result = cluster.run_command("data-server", "--config", config_path,
+                                     *flags, check=False, timeout=120)
+        assert result.returncode != 0
+        return result.stderr
+
+    assert "data_dir also lists it as" in start_with(original, added, link)
+    assert "another data server" in start_with(original, cluster.get_disk_path("ds1"))
+    cluster.kill_nodes("ds1")
+    assert "belongs to server 'ds1'" in start_with(original, cluster.get_disk_path("ds1"))
+    cluster.start_node("ds0")
+    files.verify_files()
