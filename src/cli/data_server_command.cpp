@@ -8,6 +8,7 @@ namespace leasefs::cli {
 namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 4;
+constexpr uint64_t kAutomaticThreadCount = UINT64_MAX;
 constexpr uint64_t kMinCapacity = kMiB;
 
 class DataServerCommand {
@@ -16,6 +17,7 @@ class DataServerCommand {
     using enum Settings::Presence;
     options_.failure_domain = get_host_name();
     server_.add_to(settings_, kMaxDefaultThreadCount);
+    server_.io_thread_count = kAutomaticThreadCount;
     settings_.add_setting("data_dir", directories_, "Directory for the replicas; one for each disk",
                           kRequired);
     settings_.add_setting("metadata_servers", options_.metadata_addresses,
@@ -46,6 +48,11 @@ class DataServerCommand {
     RETURN_IF_ERROR(rpc::check_addresses("metadata_servers", options_.metadata_addresses));
     if (!options_.advertised_address.empty()) {
       RETURN_IF_ERROR(rpc::check_addresses("advertised_address", {options_.advertised_address}));
+    }
+    // One thread receives about as much as one NVMe drive writes.
+    if (server_.io_thread_count == kAutomaticThreadCount) {
+      server_.io_thread_count = std::min<uint64_t>(
+          get_usable_core_count(), std::max(kMaxDefaultThreadCount, directories_.size()));
     }
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(server_));
     RealRuntime& runtime = process->get_runtime();

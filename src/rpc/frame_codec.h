@@ -39,6 +39,10 @@ class FrameDecoder {
 
   [[nodiscard]] bool is_paused() const { return stage_ == Stage::kAllocation; }
   [[nodiscard]] bool is_receiving_payload() const { return stage_ == Stage::kPayload; }
+  // The bytes of the present payload that the next read can take; 0 between payloads.
+  [[nodiscard]] size_t get_expected_size() const {
+    return is_receiving_payload() ? std::min(missing_.size(), kMaxReceiveSize) : 0;
+  }
 
  private:
   enum class Stage { kHeader, kBody, kAllocation, kPayload };

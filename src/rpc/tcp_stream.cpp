@@ -93,6 +93,7 @@ void TcpStream::watch_for_stall() {
   stall_timer_.async_wait([self = shared_from_this()](std::error_code /*error*/) {
     self->is_watching_ = false;
     if (self->is_closed_ || !self->decoder_.is_receiving_payload()) return;
+    self->set_low_water_mark(1);  // Bytes below the mark would stay unread for ever.
     if (self->has_progressed_ || has_unread_bytes(self->socket_)) return self->watch_for_stall();
     self->close_with_error(ErrorCode::kDisconnected, "timeout while receiving a payload");
   });
@@ -132,6 +133,11 @@ void TcpStream::receive_timestamped_bytes() {
                                            previous, last_read_clocks_));
 }
 
+void TcpStream::set_low_water_mark(size_t byte_count) {
+  if (std::exchange(low_water_mark_, byte_count) == byte_count) return;
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
+}
+
 void TcpStream::receive_bytes() {
   if (has_arrival_times_) {
     return call_when_ready<&TcpStream::receive_timestamped_bytes>(tcp::socket::wait_read);
@@ -139,11 +145,19 @@ void TcpStream::receive_bytes() {
   const auto [in_place, staging] = decoder_.get_receive_buffers();
   const std::array buffers{asio::buffer(in_place.data(), in_place.size()),
                            asio::buffer(staging.data(), staging.size())};
-  socket_.async_read_some(buffers, [self = shared_from_this()](std::error_code error, size_t size) {
-    if (self->is_closed_) return;
-    if (error) return self->close_with_error(ErrorCode::kDisconnected, error.message());
-    self->decode_frames(size);
-  });
+  // A payload that arrives packet by packet would otherwise wake this thread for each.
+  const size_t expected_size = decoder_.get_expected_size();
+  if (is_drained_ || low_water_mark_ > expected_size) {
+    set_low_water_mark(is_drained_ ? std::max<size_t>(expected_size, 1) : 1);
+  }
+  socket_.async_read_some(
+      buffers, [self = shared_from_this(), capacity = asio::buffer_size(buffers)](
+                   std::error_code error, size_t size) {
+        if (self->is_closed_) return;
+        if (error) return self->close_with_error(ErrorCode::kDisconnected, error.message());
+        self->is_drained_ = size < capacity;
+        self->decode_frames(size);
+      });
 }
 
 void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arrival_time) {

@@ -67,6 +67,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void submit_callback(Callback callback);
 
   void start_transfer();
+  void set_low_water_mark(size_t byte_count);
   void receive_bytes();
   void receive_timestamped_bytes();
   [[nodiscard]] ClockReading read_clocks() const;
@@ -93,6 +94,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   bool has_arrival_times_ = false;
   bool is_watching_ = false;
   bool has_progressed_ = false;
+  bool is_drained_ = false;  // The last read took every byte that had arrived.
+  size_t low_water_mark_ = 1;
   std::weak_ptr<TcpHandshake> handshake_;
   FrameDecoder decoder_;
   ClockReading last_read_clocks_{};  // Only with arrival times.

@@ -1,6 +1,7 @@
 #include "data/disk/io_ring.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -53,6 +54,10 @@ void IoRing::wake_thread() const {
 }
 
 void IoRing::run_ring() {
+  // This thread and the kernel's workers then preempt no other thread when they wake. So on a
+  // saturated core, writes collect into larger groups. See journal/data-server-cpu.md.
+  const sched_param parameters{};
+  std::ignore = sched_setscheduler(0, SCHED_BATCH, &parameters);
   while (true) {
     if (!std::exchange(is_wakeup_armed_, true)) {
       io_uring_sqe* entry = io_uring_get_sqe(&ring_);
