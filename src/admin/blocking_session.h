@@ -27,6 +27,9 @@ class BlockingFile {
   Result<uint64_t> read(std::span<const client::ReadPiece> pieces) {
     return run_task(file_->read(pieces));
   }
+  Result<std::optional<uint64_t>> seek(uint64_t offset, client::SeekTarget target) {
+    return run_task(file_->seek(offset, target));
+  }
   Status sync() { return run_task(file_->sync()); }
   Status truncate(uint64_t size) { return run_task(file_->truncate(size, /*grow_only=*/false)); }
   Status close() { return run_task(file_->close()); }

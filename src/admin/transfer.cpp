@@ -35,17 +35,36 @@ Result<system::FileDescriptor> open_local_file(const std::string& path, int flag
 }
 
 // The chunk is short only at the end of the input.
-Result<Buffer> read_local_chunk(int descriptor, const std::string& path) {
-  Buffer chunk = Buffer::allocate(kChunkSize);
+Result<Buffer> read_local_chunk(int descriptor, const std::string& path, size_t length) {
+  Buffer chunk = Buffer::allocate(length);
   size_t size = 0;
-  while (size < kChunkSize) {
-    const ssize_t count = ::read(descriptor, chunk.data() + size, kChunkSize - size);
+  while (size < length) {
+    const ssize_t count = ::read(descriptor, chunk.data() + size, length - size);
     if (count < 0) return make_system_error(errno, "read " + path);
     if (count == 0) break;
     size += count;
   }
   chunk.resize(size);
   return chunk;
+}
+
+// Moves to the first data at or after `offset`, and returns its range. After the last hole, that is
+// the rest of the input, which may be empty.
+Result<ByteRange> seek_local_data(int descriptor, const std::string& path, uint64_t offset) {
+  off_t start = ::lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
+  const off_t end = start < 0 ? -1 : ::lseek(descriptor, start, SEEK_HOLE);
+  if (start < 0 && errno == ENXIO) start = ::lseek(descriptor, 0, SEEK_END);
+  start = std::max(start, static_cast<off_t>(offset));
+  if (::lseek(descriptor, start, SEEK_SET) < 0) return make_system_error(errno, "seek in " + path);
+  return ByteRange{static_cast<uint64_t>(start), end > start ? end : kMaxFileSize};
+}
+
+// Returns an empty range after the last data below `size`.
+Result<ByteRange> find_remote_data(BlockingFile& file, uint64_t offset, uint64_t size) {
+  ASSIGN_OR_RETURN(const auto start, file.seek(offset, client::SeekTarget::kData));
+  if (!start || *start >= size) return ByteRange{size, size};
+  ASSIGN_OR_RETURN(const auto end, file.seek(*start, client::SeekTarget::kHole));
+  return ByteRange{*start, std::clamp(end.value_or(size), *start + 1, size)};
 }
 
 Status write_local_chunk(int descriptor, const std::string& path, std::string_view bytes) {
@@ -67,9 +86,12 @@ Result<Buffer> read_remote_chunk(BlockingFile& file, uint64_t offset, uint64_t l
 }
 
 Result<uint64_t> send_chunks(int descriptor, const std::string& path, uint64_t size_hint,
-                             BlockingFile& file, const TransferObserver& observe) {
+                             bool skips_holes, BlockingFile& file,
+                             const TransferObserver& observe) {
   std::deque<std::future<Status>> writes;
   uint64_t offset = 0;
+  uint64_t data_end = skips_holes ? 0 : kMaxFileSize;
+  uint64_t written_end = 0;
   for (bool is_at_end = false; !is_at_end || !writes.empty();) {
     if (is_at_end || writes.size() == kPipelineDepth) {
       RETURN_IF_ERROR(writes.front().get());
@@ -77,33 +99,55 @@ Result<uint64_t> send_chunks(int descriptor, const std::string& path, uint64_t s
       RETURN_IF_ERROR(observe(offset, size_hint));
       continue;
     }
-    ASSIGN_OR_RETURN(const Buffer chunk, read_local_chunk(descriptor, path));
-    is_at_end = chunk.size() < kChunkSize;
+    if (offset == data_end) {
+      ASSIGN_OR_RETURN(const ByteRange data, seek_local_data(descriptor, path, offset));
+      offset = data.offset;
+      data_end = data.end;
+    }
+    const uint64_t length = std::min(kChunkSize, data_end - offset);
+    ASSIGN_OR_RETURN(const Buffer chunk, read_local_chunk(descriptor, path, length));
+    is_at_end = chunk.empty() || chunk.size() < length;
     if (chunk.empty()) continue;
     writes.push_back(std::async(std::launch::async, [&file, chunk, offset] {
       const client::WritePiece piece{offset, chunk.get_view()};
       return file.write({&piece, 1});
     }));
-    offset += chunk.size();
+    written_end = offset += chunk.size();
   }
+  if (written_end < offset) RETURN_IF_ERROR(file.truncate(offset));
   return offset;
 }
 
-Status receive_chunks(BlockingFile& file, uint64_t size, int descriptor, const std::string& path,
-                      const TransferObserver& observe) {
-  std::deque<std::future<Result<Buffer>>> reads;
-  for (uint64_t requested_end = 0, written_end = 0; written_end < size;) {
-    for (; requested_end < size && reads.size() < kPipelineDepth; requested_end += kChunkSize) {
-      reads.push_back(std::async(std::launch::async, read_remote_chunk, std::ref(file),
-                                 requested_end, std::min(kChunkSize, size - requested_end)));
+Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes, int descriptor,
+                      const std::string& path, const TransferObserver& observe) {
+  std::deque<std::pair<uint64_t, std::future<Result<Buffer>>>> reads;
+  ByteRange unrequested{0, skips_holes ? 0 : size};
+  while (unrequested.offset < size || !reads.empty()) {
+    if (unrequested.offset < size && unrequested.is_empty()) {
+      ASSIGN_OR_RETURN(unrequested, find_remote_data(file, unrequested.offset, size));
+    } else if (unrequested.offset < size && reads.size() < kPipelineDepth) {
+      const uint64_t length = std::min(kChunkSize, unrequested.end - unrequested.offset);
+      reads.emplace_back(unrequested.offset,
+                         std::async(std::launch::async, read_remote_chunk, std::ref(file),
+                                    unrequested.offset, length));
+      unrequested.offset += length;
+    } else {
+      const uint64_t offset = reads.front().first;
+      ASSIGN_OR_RETURN(const Buffer chunk, reads.front().second.get());
+      reads.pop_front();
+      if (skips_holes && ::lseek(descriptor, static_cast<off_t>(offset), SEEK_SET) < 0) {
+        return make_system_error(errno, "seek in " + path);
+      }
+      RETURN_IF_ERROR(write_local_chunk(descriptor, path, chunk.get_view()));
+      RETURN_IF_ERROR(observe(offset + chunk.size(), size));
     }
-    ASSIGN_OR_RETURN(const Buffer chunk, reads.front().get());
-    reads.pop_front();
-    RETURN_IF_ERROR(write_local_chunk(descriptor, path, chunk.get_view()));
-    written_end += chunk.size();
-    RETURN_IF_ERROR(observe(written_end, size));
   }
-  return {};
+  if (!skips_holes) return {};
+  if (file.get_attributes().size() < size) {
+    return make_error(ErrorCode::kIo, "the file was truncated during the copy");
+  }
+  if (::ftruncate(descriptor, static_cast<off_t>(size)) == 0) return {};
+  return make_system_error(errno, "resize " + path);
 }
 
 }  // namespace
@@ -133,8 +177,11 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   absl::Cleanup remove_temporary_file = [&] {
     std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false);
   };
-  ASSIGN_OR_RETURN(const uint64_t byte_count, send_chunks(source.get_number(), local_path,
-                                                          striping.size_hint(), *file, observe));
+  const bool skips_holes = is_regular && local_path != kStandardStream &&
+                           attributes.st_blocks * S_BLKSIZE < attributes.st_size;
+  ASSIGN_OR_RETURN(const uint64_t byte_count,
+                   send_chunks(source.get_number(), local_path, striping.size_hint(), skips_holes,
+                               *file, observe));
   RETURN_IF_ERROR(file->close());
   RETURN_IF_ERROR(session.rename_entry(temporary_path, remote_path));
   std::move(remove_temporary_file).Cancel();
@@ -168,8 +215,9 @@ Result<TransferResult> download_file(BlockingSession& session, const std::string
   const absl::Cleanup remove_temporary_file = [&] {
     if (!is_stream) ::unlink(written_path.c_str());
   };
-  RETURN_IF_ERROR(
-      receive_chunks(*file, attributes.size(), destination.get_number(), local_path, observe));
+  RETURN_IF_ERROR(receive_chunks(*file, attributes.size(),
+                                 !is_stream && attributes.hole_bytes() > 0,
+                                 destination.get_number(), local_path, observe));
   RETURN_IF_ERROR(file->close());
   if (!is_stream) fs::rename(written_path, final_path);
   return TransferResult{local_path, attributes.size()};

@@ -9,6 +9,7 @@
 #include "admin/stored_size.h"
 #include "admin/transfer.h"
 #include "cli/cluster_connection.h"
+#include "protocol/file_usage.h"
 
 namespace leasefs::cli {
 namespace {
@@ -137,8 +138,9 @@ Status list_path(ClusterConnection& cluster, const FileOptions& options) {
 }
 
 void add_stored_flag(CLI::App& command, FileOptions& options) {
-  command.add_flag("--stored", options.shows_stored_bytes,
-                   "Also show the space of one mirror, after compression; needs operator rights");
+  command.add_flag(
+      "--stored", options.shows_stored_bytes,
+      "Ask the data servers for the stored bytes, with framing and garbage; needs operator rights");
 }
 
 // Returns nullopt without --stored.
@@ -161,6 +163,10 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   result["open_transaction_count"] = attributes.open_transaction_count();
   result["lost_transaction_count"] = attributes.lost_transaction_count();
   result["is_incomplete"] = attributes.is_incomplete();
+  if (S_ISREG(attributes.mode())) {
+    result["allocated_bytes"] = get_allocated_bytes(attributes);
+    result["stored_bytes"] = estimate_compressed_bytes(attributes);
+  }
   ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
   if (reader && S_ISREG(attributes.mode())) {
     ASSIGN_OR_RETURN(
@@ -191,12 +197,14 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
   struct Usage {
     uint64_t byte_count = 0;
     uint64_t file_count = 0;
+    uint64_t allocated_bytes = 0;
     uint64_t stored_bytes = 0;
   };
   ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
-  const auto describe_usage = [&](const Usage& usage) {
+  const auto describe_usage = [](const Usage& usage) {
     Json row{{"size_bytes", usage.byte_count}};
-    if (reader) row["stored_bytes"] = usage.stored_bytes;
+    row["allocated_bytes"] = usage.allocated_bytes;
+    row["stored_bytes"] = usage.stored_bytes;
     row["file_count"] = usage.file_count;
     return row;
   };
@@ -212,7 +220,7 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     Usage usage = std::exchange(totals[depth + 1], {});
     if (S_ISREG(entry.mode()) &&
         (entry.link_count() == 1 || linked_files.insert(entry.file_id()).second)) {
-      usage = {entry.size(), 1};
+      usage = {entry.size(), 1, get_allocated_bytes(entry), estimate_compressed_bytes(entry)};
       if (reader) {
         ASSIGN_OR_RETURN(usage.stored_bytes, admin::add_error_subject(
                                                  path, reader->read_stored_bytes(entry.file_id())));
@@ -224,6 +232,7 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
                         path);
     }
     totals[depth].file_count += usage.file_count;
+    totals[depth].allocated_bytes += usage.allocated_bytes;
     totals[depth].stored_bytes += usage.stored_bytes;
     if (S_ISDIR(entry.mode()) && depth <= options.depth) {
       rows.emplace_back(describe_usage(usage))["path"] = path;

@@ -31,6 +31,7 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   add_directory_operations(operations);
   add_handle_operations(operations);
   add_transfer_operations(operations);
+  add_seek_operations(operations);
   add_lock_operations(operations);
 
   // The metadata server checks permissions too, but never sees the open of a FIFO or socket.

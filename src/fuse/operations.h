@@ -10,6 +10,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
 void add_handle_operations(fuse_lowlevel_ops& operations);
 void add_transfer_operations(fuse_lowlevel_ops& operations);
+void add_seek_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
 // Returns current attributes, whose size includes the uncommitted writes of this mount.

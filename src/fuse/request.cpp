@@ -5,6 +5,7 @@
 
 #include "fuse/capabilities.h"
 #include "fuse/thread_status.h"
+#include "protocol/file_usage.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -96,7 +97,11 @@ fuse_entry_param make_entry(const pb::Attributes& attributes) {
   status.st_rdev = attributes.device();
   status.st_size = attributes.size();
   status.st_blksize = kDefaultStripeUnit;
-  status.st_blocks = round_up(attributes.size(), S_BLKSIZE) / S_BLKSIZE;
+  status.st_blocks = round_up(get_allocated_bytes(attributes), S_BLKSIZE) / S_BLKSIZE;
+  // tar takes a file without blocks for one hole, and reads none of it.
+  if (status.st_blocks == 0 && attributes.size() > 0 && attributes.open_transaction_count() > 0) {
+    status.st_blocks = 1;
+  }
   status.st_atim = convert_to_timespec(attributes.access_time_ns());
   status.st_mtim = convert_to_timespec(attributes.modify_time_ns());
   status.st_ctim = convert_to_timespec(attributes.change_time_ns());

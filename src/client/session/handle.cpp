@@ -199,6 +199,17 @@ Task<Result<uint64_t>> Handle::append(std::string_view bytes, AppendOptions opti
   co_return offset;
 }
 
+Task<Result<std::optional<uint64_t>>> Handle::seek(uint64_t offset, SeekTarget target) {
+  co_await file_->commit_writes(kWholeFile);
+  CO_RETURN_IF_ERROR(layout_.get_status());
+  if (is_writable_) {
+    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(kWholeFile));
+  } else if (file_->view.get_unseen_end() > 0 || !use_any_view_lease()) {
+    CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  }
+  co_return co_await hole_finder_.seek(offset, target);
+}
+
 Task<Status> Handle::sync() {
   const bool sends_commit = writer_.has_unsealed_writes();
   CO_RETURN_IF_ERROR(co_await writer_.commit());

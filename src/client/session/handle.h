@@ -1,6 +1,7 @@
 // One layout together with its writer and reader.
 #pragma once
 
+#include "client/read/hole_finder.h"
 #include "client/read/own_writes.h"
 #include "client/read/read_ahead.h"
 #include "client/write/writer.h"
@@ -63,6 +64,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   // As the Writer's functions, and keeps copies for later reads.
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
+  Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
   Task<Status> sync();
   Task<Status> truncate(pb::SetAttributes::Request request);
   Task<Status> return_range(ByteRange range);
@@ -93,6 +95,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Writer writer_;
   OwnWrites own_writes_;
   ReadAhead read_ahead_;
+  HoleFinder hole_finder_{layout_};
   TaskScope recall_scope_;
 };
 

@@ -68,6 +68,10 @@ class OpenFile final : public File {
   [[nodiscard]] pb::Attributes get_attributes() const override {
     pb::Attributes attributes = attributes_;
     attributes.set_size(file_->get_size());
+    if (file_->view.get_change_count() != attributes.change_count() ||
+        file_->get_uncommitted_end() > 0) {
+      attributes.clear_hole_bytes();
+    }
     attributes.set_change_count(file_->view.get_change_count());
     attributes.set_is_incomplete(!file_->view.get_lost_ranges().is_empty());
     return attributes;
@@ -109,6 +113,21 @@ class OpenFile final : public File {
         [&](Handle& handle) { return handle.read(pieces, range); });
     timer.add_bytes(byte_count.value_or(0));
     co_return byte_count;
+  }
+
+  Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target) override {
+    if (LossReporter& reporter = session_.get_loss_reporter(); reporter.has_pending_reports()) {
+      CO_RETURN_IF_ERROR(co_await reporter.wait_until_reported());
+    }
+    const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
+    // A write-only ticket cannot ask for a map, and a file may always count as dense.
+    if (!reopen_request_.read()) {
+      CO_RETURN_IF_ERROR(co_await sync());
+      if (offset >= file_->get_size()) co_return std::nullopt;
+      co_return target == SeekTarget::kData ? offset : file_->get_size();
+    }
+    co_return co_await run_on_handle<Result<std::optional<uint64_t>>>(
+        [&](Handle& handle) { return handle.seek(offset, target); });
   }
 
   Task<Status> sync() override {

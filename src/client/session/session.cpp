@@ -163,6 +163,7 @@ class ConnectedSession final : public Session {
     // A commit may have overtaken the reply.
     if (file->view.get_change_count() > attributes.change_count()) {
       attributes.set_size(file->view.get_size());
+      attributes.clear_hole_bytes();
     }
     attributes.set_size(std::max(attributes.size(), file->get_uncommitted_end()));
   }

@@ -38,6 +38,8 @@ struct AppendOptions {
   std::optional<uint64_t> required_offset;
 };
 
+enum class SeekTarget { kData, kHole };
+
 // One open handle, with its own layout and write transaction. Calls may overlap. Once writes are
 // lost, every later write, sync and close fails. Releasing it without close() aborts its writes.
 class File {
@@ -63,6 +65,9 @@ class File {
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.
   // In an incomplete file it fails at a lost byte, or stops there; see count_readable_bytes().
   virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
+  // As lseek(): returns the first offset of `target` from `offset`, or nullopt for ENXIO. It sees
+  // the writes that read() sees. Holes are whole blocks, and the end of the file counts as one.
+  virtual Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target) = 0;
   // Commits every write that has returned, and refreshes the size and versions.
   virtual Task<Status> sync() = 0;
   // Commits every write that has returned. Sends no request if there is none.

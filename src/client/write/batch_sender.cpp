@@ -110,6 +110,8 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
     add_acknowledgement(writes.acknowledgements[delivery.server_id], *delivery.incarnation,
                         delivery.epoch);
   }
+  transaction->written_bytes += batch->builder.get_size();
+  transaction->compressed_bytes += get_total_size(replication.payload);
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
 }
 

@@ -89,6 +89,8 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_last_stamp(transaction.last_stamp);
   request.set_known_epoch(epoch);
   request.set_close(close);
+  request.set_written_bytes(transaction.written_bytes);
+  request.set_compressed_bytes(transaction.compressed_bytes);
   transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());
   for (const auto& [stripe, writes] : transaction.stripes) {
     request.add_stripes(stripe);

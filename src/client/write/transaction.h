@@ -43,6 +43,9 @@ struct Transaction {
   uint64_t number = 0;
   ByteRange written_range;  // The hull of its extents.
   WrittenRanges ranges;
+  // Of the acknowledged batches, before and after compression.
+  uint64_t written_bytes = 0;
+  uint64_t compressed_bytes = 0;
   uint64_t quota_bytes = 0;                  // See QuotaAllowance.
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
   ClusterTime last_stamp = 0;                // Set when its commit starts.

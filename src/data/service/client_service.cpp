@@ -4,6 +4,7 @@
 
 #include "data/index/index_limits.h"
 #include "data/replica/reclaimer.h"
+#include "data/service/data_map.h"
 #include "data/service/lost_holes.h"
 #include "protocol/placement.h"
 
@@ -83,6 +84,14 @@ Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& r
     return make_error(ErrorCode::kInvalidArgument,
                       "READ has {} offsets and {} lengths; expected equal counts of at most {}",
                       range_count, request.lengths_size(), kMaxExtentCount);
+  }
+  if (request.has_map_offset() &&
+      (request.map_offset() >= kMaxFileSize ||
+       !SegmentSet::decode_segments(ticket.segments())
+            .covers({request.map_offset(), kMaxFileSize}, pb::IOMODE_READ))) {
+    return make_error(ErrorCode::kBadTicket,
+                      "the ticket does not cover the file from map_offset {}",
+                      request.map_offset());
   }
   const RangeChecker checker(ticket, request.stripe(), pb::IOMODE_READ);
   uint64_t byte_count = 0;
@@ -283,6 +292,9 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   pb::Read::Reply reply;
   if (!request.lost_ranges().empty()) {
     reply.set_first_lost_offset(find_first_lost_offset(*view.index, request));
+  }
+  if (request.has_map_offset()) {
+    *reply.mutable_data_map() = build_data_map(server_.runtime, *view.index, request.map_offset());
   }
   view.index = nullptr;
   LogRegions regions = find_scattered_regions(plan);

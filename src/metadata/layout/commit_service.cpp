@@ -190,6 +190,8 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     commit.set_layout_id(layout.id);
     commit.set_transaction(request.transaction());
     commit.set_end_offset(request.end_offset());
+    if (request.has_written_bytes()) commit.set_written_bytes(request.written_bytes());
+    commit.set_compressed_bytes(request.compressed_bytes());
     *commit.mutable_stripes() = request.stripes();
     *commit.mutable_batch_counts() = request.batch_counts();
     term_.metrics.commits.Increment();

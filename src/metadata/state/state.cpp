@@ -121,6 +121,9 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
     attributes.set_is_incomplete(!file->lost_ranges.is_empty());
+    // Programs must not skip lost bytes as holes.
+    if (!attributes.is_incomplete()) attributes.set_hole_bytes(file->allocation.hole_bytes);
+    attributes.set_saved_bytes(file->allocation.saved_bytes);
   }
   return attributes;
 }

@@ -13,6 +13,7 @@
 
 #include "common/cluster_clock.h"
 #include "metadata/layout/lock_table.h"
+#include "metadata/state/allocation.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "metadata/state/stripe_usage.h"
@@ -96,6 +97,7 @@ struct ExclusiveSegment {
 struct File {
   FileId id = 0;
   uint64_t size = 0;
+  Allocation allocation;
   uint64_t change_count = 0;
   uint32_t mirror_count = 0;
   Placement placement;

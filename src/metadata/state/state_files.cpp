@@ -73,6 +73,8 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
+  // The data servers may have filled the holes of a restored file since its backup.
+  file.allocation = {message.is_restored() ? 0 : message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
@@ -165,7 +167,14 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   layout->last_transaction = commit.transaction();
   const UsageUpdate update(state_, file.id);
-  state_.replicas.resize_file(file, std::max(file.size, commit.end_offset()));
+  const uint64_t size = std::max(file.size, commit.end_offset());
+  if (commit.has_written_bytes()) {
+    file.allocation.record_change(file.size, size, commit.written_bytes(),
+                                  commit.compressed_bytes());
+  } else {
+    file.allocation = {};
+  }
+  state_.replicas.resize_file(file, size);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
@@ -218,6 +227,8 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
+  file->allocation.record_change(file->size, change.size());
+  if (file->is_restored) file->allocation.hole_bytes = 0;
   state_.replicas.resize_file(*file, change.size());
   ++file->change_count;
   return {};

@@ -141,7 +141,7 @@ std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
 }
 
 uint64_t get_charged_bytes(const File& file) {
-  return file.size;
+  return file.size - file.allocation.hole_bytes;
 }
 
 Charge compute_charge(const State& state, FileId file_id) {
