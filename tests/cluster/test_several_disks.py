@@ -140,3 +140,35 @@ def test_added_directory_is_used_and_wrong_ones_are_refused(start_cluster):
     assert "belongs to server 'ds1'" in start_with(original, cluster.get_disk_path("ds1"))
     cluster.start_node("ds0")
     files.verify_files()
+
+
+def test_one_file_uses_every_disk(start_cluster):
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    paths = {node: make_directories(cluster, node, 4) for node in cluster.list_nodes("ds")}
+    for node, node_paths in paths.items():
+        configure_directories(cluster, node, node_paths)
+    ExpectedFiles(cluster).write_files(count=1).verify_files()
+    for node_paths in paths.values():
+        assert [len(list(path.glob("*.log"))) for path in node_paths] == [1, 1, 1, 1]
+
+
+@needs_mounts
+def test_full_disk_fails_only_writes_of_its_own_files(start_cluster, mount_tmpfs, work_directory):
+    cluster = start_cluster(data_servers=1, metadata_servers=1, mirrors=1)
+    paths = make_directories(cluster, "ds0", 2)
+    for path in paths:
+        mount_tmpfs(path, 32 * MIB)
+    configure_directories(cluster, "ds0", paths)
+    (work_directory / "empty").touch()
+    cluster.run_command("put", "--stripe-count", 1, work_directory / "empty", "/first")
+    mount = cluster.mount()
+    content = b""
+    with open(mount.path / "first", "r+b", buffering=0) as file:
+        with pytest.raises(OSError, match="No space left"):
+            for _ in range(64):
+                data = generate_bytes(MIB)
+                content += data[:file.write(data)]
+        os.fsync(file.fileno())
+    assert len(content) > 16 * MIB
+    assert (mount.path / "first").read_bytes() == content
+    ExpectedFiles(cluster).write_files(count=1, size=16 * MIB).verify_files()

@@ -13,6 +13,7 @@ constexpr double kMinFreeSpaceShare = 0.05;
 // A failed server is rebuilt over `mirror_count` links per round of stripes. More rounds shorten
 // that, but multiply the commit records of interleaved writes. See journal/failure-stall.md.
 constexpr size_t kMaxRoundCount = 4;
+constexpr size_t kMaxDiskRoundCount = 8;
 // Up to this many stripes, a file that does not use all servers is placed stripe by stripe.
 constexpr uint32_t kMaxExplicitStripeCount = 8;
 
@@ -34,11 +35,20 @@ size_t count_rounds(size_t server_count, uint32_t mirror_count) {
   return std::clamp<size_t>((server_count - 1) / (size_t{2} * mirror_count), 1, kMaxRoundCount);
 }
 
-uint32_t choose_stripe_count(const pb::StripingOptions& striping, size_t server_count,
-                             size_t slot_count) {
+// A replica lies on one disk, and each round gives a server `mirror_count` of them.
+size_t count_rounds_for_disks(std::span<const Candidate> candidates, uint32_t mirror_count) {
+  size_t disk_count = 0;
+  for (const Candidate& candidate : candidates) disk_count += candidate.disk_count;
+  return std::min((disk_count - 1) / (candidates.size() * mirror_count) + 1, kMaxDiskRoundCount);
+}
+
+uint32_t choose_stripe_count(const pb::StripingOptions& striping,
+                             std::span<const Candidate> candidates, size_t slot_count) {
   if (striping.stripe_count() != 0) return striping.stripe_count();
   const size_t round_count =
-      std::min(count_rounds(server_count, striping.mirror_count()), kMaxStripeCount / slot_count);
+      std::min(std::max(count_rounds(candidates.size(), striping.mirror_count()),
+                        count_rounds_for_disks(candidates, striping.mirror_count())),
+               kMaxStripeCount / slot_count);
   uint64_t count = round_count > 0 ? round_count * slot_count : kMaxStripeCount;
   if (striping.size_hint() != 0) {
     count = std::min(count, (striping.size_hint() - 1) / striping.stripe_unit() + 1);
@@ -126,8 +136,7 @@ Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Ca
   const uint32_t replica_count =
       std::min<size_t>(striping.mirror_count(), count_domains(candidates));
   const std::shared_ptr<const ServerRing> ring = rings.select_ring(candidates, replica_count);
-  const uint32_t stripe_count =
-      choose_stripe_count(striping, candidates.size(), ring->get_slot_count());
+  const uint32_t stripe_count = choose_stripe_count(striping, candidates, ring->get_slot_count());
   Placement placement{
       .epoch = 1, .stripe_unit = striping.stripe_unit(), .compression = striping.compression()};
   if (stripe_count <= kMaxExplicitStripeCount && stripe_count < ring->get_slot_count()) {

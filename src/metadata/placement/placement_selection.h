@@ -25,6 +25,7 @@ struct Candidate {
   // The copies that writers wait for, with this server as source or target.
   uint32_t copy_count = 0;        // Of that file.
   uint32_t total_copy_count = 0;  // Of all files.
+  uint32_t disk_count = 1;
 };
 
 // Returns the number of candidates for each domain index.

@@ -208,11 +208,13 @@ std::vector<Candidate> DataServers::get_candidates() const {
   for (const RegisteredServer& server : servers_) {
     if (!server.is_up() || server.report.is_full()) continue;
     if (term_.state.get_server(server.id).is_draining()) continue;
-    candidates.push_back(
-        {.server_id = server.id,
-         .domain_index = server.domain_index,
-         .free_bytes = term_.space_ledger.get_placeable_bytes(server.id),
-         .is_suspected = now < std::max(server.suspected_until, server.slow_until)});
+    const auto disk_count =
+        std::ranges::count(server.report.disks(), pb::DISK_UP, &pb::DiskStatus::state);
+    candidates.push_back({.server_id = server.id,
+                          .domain_index = server.domain_index,
+                          .free_bytes = term_.space_ledger.get_placeable_bytes(server.id),
+                          .is_suspected = now < std::max(server.suspected_until, server.slow_until),
+                          .disk_count = std::max<uint32_t>(disk_count, 1)});
   }
   return candidates;
 }
