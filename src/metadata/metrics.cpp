@@ -32,6 +32,8 @@ Metrics::Metrics(prometheus::Registry& registry)
                                          "Estimated stored size of all inodes and names")),
       namespace_limit_bytes(kFactory.add_gauge(registry, "namespace_limit_bytes",
                                                "The namespace_bytes at which growth is refused")),
+      trash_bytes(kFactory.add_gauge(registry, "trash_bytes",
+                                     "Bytes of the files that only the trash keeps")),
       etcd_used_bytes(kFactory.add_gauge(registry, "etcd_used_bytes",
                                          "Bytes in use in the fullest etcd member")),
       etcd_quota_bytes(
@@ -79,9 +81,10 @@ prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_
 }
 
 void Metrics::reset_gauges() {
-  for (prometheus::Gauge* gauge : {&is_active, &term, &in_grace, &clients, &layouts, &inodes,
-                                   &namespace_bytes, &namespace_limit_bytes, &etcd_used_bytes,
-                                   &etcd_quota_bytes, &incomplete_files, &data_servers_up}) {
+  for (prometheus::Gauge* gauge :
+       {&is_active, &term, &in_grace, &clients, &layouts, &inodes, &namespace_bytes,
+        &namespace_limit_bytes, &trash_bytes, &etcd_used_bytes, &etcd_quota_bytes,
+        &incomplete_files, &data_servers_up}) {
     gauge->Set(0);
   }
   for (ActiveGauge* gauge : {&data_servers_down, &degraded_stripes, &syncing_replicas}) {

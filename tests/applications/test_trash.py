@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 from applications.sharing import MIB, back_up_and_restore, expect_errno, fail_over, get_usage
+from support.metrics import fetch_metrics
 from support.processes import wait_until
 from support.users import KeyHolder, expect_command_error, needs_root, run_as_user
 
@@ -136,6 +137,8 @@ def test_trash_counts_toward_quotas_until_it_is_purged_or_expires(cluster):
     marker = write_and_remove("home/scratch/file")
     wait_until(lambda: "`leasefs trash purge` would free 4.0 MiB" in cluster.run_command(
         "mkdir", "/home/new", check=False).stderr, "the error names the trash")
+    wait_until(lambda: fetch_metrics(cluster, cluster.get_active_metadata_server())[
+        "leasefs_metadata_trash_bytes"] == 4 * MIB, "the gauge shows the trash")
     assert cluster.run_json_command("trash", "purge", "/home")["purged_count"] == 1
     wait_until_deleted(marker)
 
