@@ -34,6 +34,7 @@ class SoftLayoutScenario : public ReaderScenario {
 
   Client* reader = nullptr;
   FilePointer file;
+  SimulatedTime last_expiry{};
 };
 
 TEST_F(SoftLayoutScenario, OpenIsSoftAndOutlastsItsTicket) {
@@ -88,16 +89,26 @@ TEST_F(SoftLayoutScenario, RetainedFileIsDeletedOnceItsReaderHasExpired) {
   expect_deletion(2 * kLease);
 }
 
-TEST_F(SoftLayoutScenario, ReaderThatMissesAFailoverSeesTheNextCommit) {
-  for (int index = 0; index < 5; ++index) {
-    const std::string text = fmt::format("data{}", index);
-    EXPECT_THAT(run_task(file->sync()), is_ok());
-    set_blocked_from_metadata_servers(reader->machine, true);
-    fail_over();
-    write_file(kFilePath, text);
-    set_blocked_from_metadata_servers(reader->machine, false);
-    EXPECT_EQ(read_text(*file), text);
+// A successor knows no holders, so its first commit waits for none.
+TEST_F(SoftLayoutScenario, ViewLeasesEndBeforeASuccessorStarts) {
+  const uint64_t term = get_status().term();
+  cluster.get_monitor().observe_layouts([this, term](const pb::Layout& layout) {
+    if (layout.term() != term || layout.view_lease_ns() == 0) return;
+    last_expiry = std::max(last_expiry, simulator.get_time() + Duration(layout.view_lease_ns()));
+  });
+  const MetadataMachine* deposed = cluster.find_active_server();
+  cluster.get_store().set_reachable(deposed->get_node(), false);
+  const auto is_successor = [&](const auto& machine) {
+    return machine.get() != deposed && machine->is_active();
+  };
+  const SimulatedTime start_time = simulator.get_time();
+  while (std::ranges::none_of(cluster.get_metadata_machines(), is_successor)) {
+    ASSERT_LT(simulator.get_time() - start_time, kLease);
+    std::ignore = start_task(file->sync(), 10ms);
   }
+  EXPECT_GT(last_expiry, start_time + 500ms);
+  EXPECT_LE(last_expiry, simulator.get_time());
+  simulator.run_for(kLease);
 }
 
 }  // namespace
