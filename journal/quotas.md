@@ -36,7 +36,19 @@ only at the commit. The grant therefore has a second, single number.
 - Overwrites must work at the limit, or a model cannot update the header of its output. The grant names the size up to which the file
   has no holes. A truncate advances the epoch, which ends that exemption.
 
+## Measurements
+
+`bench checkpoint --clients 256 --size 256M` on four data servers, under a directory quota. The machine was loaded, so only the counts are given.
+
+| Limit | None | 16 GiB | 1.25 GiB | 1 GiB | 512 MiB | 280 MiB | 256 MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| GETSPACE requests, for 1,024 layouts | 0 | 0 | 0 | 58 | 586 | 962 | 1,853 |
+
+OPEN cannot know how many writers follow, so the last one gets about a quarter of an equal share. The checkpoint also fits a limit of exactly its size.
+
 ## What failed
 
 - A layout's answer counted only for the round with exactly its time. With a user quota and a directory quota short at once, the answer to the
   later round hid that to the earlier one, which would have waited for a lease. An answer now covers all earlier rounds.
+- `rm` followed by `write` failed with `EDQUOT` in 1 of 5 test runs on a loaded machine: another mount had read the file, and kept the handle after its `close`. A refused request now waits for
+  the files that were unlinked in the last 3 s, and runs once more. Answering "retry later" instead would never end beside a job that keeps creating scratch files.

@@ -80,11 +80,19 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { call.request.activity(); }) {
       activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
     }
-    auto result = (service.*function)(*caller, call.request);
-    if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
-      reply = std::move(result);
-    } else {
-      reply = co_await result;
+    for (bool is_repetition = false;; is_repetition = true) {
+      auto result = (service.*function)(*caller, call.request);
+      if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
+        reply = std::move(result);
+      } else {
+        reply = co_await result;
+      }
+      if (is_repetition || !has_error(reply, ErrorCode::kQuotaExceeded)) break;
+      if (!co_await pending_deletions_.wait_for_deletions()) break;
+      status = sessions_.check_caller(*caller);
+      if (status) continue;
+      reply = tl::unexpected(status.error());
+      break;
     }
   }
   if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {

@@ -17,6 +17,7 @@
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/namespace/path_service.h"
 #include "metadata/operator_service.h"
+#include "metadata/quota/pending_deletions.h"
 #include "metadata/quota/quota_service.h"
 #include "metadata/servers/control_service.h"
 #include "metadata/space/space_service.h"
@@ -96,6 +97,7 @@ class ActiveService {
   CommitService commits_{term_, sessions_, servers_, encoder_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_};
   QuotaGrants quota_grants_{term_, sessions_, space_};
+  PendingDeletions pending_deletions_{term_};
   QuotaService quotas_{term_, quota_grants_};
   TrashService trash_{term_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};

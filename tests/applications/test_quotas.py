@@ -52,6 +52,9 @@ def test_writers_on_several_mounts_fill_a_quota_and_lose_nothing(cluster):
     (roots[0] / "outside").write_bytes(bytes(MIB))
     largest.unlink()
     (roots[1] / "project/new").write_bytes(bytes(MIB))
+    with open(roots[1] / "project/sparse", "wb", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes(MIB), 1024 * MIB)
+    assert get_usage(cluster, "--directory", "/project")[0] == 22 * MIB - max(map(len, contents))
 
 
 def test_quota_applies_to_open_files_and_survives_failover_and_restore(cluster):

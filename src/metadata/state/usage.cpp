@@ -29,7 +29,8 @@ void UsageTable::add_charge(const Charge& charge) {
   total_ += charge.usage;
   for (const QuotaKey key : {QuotaKey{pb::QUOTA_KIND_USER, charge.user_id},
                              QuotaKey{pb::QUOTA_KIND_GROUP, charge.group_id}}) {
-    if ((owners_[key] += charge.usage).file_count == 0) owners_.erase(key);
+    const Usage& usage = owners_[key] += charge.usage;
+    if (usage.file_count == 0) owners_.erase(key);
   }
   add_to_ancestors(charge.directory_id, charge.usage);
 }

@@ -100,6 +100,20 @@ TEST_P(QuotaTest, GrantOfCrashedClientReturnsToOthers) {
   fill_quota();
 }
 
+TEST_P(QuotaTest, WriteWaitsForUnlinkedFileThatIsClosedSoon) {
+  Writer& holder = open_writer();
+  Writer& writer = open_writer();
+  const std::string bytes(kLimitBytes, 'x');
+  const std::array pieces{client::WritePiece{0, bytes}};
+  ASSERT_THAT(simulator.run_task(holder.file->write(pieces)), is_ok());
+  ASSERT_THAT(simulator.run_task(holder.file->sync()), is_ok());
+  pb::Remove::Request request;
+  *request.mutable_location() = client::make_location("/0");
+  ASSERT_THAT(simulator.run_task(writer.machine.get_session()->call(request)), is_ok());
+  const Timer timer(holder.machine.get_node(), 1s, [&] { holder.file.reset(); });
+  EXPECT_THAT(simulator.run_task(writer.file->write(pieces), 2s), is_ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, QuotaTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

@@ -1,0 +1,29 @@
+// Lets a request that exceeds a quota wait for files that have just been unlinked. A mount releases
+// a handle only after close() has returned, and keeps a read-only one for reuse.
+#pragma once
+
+#include "metadata/term.h"
+
+namespace leasefs::metadata {
+
+class PendingDeletions {
+ public:
+  // A file that still exists this long after its last unlink is presumed to be in use.
+  static constexpr Duration kTimeout = 3s;
+
+  explicit PendingDeletions(Term& term);
+
+  // Waits until each file that is pending now has been deleted or has timed out. Returns true if
+  // one has been deleted.
+  Task<bool> wait_for_deletions();
+
+ private:
+  void handle_effects(const Effects& effects);
+
+  Term& term_;
+  absl::btree_map<FileId, LocalTime>
+      deadlines_;  // Of the unlinked files that count toward a quota.
+  Condition deleted_{term_.runtime};
+};
+
+}  // namespace leasefs::metadata
