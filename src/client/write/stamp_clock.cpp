@@ -61,6 +61,7 @@ Duration StampClock::get_ordering_delay(Stamp stamp) {
   const auto interval = link_.get_clock().get_interval(stamp.term, now);
   if (!interval || interval->earliest > stamp.time) return 0s;
   const Duration distance(stamp.time - interval->earliest + 1);
+  total_delay_ += distance;
   account_for_wait(now, distance);
   return distance + 2 * get_max_drift(distance);
 }
@@ -69,6 +70,12 @@ Task<> StampClock::wait_until_passed(Stamp stamp) {
   for (Duration delay = get_ordering_delay(stamp); delay > 0s; delay = get_ordering_delay(stamp)) {
     co_await sleep_for(runtime_, delay);
   }
+}
+
+double StampClock::count_large_call() {
+  const LocalTime now = runtime_.get_time();
+  large_call_count_.add_value(1, now);
+  return large_call_count_.get_sum(now);
 }
 
 uint64_t StampClock::start_verification() {

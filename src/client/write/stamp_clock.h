@@ -2,6 +2,7 @@
 // journal/write-ordering.md.
 #pragma once
 
+#include "common/decaying_sum.h"
 #include "rpc/metadata_link.h"
 
 namespace leasefs::client {
@@ -53,6 +54,10 @@ class StampClock {
   // Returns the time after which every node's next stamp is above `stamp`; zero if that is so now.
   Duration get_ordering_delay(Stamp stamp);
   Task<> wait_until_passed(Stamp stamp);
+  // The sum of those delays, for all of the client's handles.
+  [[nodiscard]] Duration get_total_delay() const { return total_delay_; }
+  // Counts a large write call, and returns how many the client has lately made per second.
+  double count_large_call();
 
   // Increases with each probe that contradicts the clock. See journal/clock-violations.md.
   [[nodiscard]] uint64_t get_violation_count() const { return link_.get_clock_violation_count(); }
@@ -75,6 +80,8 @@ class StampClock {
   LocalTime probe_request_time_ = runtime_.get_time();
   Duration avoidable_wait_{};  // The part of the waits since then that a probe might have saved.
   Duration probe_interval_ = 1ms;
+  Duration total_delay_{};
+  DecayingSum large_call_count_{1s};
 };
 
 }  // namespace leasefs::client

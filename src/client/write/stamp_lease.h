@@ -4,7 +4,6 @@
 
 #include "client/session/layout.h"
 #include "client/write/pattern_detector.h"
-#include "common/decaying_sum.h"
 
 namespace leasefs::client {
 
@@ -26,6 +25,7 @@ class StampLease {
   static constexpr uint64_t kMinMatchCount = 1;
 
   [[nodiscard]] bool is_valid() const;
+  bool measure_delay_share();
   [[nodiscard]] bool needs_request() const;
   void start_request();
   [[nodiscard]] WritePatterns select_desired_patterns();
@@ -47,7 +47,8 @@ class StampLease {
   uint64_t unsupported_term_ = 0;  // Its metadata server has no stamp leases.
   bool was_last_call_covered_ = false;
   uint64_t covered_call_count_ = 0;  // Since the last request.
-  DecayingSum large_call_count_{1s};
+  LocalTime last_call_time_;
+  Duration last_total_delay_{};  // The clock's, at the last call.
   // Both grow while requests are of no use, which limits the cost of patterns that end early.
   uint64_t required_match_count_ = kMinMatchCount;
   Duration request_interval_{};

@@ -59,7 +59,7 @@ class StampLeaseScenario : public Scenario {
   // reply, which lowers `earliest` and leads to a large margin. Its other probes wait for
   // expect_content().
   Client& add_skewed_client(rpc::FrameKind delayed_kind) {
-    Client& client = skewed_clients_.emplace_back(Client{cluster.add_client()});
+    Client& client = added_clients_.emplace_back(Client{cluster.add_client()});
     delayed_probes_[&client.machine.get_node()] = delayed_kind;
     SimulatedNetwork& network = cluster.get_network();
     network.set_frame_filter([this](const FrameEvent& event) {
@@ -88,7 +88,7 @@ class StampLeaseScenario : public Scenario {
 
   Client* holder_ = nullptr;
   Client* other_ = nullptr;
-  std::list<Client> skewed_clients_;
+  std::list<Client> added_clients_;
   std::map<const Node*, rpc::FrameKind> delayed_probes_;
   std::string expected_content_;
   uint64_t write_count_ = 0;
@@ -99,6 +99,33 @@ TEST_F(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
   const auto get_later_row = [](uint64_t index) { return get_row(300 + index); };
   EXPECT_LE(write_rows({{holder_, get_row}, {other_, get_later_row}}, 300), 8);
   expect_content();
+}
+
+TEST_F(StampLeaseScenario, WriterThatRarelyWaitsGetsNoLease) {
+  for (uint64_t index = 0; index < 20; ++index) {
+    EXPECT_TRUE(write_range(*holder_, get_row(index)));
+    simulator.run_for(50 * kRoundTrip);
+  }
+  EXPECT_LE(write_rows({{holder_, [](uint64_t index) { return get_row(20 + index); }}}, 100), 8);
+  expect_content();
+}
+
+// As the ranks of a mount do when they extend a file. None alone makes 8 calls per second.
+TEST_F(StampLeaseScenario, HandlesThatTakeTurnsWithLargeCallsGetLeases) {
+  constexpr uint64_t kHandleCount = 8;
+  constexpr uint64_t kRecordSize = 256 * kKiB;
+  std::vector<Client*> handles;
+  for (uint64_t index = 0; index < kHandleCount; ++index) {
+    handles.push_back(&added_clients_.emplace_back(Client{holder_->machine}));
+    ASSERT_THAT(run_task(open_file(*handles.back())), is_ok());
+  }
+  for (uint64_t index = 0; index < 7 * kHandleCount; ++index) {
+    const bool has_waited = write_range(*handles[index % kHandleCount],
+                                        {index * kRecordSize, (index + 1) * kRecordSize});
+    if (index >= 6 * kHandleCount) EXPECT_FALSE(has_waited) << index;
+    simulator.run_for(10 * kRoundTrip);
+  }
+  expect_content(handles);
 }
 
 TEST_F(StampLeaseScenario, LateWriterGetsItsSegmentFromTheLeaseOfItsNeighbour) {
