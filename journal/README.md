@@ -100,7 +100,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [old-machines](old-machines.md) | The tarball rewrites three symbol versions; QEMU with a slowed clock tests Linux 6.1 | Runs on glibc 2.34 with the ordinary build |
 | [mount-helper](mount-helper.md) | `mount.leasefs` is the program itself, and a subdirectory is the kernel's root node | Mounts from fstab, and no manual cleanup after a crash of the daemon |
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
-| [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is raised while writers contend | Strided at 1,030 MiB/s, from 600 |
+| [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is never raised, and a barrier corrects it | No wrong size; 64 ranks per mount extend a file in strided records up to a third more slowly |
 | [fuse-appends](fuse-appends.md) | The layout is kept until the mount has taken the inode lock, which shows that the call has ended | A split append stays contiguous |
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |

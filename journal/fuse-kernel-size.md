@@ -1,5 +1,7 @@
 # Parallel writes through FUSE, and the size that the kernel caches
 
+The mount no longer raises that size; [Without the raise](#without-the-raise) says why. The barrier remains.
+
 ## Problem
 
 With `FOPEN_PARALLEL_DIRECT_WRITES` the kernel shares the inode lock between writes, except for one
@@ -120,6 +122,42 @@ Stamp leases remove the ordering wait of regular patterns, so the raise might ha
 | Segmented, 384 MiB | 148 to 333 | 126 to 302 | 0.83 |
 
 The load probably exaggerates the loss, because each handover of the inode lock waits for a core. An idle machine was not measured.
+
+## Without the raise
+
+`FIONREAD` and cached `statx` showed 5.3 EiB during parallel writes, and no speed justifies a wrong answer. The search for another way:
+
+| Option | Verdict |
+| --- | --- |
+| A kernel inode for each opener, with its own lock | Each would have its own page cache and size, so processes of one machine would not see each other's stores. |
+| Raise the size only to the end of the writes that wait for the lock | True, but those have already chosen the exclusive lock. |
+| Delay the other ranks, so that one leads and they stay below the size | The mount can delay a write only while that write holds the lock. |
+| Stamp a write with the time at which it was seen waiting for the lock | Saves the ordering wait of irregular writes, but needs a scan of `/proc` and stamps in the past without a lease. Not built. |
+| Never raise | Chosen. About 200 lines go, with the probe for contention, the restoring thread and the translation of locks. |
+
+128 ranks on 2 mounts, 4 files, 8 data servers on tmpfs, an idle machine with 32 cores, three alternating runs, all verified. Stalls in seconds:
+
+| Round trip | Pattern | With the raise | Without | Medians |
+| --- | --- | --- | --- | --- |
+| Loopback | Segmented, 3 GiB | 0.84 to 1.16 | 0.83 to 0.87 | -12% |
+| | Strided, 47,008 B, 3 GiB | 1.77 to 2.06 | 2.25 to 2.94 | +32% |
+| | The same with `--skew 1`, 1.5 GiB | 1.01 to 1.26 | 1.40 to 1.53 | +35% |
+| | Strided, 8 KiB, 768 MiB | 1.36 to 1.52 | 1.98 to 2.55 | +51% |
+| 0.2 ms | Segmented, 1 GiB | 1.15 to 1.29 | 1.12 to 1.34 | -2% |
+| | Strided, 47,008 B, 1 GiB | 1.32 to 1.83 | 1.37 to 1.49 | +2% |
+| | The same with `--skew 1`, 512 MiB | 0.80 to 0.89 | 0.76 to 0.89 | -5% |
+| | Strided, 8 KiB, 256 MiB | 0.71 to 0.90 | 0.91 to 0.97 | +33% |
+| 2 ms | Segmented, 1 GiB | 1.21 to 1.49 | 1.24 to 1.42 | +10% |
+| | Strided, 47,008 B, 1 GiB | 1.36 to 1.77 | 1.39 to 1.62 | +1% |
+| | The same with `--skew 1`, 512 MiB | 0.80 to 0.98 | 1.24 to 1.95 | +36% |
+| | Strided, 8 KiB, 256 MiB | 0.84 to 0.93 | 1.03 to 1.21 | +33% |
+
+So the speed was not kept. A mount takes about 44 us instead of 29 us for a record of 8 KiB, and 73 instead of 55 us for one of 47,008 B. The
+process that delays the packets hides the second difference.
+
+The lock has a second effect. Ranks that wait for each other's ordering waits each make few calls per second, and large calls asked for a stamp lease
+only above 8 per second and handle. Behind 4 ms on a loaded machine, 128 ranks with records of 256 KiB sent 68 requests and took 5.2 s for 512 MiB.
+The rate now counts per client, which gave 251 requests and 2.2 s. Two other pairs, with 1 GiB, took 8 to 10 s either way; their requests were not counted.
 
 ## Sizes and times in `stat`
 
