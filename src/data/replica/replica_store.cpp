@@ -308,6 +308,23 @@ bool ReplicaStore::is_manifest_due() const {
          entry_count_ >= std::max(kMinEntriesPerManifest, manifest_.get_size() / 2 / kBlockSize);
 }
 
+Task<size_t> ReplicaStore::verify_indexes() {
+  size_t damaged_count = 0;
+  for (uint64_t start = 0;; ++start) {
+    const auto permit = co_await manifest_mutex_.acquire();
+    const auto next = manifest_.segments.lower_bound(start);
+    if (next == manifest_.segments.end()) co_return damaged_count;
+    start = next->first;
+    if (!next->second.payload) continue;
+    DiskReadPlan plan;
+    plan.add_payload(next->second.payload);
+    if ((co_await execute_read_plan(storage_, std::move(plan))).corrupt_chunks.empty()) continue;
+    next->second.revision.reset();
+    ++corrupt_region_count_;
+    ++damaged_count;
+  }
+}
+
 LogWriter::SealedState ReplicaStore::get_sealed_state() const {
   return {durable_version_, manifest_.replay_position, get_max_reclaimable_bytes()};
 }

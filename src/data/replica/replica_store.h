@@ -56,6 +56,9 @@ class ReplicaStore {
   Task<Status> write_manifest(SegmentStarts evacuated = {});
   // True if the replay of the log costs enough to justify a manifest, or would meet corruption.
   [[nodiscard]] bool is_manifest_due() const;
+  // Reads the segment indexes of the last manifest, and returns the number of damaged ones. They
+  // count as corrupt regions, and the next manifest writes them again.
+  Task<size_t> verify_indexes();
   // See LogWriter::seal().
   Task<> seal() { return log_.seal(get_sealed_state()); }
 

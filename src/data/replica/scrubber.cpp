@@ -77,6 +77,14 @@ Task<Result<StorePointer>> reload_store(Replica& replica) {
 }
 
 Task<> scrub_replica(ServerContext& server, Replica& replica, pb::ScrubProgress& progress) {
+  // A reload would discard the only intact copy of a damaged index, which is the one in memory.
+  if (const StorePointer store = replica.get_store()) {
+    const size_t damaged_count = co_await store->verify_indexes();
+    progress.set_corrupt_count(progress.corrupt_count() + damaged_count);
+    if (damaged_count > 0 && co_await store->write_manifest()) {
+      progress.set_repaired_count(progress.repaired_count() + damaged_count);
+    }
+  }
   const Result<StorePointer> loaded = co_await reload_store(replica);
   if (!loaded) {
     progress.set_corrupt_count(progress.corrupt_count() + 1);

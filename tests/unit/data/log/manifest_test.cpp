@@ -181,6 +181,7 @@ TEST_F(ManifestTest, DeadSegmentsAreFreedWithoutAnyFreeSpace) {
   EXPECT_EQ(get_error_code(simulator.run_task(store->write_manifest())), ErrorCode::kNoSpace);
   // The segment of the first aborted batch also holds the manifest.
   EXPECT_GE(simulator.run_task(store->release_segments_without_manifest()), 5 * kSegmentSize);
+  get_value(simulator.run_task(storage->sync_directory()));
 
   restart_after_power_loss();
   ASSERT_EQ(store->get_version(), 4);
@@ -188,6 +189,83 @@ TEST_F(ManifestTest, DeadSegmentsAreFreedWithoutAnyFreeSpace) {
   ASSERT_TRUE(apply_commit(5) && apply_commit(6) && store->apply_record(abort));
   EXPECT_TRUE(store->has_batch({3, 1, 0}));
   EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST_F(ManifestTest, ReleaseWithoutManifestKeepsSegmentsThatReplayNeeds) {
+  write_segments(0, 2);
+  write_manifest();
+  for (int round = 0; round < 3; ++round) write_segments(0, 2);
+  get_value(simulator.run_task(store->sync_records()));
+  simulator.run_task(store->get_view());
+  EXPECT_GE(simulator.run_task(store->release_segments_without_manifest()), 2 * kSegmentSize);
+  get_value(simulator.run_task(storage->sync_directory()));
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_version(), 8);
+  EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST_F(ManifestTest, RelocatedBytesLeaveTheIndexOfTheirOldSegment) {
+  write_segments(0, 3);
+  write_manifest();
+  flip_bit(kSegmentSize / 2);
+  ASSERT_FALSE(read_content());
+  const StoredExtents corrupt = simulator.run_task(store->find_corrupt_extents());
+  ASSERT_EQ(corrupt.size(), 1);
+  const BufferList bytes = {
+      Buffer::copy_from(content.substr(corrupt[0].offset, corrupt[0].length))};
+  get_value(simulator.run_task(store->relocate_extents(get_value(simulator.run_task(
+      store->append_extents(corrupt, {bytes, compute_chunk_checksums(bytes)}))))));
+  restart_after_power_loss();
+  EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+// The new index gives each segment the revision that it has in the old one.
+TEST_F(ManifestTest, InstalledImageSharesNoIndexWithEarlierManifest) {
+  write_segments(0, 3);
+  write_manifest();
+  const auto index = std::make_shared<ExtentIndex>();
+  const ReplicaStore::View view = simulator.run_task(store->get_view());
+  for (const StoredExtent& extent : *view.index) {
+    index->insert(extent.get_slice({10, kMaxFileSize}));
+  }
+  get_value(simulator.run_task(store->install_image({.version = 10}, index)));
+  restart_after_power_loss();
+  EXPECT_TRUE(has_bytes(read_content(), content.replace(0, 10, 10, 0)));
+}
+
+TEST_F(ManifestTest, CorruptIndexOfLoadedReplicaIsWrittenAgain) {
+  write_segments(0, 4);
+  write_segments(0, 1);
+  const uint64_t index_position = get_log_size();
+  write_manifest();
+  release_segments();
+  EXPECT_EQ(simulator.run_task(store->verify_indexes()), 0);
+  const SegmentId id = find_segment(store->get_log().get_segments(), index_position)->id;
+  disk.flip_bit(id.get_file_name(), index_position - id.start + 200);
+  EXPECT_EQ(simulator.run_task(store->verify_indexes()), 1);
+  EXPECT_TRUE(store->is_manifest_due());
+  write_manifest();
+  restart_after_power_loss();
+  EXPECT_TRUE(has_bytes(read_content(), content));
+}
+
+TEST(SegmentCrashTest, OneAcknowledgementCoversGroupsInSeveralSegments) {
+  constexpr uint64_t kWriteCount = 6;
+  const std::string bytes = generate_bytes(kMiB, 1);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    StoreFixture fixture(seed, kSegmentSize);
+    // With uneven latencies, several writes complete during one sync.
+    fixture.disk.get_options().latency = {1us, 2ms};
+    for (uint64_t transaction = 1; transaction < kWriteCount; ++transaction) {
+      std::ignore = fixture.start_write(transaction, 0, bytes);
+    }
+    get_value(fixture.simulator.run_task(fixture.start_write(kWriteCount, 0, bytes)));
+    fixture.restart_after_power_loss();
+    for (uint64_t transaction = 1; transaction <= kWriteCount; ++transaction) {
+      ASSERT_TRUE(fixture.apply_commit(transaction)) << "seed " << seed;
+      ASSERT_TRUE(has_bytes(fixture.read_bytes(0, bytes.size()), bytes)) << "seed " << seed;
+    }
+  }
 }
 
 TEST_F(ManifestTest, ManifestTakesFewBytesPerSegment) {
