@@ -71,6 +71,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | [background-work](background-work.md) | A separate thread pool for long work on indexes | No server is marked down under 64 B records, from 2 to 10 times per run |
 | [compaction-under-writes](compaction-under-writes.md) | Copy in passes; since replaced by segments | Continuous overwrites use at most 162 MiB per server, where they had filled 512 |
 | [segments](segments.md) | Bounded segment files, an index per segment, and a manifest | Space comes back without room for a second copy |
+| [several-disks](several-disks.md) | One store per disk behind a router; a failed disk starts a new incarnation | It costs only its own replicas, and is replaced without a restart |
+| [data-server-cpu](data-server-cpu.md) | Disk threads preempt no other; a socket wakes its thread once per 256 KiB | 79 us per strided WRITE, from 119; about 2 GB per core-second for large ones |
+| [holes](holes.md) | Commits carry their byte counts, and a READ can return a map of the data | Copies stay sparse, and `stat` asks no data server |
 
 ## Network and client
 

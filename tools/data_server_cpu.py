@@ -1,9 +1,10 @@
 #!/usr/bin/python3
 """Measures the processor time that one data server needs to receive and store a checkpoint.
 
-The server has `--cores` cores to itself, and its own network namespace, so that flow control
-applies. The kernel's I/O workers are counted apart: on tmpfs they copy each byte, which a real
-device does by DMA. The senders' cores run the TCP receive path. Needs root. Prints one JSON object.
+The server has `--cores` cores to itself. Its own network namespace makes flow control apply. The
+kernel's I/O workers share those cores, but are counted apart: on tmpfs they copy each byte, which a
+real device does by DMA. The senders' cores run the TCP receive path. Needs root. Prints one JSON
+object.
 """
 
 import argparse

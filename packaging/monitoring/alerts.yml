@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: A disk of {{ $labels.instance }} completes no operation.
           description: Check the kernel log of that machine.
+      - alert: LeasefsDiskFailed
+        expr: leasefs_data_disk_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not use {{ $labels.directory }}."
+          description: "`leasefs status` gives the cause. Mount the disk, or replace it."
       - alert: LeasefsCorruptData
         expr: increase(leasefs_data_repaired_extents_total[1h]) > 0
         labels: {severity: warning}

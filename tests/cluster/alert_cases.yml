@@ -24,6 +24,7 @@ tests:
       - {series: 'leasefs_data_free_bytes', values: 11+0x40}
       - {series: 'leasefs_data_used_bytes', values: 90+0x40}
       - {series: 'leasefs_data_disk_stall_seconds', values: 0+0x40}
+      - {series: 'leasefs_data_disk_up', values: 1+0x40}
       - {series: 'leasefs_data_repaired_extents_total', values: 3+0x40}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -49,6 +50,7 @@ tests:
       - {series: 'leasefs_data_free_bytes', values: 9+0x40}
       - {series: 'leasefs_data_used_bytes', values: 90+0x40}
       - {series: 'leasefs_data_disk_stall_seconds', values: 5+0x40}
+      - {series: 'leasefs_data_disk_up', values: 0+0x40}
       - {series: 'leasefs_data_repaired_extents_total', values: 3+1x40}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -67,6 +69,7 @@ tests:
           - {labels: '{alertname="LeasefsSlowMetadata"}', value: 1}
           - {labels: '{alertname="LeasefsDataServerNearlyFull"}', value: 1}
           - {labels: '{alertname="LeasefsDiskStalled"}', value: 1}
+          - {labels: '{alertname="LeasefsDiskFailed"}', value: 1}
           - {labels: '{alertname="LeasefsCorruptData"}', value: 1}
   # No server can be scraped.
   - interval: 1m
