@@ -204,6 +204,20 @@ TEST_F(ManifestTest, ReleaseWithoutManifestKeepsSegmentsThatReplayNeeds) {
   EXPECT_TRUE(has_bytes(read_content(), content));
 }
 
+// The last group is formed before the aborted one is durable, so it does not vouch for it.
+TEST_F(ManifestTest, ReleaseWithoutManifestDoesNotTurnLaterGroupsIntoTornTail) {
+  write_segments(0, 1);
+  disk.get_options().latency = {1ms, 1ms};
+  const TestBatch aborted({2, 1, 0}, 0, generate_bytes(kMiB, 1), 1000);
+  std::ignore = store->append_batch(aborted.message, aborted.extents, aborted.payload);
+  get_value(simulator.run_task(start_write(2, 0, generate_bytes(kMiB, 2))));
+  ASSERT_TRUE(store->apply_record({pb::RECORD_ABORT, 0, 2, 0}));
+  EXPECT_GE(simulator.run_task(store->release_segments_without_manifest()), kMiB);
+  get_value(simulator.run_task(storage->sync_directory()));
+  restart_after_power_loss();
+  EXPECT_TRUE(store->has_batch({1, 2, 0}));
+}
+
 TEST_F(ManifestTest, RelocatedBytesLeaveTheIndexOfTheirOldSegment) {
   write_segments(0, 3);
   write_manifest();
