@@ -215,9 +215,10 @@ class MemberStarter {
     return runtime_.run_task(peers_->call<M>(std::move(request)));
   }
 
+  // A deletion is a Raft entry too, and unlike a put it is allowed under the alarm NOSPACE.
   Status write_through_peers() {
     RETURN_IF_ERROR(runtime_.run_task(
-        run_transaction(*peers_, {.on_success = {make_put("leasefs-member/start", self_.name)}})));
+        run_transaction(*peers_, {.on_success = {make_erase("leasefs-member/start")}})));
     return {};
   }
 

@@ -17,6 +17,8 @@ constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kQuotaLifetime = 1min;
 constexpr Duration kCleanupInterval = 10s;
 constexpr Duration kDefragmentTimeout = 10min;
+constexpr Duration kForcedDefragmentDelay = 5s;
+constexpr int kDefragmentPauseFactor = 10;
 constexpr Duration kLogInterval = 10s;
 // The alarm is cleared once this fraction of the quota is free.
 constexpr uint64_t kMinFreeDivisor = 16;
@@ -77,6 +79,9 @@ Task<> QuotaMonitor::poll_members() {
       quota_bytes = member.quota_bytes;
     }
   }
+  if (!has_space_alarm()) {
+    for (Member& member : members_) member.forced_defragment_time.reset();
+  }
   usage_ = {quota_bytes.value_or(usage_.capacity_bytes), used_bytes.value_or(usage_.used_bytes)};
 }
 
@@ -135,29 +140,42 @@ Task<Status> QuotaMonitor::recover_from_alarm() {
   co_await poll_members();
   if (!has_space_alarm()) co_return {};
   for (const Member& member : members_) {
-    if (!member.status) continue;
-    const uint64_t size = member.status->database_size();
-    const uint64_t quota_bytes = member.quota_bytes.value_or(usage_.capacity_bytes);
-    if (size <= quota_bytes - quota_bytes / kMinFreeDivisor) continue;
+    if (!is_full(member)) continue;
     co_return make_error(
         ErrorCode::kNoSpace,
         "its database has {} of {}; if this persists, restart each member with a higher `quota`",
-        format_size(size), format_size(quota_bytes));
+        format_size(member.status->database_size()), format_size(get_quota(member)));
   }
   CO_RETURN_IF_ERROR(erase_status);
   co_return co_await clear_space_alarms();
 }
 
-// The quota applies to the size of the file, which only a defragmentation lowers.
+bool QuotaMonitor::is_full(const Member& member) const {
+  const uint64_t quota_bytes = get_quota(member);
+  return member.status && std::cmp_greater(member.status->database_size(),
+                                           quota_bytes - quota_bytes / kMinFreeDivisor);
+}
+
+// The quota applies to the size of the file, which only a defragmentation lowers. etcd reports the
+// pages of a compaction as free only after later writes, and under the alarm there may be none.
 Task<Status> QuotaMonitor::defragment_members() {
   for (size_t index = 0; index < members_.size(); ++index) {
     co_await poll_members();
-    const auto& status = members_[index].status;
+    Member& member = members_[index];
+    const auto& status = member.status;
     if (!has_space_alarm() || !status) continue;
     const uint64_t free_bytes = status->database_size() - status->used_database_size();
-    if (free_bytes < usage_.capacity_bytes / kMinFreeDivisor / 2) continue;
+    const LocalTime start_time = client_.get_runtime().get_time();
+    if (!member.forced_defragment_time)
+      member.forced_defragment_time = start_time + kForcedDefragmentDelay;
+    const bool is_forced = is_full(member) && start_time >= *member.forced_defragment_time;
+    if (!is_forced && free_bytes < usage_.capacity_bytes / kMinFreeDivisor / 2) continue;
     CO_RETURN_IF_ERROR(
         co_await client_.call_member<api::Defragment>(index, {}, kDefragmentTimeout));
+    // A member serves nothing meanwhile, and an operator may need it to delete keys.
+    const LocalTime end_time = client_.get_runtime().get_time();
+    member.forced_defragment_time =
+        end_time + kForcedDefragmentDelay + kDefragmentPauseFactor * (end_time - start_time);
   }
   co_return {};
 }

@@ -22,6 +22,8 @@ class QuotaMonitor {
     std::optional<api::GetStatus::Reply> status;  // Unset if the member did not reply.
     std::optional<uint64_t> quota_bytes;
     LocalTime next_query_time;
+    // Under an alarm: from then on, it is defragmented even if it reports no free pages.
+    std::optional<LocalTime> forced_defragment_time;
   };
 
   Task<> poll_members();
@@ -29,6 +31,11 @@ class QuotaMonitor {
   [[nodiscard]] bool has_space_alarm() const;
   Task<Status> erase_unneeded_keys();
   Task<Status> recover_from_alarm();
+  [[nodiscard]] uint64_t get_quota(const Member& member) const {
+    return member.quota_bytes.value_or(usage_.capacity_bytes);
+  }
+  // True if the member has replied, and its file is too large for the alarm to be cleared.
+  [[nodiscard]] bool is_full(const Member& member) const;
   Task<Status> defragment_members();
   Task<Status> clear_space_alarms();
 
