@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from applications.interpreter import execute_line, execute_successfully, start_interpreter
+from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
 from support.build import LIBRARY_BUILD_DIRECTORY
 from support.processes import pause_process
@@ -82,6 +83,7 @@ def test_child_that_is_orphaned_after_the_loss_cannot_overwrite(cluster):
     assert (other_path / "data").read_bytes() == b"saved"
 
 
+@needs_shared_mappings
 @pytest.mark.parametrize("opener", ["exited_thread", "parent"])
 def test_store_into_a_mapping_of_another_opener_is_not_saved(cluster, opener):
     mount, other_path = cluster.mount(), cluster.mount().path
@@ -122,6 +124,7 @@ def test_call_that_discovers_the_loss_fails_only_for_the_holder(cluster, first_c
     assert (other_path / "unrelated").stat().st_size == 3
 
 
+@needs_shared_mappings
 def test_store_into_a_mapping_is_not_saved(cluster):
     mount, other_path = cluster.mount(), cluster.mount().path
     with start_interpreter("lock", cwd=mount.path) as holder:

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from applications.system_calls import expect_error, open_descriptor
+from support.kernel import READ_MAPPING_FLAGS
 from support.mount import NEW_PID_NAMESPACE, needs_root
 from support.processes import pause_process, wait_until
 
@@ -109,7 +110,7 @@ def test_append_that_outlasts_half_a_lease_stays_contiguous(start_cluster, other
     (source_mount.path / "tail").write_bytes(tail)
     with (open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor,
           open_descriptor(source_mount.path / "tail", os.O_RDONLY) as source,
-          mmap.mmap(source, 0, prot=mmap.PROT_READ) as mapped_tail,
+          mmap.mmap(source, 0, READ_MAPPING_FLAGS, prot=mmap.PROT_READ) as mapped_tail,
           ThreadPoolExecutor(1) as executor):
         # The call blocks between two requests, in the page fault of its second buffer.
         with pause_process(source_mount.process.pid):
@@ -130,7 +131,7 @@ def test_append_of_the_only_writer_stays_contiguous_when_a_second_one_opens(clus
     (source_mount.path / "tail").write_bytes(b"t" * 4096)
     with (open_descriptor(path) as descriptor,
           open_descriptor(source_mount.path / "tail", os.O_RDONLY) as source,
-          mmap.mmap(source, 0, prot=mmap.PROT_READ) as mapped_tail,
+          mmap.mmap(source, 0, READ_MAPPING_FLAGS, prot=mmap.PROT_READ) as mapped_tail,
           ThreadPoolExecutor(1) as executor):
         with pause_process(source_mount.process.pid):
             append = executor.submit(os.pwritev, descriptor, [b"h"] * 256 + [mapped_tail], 0,

@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from applications.marks import needs_shared_mappings
 from applications.scenarios.mappings import expect_lost_stores
 from applications.system_calls import expect_error, open_descriptor
 from support.processes import pause_process
@@ -29,6 +30,7 @@ def expire_lease(mount):
         time.sleep(LEASE_SECONDS + 1.5)
 
 
+@needs_shared_mappings
 def test_store_from_before_a_lost_lease_does_not_replace_a_commit(cluster):
     mount, other_path = cluster.mount(), cluster.mount().path / "file"
     other_path.write_bytes(b"...")
@@ -42,6 +44,7 @@ def test_store_from_before_a_lost_lease_does_not_replace_a_commit(cluster):
     assert other_path.read_bytes() == b"NEW"
 
 
+@needs_shared_mappings
 @pytest.mark.parametrize("lost_state", ["lock", "write"])
 def test_stores_beside_a_failed_descriptor_fail_visibly(cluster, lost_state):
     mount, other_path = cluster.mount(), cluster.mount().path / "file"
@@ -65,6 +68,7 @@ def test_stores_beside_a_failed_descriptor_fail_visibly(cluster, lost_state):
     assert other_path.read_bytes() == b"..."
 
 
+@needs_shared_mappings
 def test_mappings_need_no_temporary_directory(cluster):
     path = cluster.mount(launcher=("env", "TMPDIR=/nonexistent")).path / "file"
     data = os.urandom(8 << 20)

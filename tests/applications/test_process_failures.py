@@ -13,6 +13,7 @@ import pytest
 
 from applications.interpreter import (execute_successfully, read_result, send_line,
                                       start_interpreter)
+from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
 from support.processes import pause_process, read_process_status, wait_until
 
@@ -45,6 +46,7 @@ def test_crash_of_the_mount_loses_only_a_suffix_of_the_writes(start_cluster):
     assert other_path.read_bytes() in [b"....", b"a...", b"ab..", b"abc."]
 
 
+@needs_shared_mappings
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT, signal.SIGTERM],
                          ids=["kill", "crash", "stop"])
 def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_number):

@@ -5,7 +5,9 @@ import shutil
 
 import pytest
 
+from applications.marks import needs_shared_mappings
 from support.build import REPOSITORY
+from support.kernel import HAS_SHARED_MAPPINGS
 
 
 @pytest.fixture
@@ -64,6 +66,7 @@ def test_git(machines, source_tree):
     machines.run_command("diff", "--recursive", "--exclude=.git", source_tree, "clone")
 
 
+@needs_shared_mappings
 def test_fio_with_concurrent_mappings(machines):
     job = ["fio", "--name=job", "--ioengine=mmap", "--rw=randwrite", "--bsrange=4k-64k",
            "--size=8M", "--numjobs=3", "--verify=crc32c", "--verify_state_save=0", "--end_fsync=1",
@@ -77,6 +80,8 @@ def test_fio_with_verification(machines):
     for engine, block_sizes, job_count in [("mmap", "4k-64k", 1), ("vsync", "4k-64k", 3),
                                            ("libaio", "4k-256k", 3), ("posixaio", "4k-256k", 3),
                                            ("psync", "1000-301000", 3)]:
+        if engine == "mmap" and not HAS_SHARED_MAPPINGS:
+            continue
         job = ["fio", "--name=job", f"--filename={engine}", f"--ioengine={engine}", "--iodepth=8",
                "--rw=randwrite", f"--bsrange={block_sizes}", "--size=8M", f"--numjobs={job_count}",
                "--offset_increment=8M", "--verify=crc32c", "--verify_state_save=0",

@@ -19,6 +19,7 @@ from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command, verify_chec
 from applications.system_calls import expect_error, open_descriptor, start_script
 from cluster.test_operations import fetch_metrics
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
+from support.kernel import READ_MAPPING_FLAGS
 from support.mount import NEW_PID_NAMESPACE, needs_root
 from support.processes import pause_process, wait_until
 
@@ -90,7 +91,8 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
                 os.pread(descriptor, 99, offset)
         with expect_error(errno.EIO), open(os.devnull, "wb") as sink:
             os.sendfile(sink.fileno(), descriptor, 0, 12)
-    source = f"import mmap, os; mmap.mmap(os.open('file', 0), 0, prot={mmap.PROT_READ})[5]"
+    source = ("import mmap, os; "
+              f"mmap.mmap(os.open('file', 0), 0, {READ_MAPPING_FLAGS}, {mmap.PROT_READ})[5]")
     mapper = machines.run_command(sys.executable, "-c", source, mount_index=2, check=False)
     assert mapper.returncode == -signal.SIGBUS
     assert machines.run_command("cp", "file", "copy", mount_index=2, check=False).returncode != 0

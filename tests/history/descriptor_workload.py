@@ -12,6 +12,7 @@ import time
 
 from history import content
 from history.workload import GENERATION_NS, MAX_WRITE_SIZE, WRITTEN_FILE_SIZE, Workload
+from support.kernel import HAS_SHARED_MAPPINGS
 
 THREAD_COUNT = 3
 MAPPED_FILE_SIZE = WRITTEN_FILE_SIZE + 2 * MAX_WRITE_SIZE  # Includes every range that is chosen.
@@ -67,11 +68,12 @@ class DescriptorWorkload(Workload):
         file.call("close")
 
     def _use_file(self, path, access):
-        if not self._is_mount or not ("mapped" in path or "threaded" in path):
+        is_mapped = "mapped" in path and HAS_SHARED_MAPPINGS
+        if not self._is_mount or not (is_mapped or "threaded" in path):
             return super()._use_file(path, access)
         file = self._open_file(path, "rw")
         with contextlib.suppress(OSError):
-            (self._use_mapping if "mapped" in path else self._use_threads)(file)
+            (self._use_mapping if is_mapped else self._use_threads)(file)
         file.call("close")
 
     def _use_threads(self, file):

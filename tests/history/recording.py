@@ -14,6 +14,7 @@ from history.clock import LocalClock
 from history.events import HistoryLog, load_operations
 from support.build import REPOSITORY
 from support.cluster import parse_json_output
+from support.kernel import HAS_SHARED_MAPPINGS
 from support.processes import CORE_COUNT, wait_until
 
 DIRECTORY = "/history"
@@ -32,7 +33,8 @@ REQUIRED_COVERAGE = {
     ("mixed", "mount"): ["write", "read"],
     ("checkpoint", "library"): ["writev", "readv", "open:relaxed", "layout", "unlink"],
     ("checkpoint", "mount"): ["writev", "readv"],
-    ("descriptors", "mount"): ["open:threaded", "open:unchecked", "read:mapped", "write:mapped"],
+    ("descriptors", "mount"): ["open:threaded", "open:unchecked",
+                               *(["read:mapped", "write:mapped"] if HAS_SHARED_MAPPINGS else [])],
 }
 
 

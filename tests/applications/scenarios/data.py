@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import errno
-import mmap
 import os
 import random
 import shutil
@@ -136,17 +135,6 @@ def check_synchronous_write_commits(first, second):
     with open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as descriptor:
         os.write(descriptor, b"data")
         assert (second / "file").read_bytes() == b"data"
-
-
-def check_mapping_and_system_calls_agree(first):
-    with open_descriptor(first / "file") as descriptor:
-        os.write(descriptor, b"a" * 10_000)
-        with mmap.mmap(descriptor, 10_000) as mapping:
-            os.pwrite(descriptor, memoryview(mapping)[:10], 5000)
-            os.pwrite(descriptor, b"bb", 1)
-            assert mapping[:4] == b"abba"
-            mapping[2:3] = b"c"
-            assert os.pread(descriptor, 4, 0) == b"abca"
 
 
 def check_kernel_paths_see_an_extending_write(first, second):

@@ -3,7 +3,6 @@
 import concurrent.futures
 import errno
 import fcntl
-import mmap
 import os
 import signal
 import struct
@@ -104,17 +103,6 @@ def check_unlock_commits_and_lock_refreshes(first, second):
                 fcntl.lockf(reader, fcntl.LOCK_SH)
                 assert os.pread(reader, 10, 0) == value
                 fcntl.lockf(reader, fcntl.LOCK_UN)
-
-
-def check_locks_cover_mappings(first, second):
-    (first / "counter").write_bytes(b"\0")
-    with open_descriptor(first / "counter") as left, open_descriptor(second / "counter") as right:
-        with mmap.mmap(left, 1) as left_page, mmap.mmap(right, 1) as right_page:
-            for descriptor, page in [(left, left_page), (right, right_page)] * 5:
-                fcntl.lockf(descriptor, fcntl.LOCK_EX)
-                page[0] += 1
-                fcntl.lockf(descriptor, fcntl.LOCK_UN)
-    assert (first / "counter").read_bytes() == bytes([10])
 
 
 def check_signal_interrupts_a_wait(first, second):

@@ -144,3 +144,25 @@ def check_truncate_by_another_machine_discards_stores(first, second):
             mapping[4096:4099] = b"old"
             (second / name).write_bytes(b"new")
         assert (second / name).read_bytes() == b"new" and os.listxattr(second / name) == []
+
+
+def check_locks_cover_mappings(first, second):
+    (first / "counter").write_bytes(b"\0")
+    with open_descriptor(first / "counter") as left, open_descriptor(second / "counter") as right:
+        with mmap.mmap(left, 1) as left_page, mmap.mmap(right, 1) as right_page:
+            for descriptor, page in [(left, left_page), (right, right_page)] * 5:
+                fcntl.lockf(descriptor, fcntl.LOCK_EX)
+                page[0] += 1
+                fcntl.lockf(descriptor, fcntl.LOCK_UN)
+    assert (first / "counter").read_bytes() == bytes([10])
+
+
+def check_mapping_and_system_calls_agree(first):
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"a" * 10_000)
+        with mmap.mmap(descriptor, 10_000) as mapping:
+            os.pwrite(descriptor, memoryview(mapping)[:10], 5000)
+            os.pwrite(descriptor, b"bb", 1)
+            assert mapping[:4] == b"abba"
+            mapping[2:3] = b"c"
+            assert os.pread(descriptor, 4, 0) == b"abca"
