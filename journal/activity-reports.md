@@ -36,3 +36,13 @@ remainder. So each scrape exports the 100 rows with the most recent time in call
 rows do not replace each other. The series are updated at the scrape; a RENEW only adds to three hash tables.
 
 The label is `job_id`, because Prometheus sets `job` itself.
+
+## Cost
+
+Shares of `perf` samples, from one run each on a loaded machine. No run with 4,000 mounts compared it with the earlier code.
+
+| Load | Cost |
+| --- | --- |
+| 4,000 library clients, three checkpoints of 512 MiB | About 0.9% of the active metadata server's CPU time, for parsing and adding the reports |
+| 100,000 writes of 4 KiB through a mount | 0.07% of the daemon's CPU time for the recorder; all its clock readings together take 0.8% |
+| 20,000 such writes by a new process | The daemon calls `openat` 6 times, for all purposes |

@@ -24,3 +24,22 @@ the version `GLIBC_2.34`, which no glibc gives them. So they are used on every m
 
 Checked in a chroot that held only conda-forge's glibc 2.34, BusyBox and the tarball, with `io_uring_setup` failing with `EPERM`: a verified checkpoint
 through the library and one through a mount, and the C example, also with GCC 11.2's libstdc++ and libgcc_s preloaded.
+
+## Later etcd releases
+
+Debian's newest etcd is 3.5.30, and conda-forge's is 3.4.16, so 3.6 and 3.7 were only compared with their source. The run with 3.5.30 found two
+faults, both under the alarm `NOSPACE`:
+
+- `test_alarm_from_live_keys_ends_when_they_are_deleted` timed out. After a compaction, `dbSizeInUse` of both 3.4 and 3.5 stays at its old value until later
+  writes, so the monitor saw nothing to defragment. It now defragments a full member after 5 s anyway. The alarm had ended within 12 s in 1 of 9 runs on a
+  loaded machine, and then did in 6 of 6. Several attempts at a test that always fails without this passed without it.
+- A restarted member proved the others' quorum with a put, which the alarm refuses. So the documented restart with a higher quota never
+  completed. It now sends a deletion.
+
+## Linux 6.1
+
+The kernel refuses `MAP_SHARED` for a file opened with `FOPEN_DIRECT_IO`. Opening without that flag would let `read` and `write` use the page
+cache, which other machines' writes do not invalidate. So the error stays, and the tests of shared mappings are skipped.
+
+The test machine has no KVM. Under emulation, three metadata servers that poll etcd at nice -10 took all the processors, and etcd never
+started. User-mode Linux was no faster. `tools/run-in-qemu` therefore tells the guest a multiple of the real TSC frequency, which slows its clock.

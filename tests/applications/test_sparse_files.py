@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from applications.marks import needs_shared_mappings
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
 
 BLOCK_SIZE = 4096
@@ -89,6 +90,7 @@ def test_copies_of_a_sparse_file_stay_sparse(cluster, work_directory):
     assert 40_000 <= usage["stored_bytes"] <= usage["allocated_bytes"] < MIB
 
 
+@needs_shared_mappings
 @pytest.mark.parametrize("command", [
     "cp file $TARGET", "rsync --sparse file $TARGET", "tar --sparse -c file | tar -xO > $TARGET"])
 def test_copy_includes_uncommitted_writes_and_stores(cluster, work_directory, command):
