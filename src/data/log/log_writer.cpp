@@ -20,6 +20,13 @@ constexpr uint64_t kMinPreallocationBytes = 256 * kKiB;
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
 
+// Returns once the tasks that are ready have run. Unlike a sleep of 0, it needs no timer thread.
+Future<bool> yield_to_ready_tasks(Runtime& runtime) {
+  const Promise<bool> promise(runtime);
+  runtime.post([promise] { promise.set_value(true); });
+  return promise.get_future();
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Storage& storage, LogFile log, std::function<void()> on_change)
@@ -80,6 +87,8 @@ bool LogWriter::can_start_write() const {
 
 Task<> LogWriter::dispatch_groups() {
   is_dispatching_ = true;
+  // WRITEs that were released together form one group.
+  co_await yield_to_ready_tasks(storage_.get_runtime());
   const auto permit = co_await resize_mutex_.acquire();
   while (!queue_.empty()) {
     Status status;

@@ -181,8 +181,13 @@ ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::
 }
 
 ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
-  get_write_scheduler(*call.channel)
-      .record_arrival(call.request.reservation_id(), call.payload.size(), call.payload_start_time);
+  TransferScheduler& scheduler = get_write_scheduler(*call.channel);
+  const uint64_t reservation_id = call.request.reservation_id();
+  scheduler.record_arrival(reservation_id, call.payload.size(), call.payload_start_time);
+  if (reservation_id != 0) {
+    co_await write_coalescer_.hold_write(call.payload.size(), scheduler.get_last_grant_wait(),
+                                         scheduler.is_link_saturated());
+  }
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
@@ -205,7 +210,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
   pb::Write::Reply reply;
   reply.set_incarnation(incarnation);
-  reply.set_unreserved_bytes(get_write_scheduler(*call.channel).get_unreserved_bytes());
+  reply.set_unreserved_bytes(scheduler.get_unreserved_bytes());
   co_return reply;
 }
 

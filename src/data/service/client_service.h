@@ -3,6 +3,7 @@
 
 #include "data/service/disk_router.h"
 #include "data/service/read_budget.h"
+#include "data/service/write_coalescer.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::data {
@@ -39,6 +40,7 @@ class ClientService {
   DiskRouter& router_;
   ReadBudget read_budget_;
   TransferScheduler reply_scheduler_;
+  WriteCoalescer write_coalescer_{server_.runtime};
 };
 
 }  // namespace leasefs::data
