@@ -18,6 +18,7 @@ constexpr double kComparableBacklogShare = 0.125;
 // Below the delay that the receive window aims for, so that a saturated link always exceeds it.
 constexpr Duration kCongestedQueueDelay = 5ms;
 constexpr Duration kSaturatedLinkDuration = 2s;
+constexpr Duration kLinkLimitMemory = 10s;
 constexpr Duration kPeakTimeConstant = 5min;
 
 // Returns the weight in a moving average of a sample that covers `seconds`.
@@ -39,6 +40,8 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   if (current.flow().waiting_bytes() == 0 || !previous.is_ready() ||
       Duration(current.flow().queue_delay_ns()) < kCongestedQueueDelay) {
     uncongested_time_ = now;
+  } else {
+    link_limited_until_ = now + kLinkLimitMemory;
   }
   // The counters start from 0 in each process, and the first heartbeat of a term has no base.
   if (!previous.is_ready() || !current.is_ready() ||
@@ -88,6 +91,12 @@ bool WriteActivity::is_saturated() const {
   return has_high_latency_ && utilization_ >= kSaturatedUtilization;
 }
 
+double WriteActivity::get_attainable_rate() const {
+  const double service_rate = min_service_rate_.get_bytes_per_second();
+  if (update_time_ >= link_limited_until_) return service_rate;
+  return std::min(service_rate, peak_link_bytes_per_second_);
+}
+
 bool WriteActivity::is_far_slower_than(std::span<const WriteActivity* const> others) const {
   const double min_rate = std::max(kComparableRateShare * bytes_per_second_,
                                    kComparableBacklogShare * static_cast<double>(backlog_bytes_));
@@ -97,7 +106,7 @@ bool WriteActivity::is_far_slower_than(std::span<const WriteActivity* const> oth
     if (other->bytes_per_second_ < min_rate) continue;
     ++comparable_count;
     if (kMinUtilizationRatio * other->utilization_ <= utilization_ &&
-        other->min_service_rate_.get_bytes_per_second() >=
+        other->get_attainable_rate() >=
             kMinServiceRateRatio * max_service_rate_.get_bytes_per_second()) {
       ++faster_count;
     }

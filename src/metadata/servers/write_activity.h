@@ -44,6 +44,9 @@ class WriteActivity {
     uint64_t backlog_bytes_ = 0;
   };
 
+  // The service rate, or the rate of the link if that has recently been the limit.
+  [[nodiscard]] double get_attainable_rate() const;
+
   // Exponential moving averages.
   double bytes_per_second_ = 0;
   double link_bytes_per_second_ = 0;  // Of writes, copies and reads.
@@ -54,6 +57,7 @@ class WriteActivity {
   LocalTime update_time_;
   LocalTime last_active_time_;
   LocalTime uncongested_time_;  // The last heartbeat without a queue in front of the link.
+  LocalTime link_limited_until_ = LocalTime::min();
   uint64_t backlog_bytes_ = 0;
   bool has_high_latency_ = false;
 };

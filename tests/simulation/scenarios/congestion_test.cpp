@@ -46,6 +46,12 @@ TEST_F(CongestionTest, SlightlySlowerLinkKeepsItsStripes) {
   EXPECT_EQ(get_epoch(), 1);
 }
 
+TEST_F(CongestionTest, FarSlowerDiskThatAlmostKeepsUpWithTheLinksKeepsItsStripes) {
+  cluster.get_data_machines()[0]->get_disk().get_options().bytes_per_second = kLinkRate * 3 / 4;
+  write_file("/file", 2 * kFileSize);
+  EXPECT_EQ(get_epoch(), 1);
+}
+
 TEST_F(CongestionTest, LinksThatAllSlowDownKeepTheirStripes) {
   simulator.schedule_event(2s, [&] {
     for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kLinkRate / 8);
