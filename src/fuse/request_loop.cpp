@@ -19,6 +19,10 @@ constexpr Duration kMinSleepDuration = 30us;
 // After a request that did not block, its caller often sends the next one within this time, and
 // then need not wake the reader.
 constexpr Duration kBusyPollDuration = 100us;
+// A yield that takes this long shows that other threads need the processor. Polling would then only
+// add a context switch to each request, so it is suspended for a while.
+constexpr Duration kContendedYieldDuration = 500us;
+constexpr Duration kContentionMemory = 50ms;
 constexpr Duration kStallTimeout = 5s;
 
 }  // namespace
@@ -75,13 +79,18 @@ void RequestLoop::run_worker() {
   fuse_buf buffer{};
   std::optional<LocalTime> busy_since;
   LocalTime busy_poll_end;
+  LocalTime contention_end;
   while (true) {
     send_due_replies();
     const int size = fuse_session_receive_buf(session_, &buffer);
     if (size == -EAGAIN || size == -EINTR) {
       busy_since.reset();
-      if (runtime_.get_time() < busy_poll_end) {
+      if (const LocalTime now = runtime_.get_time(); now < busy_poll_end && now >= contention_end) {
         std::this_thread::yield();
+        const LocalTime resume_time = runtime_.get_time();
+        if (resume_time - now > kContendedYieldDuration) {
+          contention_end = resume_time + kContentionMemory;
+        }
         continue;
       }
       if (wait_for_work()) continue;
