@@ -70,7 +70,7 @@ TEST_P(RetiredServerTest, HoldsUpNeitherMemoryNorTheCommit) {
   if (GetParam()) {
     for (ScriptedDataServer& server : data_servers) server.unreserved_bytes = 0;
   }
-  simulator.run_for(500ms);
+  simulator.run_for(700ms);  // The batches of SetUp() leave after 500 ms, and get their replies.
   network.add_send_observer([&](const simulation::FrameEvent& event) {
     if (&event.destination == &get_server(1).node && !event.frame.payload.empty()) {
       has_sent_payload = true;
