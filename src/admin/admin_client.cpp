@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/task_group.h"
+
 namespace leasefs::admin {
 namespace {
 
@@ -43,6 +45,32 @@ Result<pb::GetStatus::Reply> AdminClient::get_status(bool list_clients) {
 
 Result<pb::DescribeLayout::Reply> AdminClient::describe_layout(pb::Location location) {
   return call_as_user<pb::DescribeLayout>(std::move(location));
+}
+
+std::vector<Result<pb::DescribeLayout::Reply>> AdminClient::describe_layouts(
+    std::span<const FileId> file_ids) {
+  return context_.run_task(fetch_layouts(file_ids));
+}
+
+Task<std::vector<Result<pb::DescribeLayout::Reply>>> AdminClient::fetch_layouts(
+    std::span<const FileId> file_ids) {
+  std::vector<Result<pb::DescribeLayout::Reply>> results(file_ids.size());
+  TaskGroup group(context_.get_runtime());
+  for (size_t index = 0; index < file_ids.size(); ++index) {
+    group.spawn_task(fetch_layout(file_ids[index], results[index]));
+  }
+  std::ignore = co_await group.finish();  // Each result has its own error.
+  co_return results;
+}
+
+Task<Status> AdminClient::fetch_layout(FileId file_id, Result<pb::DescribeLayout::Reply>& result) {
+  const client::SessionOptions& options = context_.get_config().session;
+  pb::DescribeLayout::Request request;
+  *request.mutable_context()->mutable_credentials() = options.credentials;
+  request.mutable_location()->set_base_id(file_id);
+  request.set_accepts_server_rings(true);
+  result = co_await link_->call<pb::DescribeLayout>(std::move(request), options.operation_timeout);
+  co_return {};
 }
 
 Result<pb::AcceptLoss::Reply> AdminClient::accept_loss(pb::Location location) {

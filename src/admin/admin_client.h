@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "client/session/context.h"
 #include "protocol/admin.pb.h"
@@ -34,6 +35,8 @@ class AdminClient {
   // Orders the data servers by name, with "ds2" before "ds10".
   Result<pb::GetStatus::Reply> get_status(bool list_clients = false);
   Result<pb::DescribeLayout::Reply> describe_layout(pb::Location location);
+  // Sends all requests at once. The views and placements may be in their compact forms.
+  std::vector<Result<pb::DescribeLayout::Reply>> describe_layouts(std::span<const FileId> file_ids);
   Result<pb::AcceptLoss::Reply> accept_loss(pb::Location location);
 
   template <typename M>
@@ -71,6 +74,9 @@ class AdminClient {
     for (auto& future : futures) results.push_back(co_await future);
     co_return results;
   }
+  Task<Status> fetch_layout(FileId file_id, Result<pb::DescribeLayout::Reply>& result);
+  Task<std::vector<Result<pb::DescribeLayout::Reply>>> fetch_layouts(
+      std::span<const FileId> file_ids);
   rpc::Channel& get_channel(const std::string& address);
 
   client::Context& context_;

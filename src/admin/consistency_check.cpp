@@ -1,5 +1,6 @@
 #include "admin/consistency_check.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -12,12 +13,9 @@ namespace {
 
 constexpr int kRecheckCount = 6;
 constexpr Duration kRecheckDelay = 500ms;
-
-pb::Location make_file_location(FileId file_id) {
-  pb::Location location;
-  location.set_base_id(file_id);
-  return location;
-}
+// The requests of a batch are sent together.
+constexpr size_t kFilesPerBatch = 256;
+constexpr size_t kReplicasPerBatch = 2048;
 
 template <typename T>
 bool is_file_gone(const Result<T>& result) {
@@ -42,21 +40,101 @@ std::string find_replica_problem(const Inspection& inspection, uint64_t version,
   return {};
 }
 
+// Compares a batch of files with their replicas.
+class ReplicaComparison {
+ public:
+  ReplicaComparison(AdminClient& admin_client, std::map<ServerId, pb::ServerAddress>& servers)
+      : admin_client_(admin_client), servers_(servers) {}
+
+  // Adds the differences to `problems`, at the latest in finish_inspections(). Returns the number
+  // of replicas that are inspected.
+  Result<size_t> add_file(const pb::DescribeLayout::Reply& layout,
+                          std::vector<std::string>& problems) {
+    ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
+    const auto& versions = layout.view().stripe_versions();
+    size_t replica_count = 0;
+    for (uint32_t stripe = 0; stripe < std::min<size_t>(placement.stripes.size(), versions.size());
+         ++stripe) {
+      if (versions[stripe] == 0) continue;
+      uint32_t usable_count = 0;
+      for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
+        if (state != pb::REPLICA_IN_SYNC || !servers_[server_id].is_up()) continue;
+        ++usable_count;
+        auto& call = calls_.emplace_back();
+        call.address = servers_[server_id].address();
+        call.request.set_file_id(layout.attributes().file_id());
+        call.request.set_stripe(stripe);
+        replicas_.push_back({&layout, &problems, stripe, server_id});
+      }
+      replica_count += usable_count;
+      if (usable_count < layout.mirror_count()) {
+        problems.push_back(fmt::format("stripe {}: {} of {} replicas are in sync and up", stripe,
+                                       usable_count, layout.mirror_count()));
+      }
+    }
+    if (calls_.size() >= kReplicasPerBatch) finish_inspections();
+    return replica_count;
+  }
+
+  void finish_inspections() {
+    const auto inspections =
+        admin_client_.call_data_servers<pb::InspectReplica>(std::exchange(calls_, {}));
+    std::map<std::pair<FileId, uint32_t>, uint32_t> digests;
+    for (size_t index = 0; const auto& [layout, problems, stripe, server_id] : replicas_) {
+      const Inspection& inspection = inspections[index++];
+      const pb::FileView& view = layout->view();
+      std::string problem =
+          find_replica_problem(inspection, view.stripe_versions()[stripe], view.size());
+      if (problem.empty()) {
+        const uint32_t digest = inspection->reply.index_digest();
+        const std::pair key(layout->attributes().file_id(), stripe);
+        if (digests.emplace(key, digest).first->second == digest) continue;
+        problem = "the extents differ from those of another replica";
+      }
+      problems->push_back(
+          fmt::format("stripe {} on {}: {}", stripe, servers_[server_id].name(), problem));
+    }
+    replicas_.clear();
+  }
+
+ private:
+  struct InspectedReplica {
+    const pb::DescribeLayout::Reply* layout;
+    std::vector<std::string>* problems;
+    uint32_t stripe;
+    ServerId server_id;
+  };
+
+  AdminClient& admin_client_;
+  std::map<ServerId, pb::ServerAddress>& servers_;
+  std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls_;
+  std::vector<InspectedReplica> replicas_;  // One for each of `calls_`.
+};
+
 class ConsistencyChecker {
  public:
-  explicit ConsistencyChecker(AdminClient& admin_client) : admin_client_(admin_client) {}
+  ConsistencyChecker(AdminClient& admin_client, const ConsistencyProgress& report_progress)
+      : admin_client_(admin_client), report_progress_(report_progress) {}
 
   Result<ConsistencyReport> check_tree(BlockingSession& session, const std::string& root) {
     RETURN_IF_ERROR(refresh_servers());
-    RETURN_IF_ERROR(walk_tree(session, root, std::bind_front(&ConsistencyChecker::add_file, this)));
-    ASSIGN_OR_RETURN(auto orphans, find_orphans());
+    RETURN_IF_ERROR(
+        walk_tree(session, root, std::bind_front(&ConsistencyChecker::add_inode, this)));
+    RETURN_IF_ERROR(check_batch());
+    report_.replica_count = replica_count_;
+    Orphans orphans;
+    if (has_visited_root_) {
+      ASSIGN_OR_RETURN(orphans, find_orphans());
+    }
     for (int attempt = 0; attempt < kRecheckCount; ++attempt) {
       if (rechecks_.empty() && orphans.empty()) break;
       std::this_thread::sleep_for(kRecheckDelay);
       RETURN_IF_ERROR(refresh_servers());
-      for (const auto& [file_id, recheck] : std::exchange(rechecks_, {})) {
-        RETURN_IF_ERROR(check_file(file_id, recheck.path));
+      for (auto& [file_id, recheck] : std::exchange(rechecks_, {})) {
+        RETURN_IF_ERROR(add_to_batch(file_id, std::move(recheck.path)));
       }
+      RETURN_IF_ERROR(check_batch());
+      if (orphans.empty()) continue;
       ASSIGN_OR_RETURN(const auto current_orphans, find_orphans());
       std::erase_if(orphans, [&](const auto& orphan) { return !current_orphans.contains(orphan); });
     }
@@ -74,7 +152,7 @@ class ConsistencyChecker {
   }
 
  private:
-  struct PendingRecheck {
+  struct FileCheck {
     std::string path;
     std::vector<std::string> problems;
     bool has_changed = false;
@@ -87,73 +165,52 @@ class ConsistencyChecker {
     return {};
   }
 
-  Status add_file(const std::string& path, const pb::Attributes& attributes) {
-    if (!S_ISREG(attributes.mode()) || replica_counts_.contains(attributes.file_id())) return {};
+  Status add_inode(const std::string& path, const pb::Attributes& attributes) {
+    if (++inode_count_ % kFilesPerBatch == 0) report_progress_(inode_count_);
+    has_visited_root_ |= attributes.file_id() == kRootId;
+    if (!S_ISREG(attributes.mode()) || !existing_ids_.insert(attributes.file_id()).second)
+      return {};
     ++report_.file_count;
     if (attributes.lost_transaction_count() > 0)
       report_.paths_with_lost_transactions.push_back(path);
     if (attributes.is_incomplete()) report_.incomplete_paths.push_back(path);
-    RETURN_IF_ERROR(check_file(attributes.file_id(), path));
-    report_.replica_count += replica_counts_[attributes.file_id()];
-    return {};
+    return add_to_batch(attributes.file_id(), path);
   }
 
-  // Adds the file to `rechecks_` if its replicas differ from its metadata.
-  Status check_file(FileId file_id, const std::string& path) {
-    auto layout = admin_client_.describe_layout(make_file_location(file_id));
-    if (is_file_gone(layout)) return {};
-    RETURN_IF_ERROR(add_error_subject(path, layout));
-    ASSIGN_OR_RETURN(auto problems, compare_replicas(*layout));
-    if (problems.empty()) return {};
-    const auto later = admin_client_.describe_layout(make_file_location(file_id));
-    const bool has_changed = !later ||
-                             later->view().change_count() != layout->view().change_count() ||
-                             later->placement().epoch() != layout->placement().epoch();
-    rechecks_[file_id] = {path, std::move(problems), has_changed};
-    return {};
+  Status add_to_batch(FileId file_id, std::string path) {
+    batch_ids_.push_back(file_id);
+    batch_checks_.push_back({.path = std::move(path)});
+    return batch_ids_.size() < kFilesPerBatch ? Status() : check_batch();
   }
 
-  Result<std::vector<std::string>> compare_replicas(const pb::DescribeLayout::Reply& layout) {
-    ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
-    const auto& versions = layout.view().stripe_versions();
-    std::vector<std::string> problems;
-    std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls;
-    std::vector<std::pair<uint32_t, ServerId>> replicas;
-    for (uint32_t stripe = 0; stripe < std::min<size_t>(placement.stripes.size(), versions.size());
-         ++stripe) {
-      if (versions[stripe] == 0) continue;
-      uint32_t usable_count = 0;
-      for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
-        if (state != pb::REPLICA_IN_SYNC || !servers_[server_id].is_up()) continue;
-        ++usable_count;
-        auto& call = calls.emplace_back();
-        call.address = servers_[server_id].address();
-        call.request.set_file_id(layout.attributes().file_id());
-        call.request.set_stripe(stripe);
-        replicas.emplace_back(stripe, server_id);
-      }
-      if (usable_count < layout.mirror_count()) {
-        problems.push_back(fmt::format("stripe {}: {} of {} replicas are in sync and up", stripe,
-                                       usable_count, layout.mirror_count()));
-      }
+  // Adds the files whose replicas differ from their metadata to `rechecks_`.
+  Status check_batch() {
+    const std::vector<FileId> file_ids = std::exchange(batch_ids_, {});
+    std::vector<FileCheck> checks = std::exchange(batch_checks_, {});
+    const auto layouts = admin_client_.describe_layouts(file_ids);
+    ReplicaComparison comparison(admin_client_, servers_);
+    for (size_t index = 0; index < checks.size(); ++index) {
+      if (is_file_gone(layouts[index])) continue;
+      RETURN_IF_ERROR(add_error_subject(checks[index].path, layouts[index]));
+      ASSIGN_OR_RETURN(const size_t count,
+                       comparison.add_file(*layouts[index], checks[index].problems));
+      replica_count_ += count;
     }
-    replica_counts_[layout.attributes().file_id()] = replicas.size();
-
-    const auto inspections = admin_client_.call_data_servers<pb::InspectReplica>(std::move(calls));
-    std::map<uint32_t, uint32_t> digests;
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      const auto [stripe, server_id] = replicas[index];
-      std::string problem =
-          find_replica_problem(inspections[index], versions[stripe], layout.view().size());
-      if (problem.empty()) {
-        const uint32_t digest = inspections[index]->reply.index_digest();
-        if (digests.emplace(stripe, digest).first->second == digest) continue;
-        problem = "the extents differ from those of another replica";
-      }
-      problems.push_back(
-          fmt::format("stripe {} on {}: {}", stripe, servers_[server_id].name(), problem));
+    comparison.finish_inspections();
+    if (std::ranges::all_of(checks,
+                            [](const FileCheck& check) { return check.problems.empty(); })) {
+      return {};
     }
-    return problems;
+    const auto later_layouts = admin_client_.describe_layouts(file_ids);
+    for (size_t index = 0; index < checks.size(); ++index) {
+      if (checks[index].problems.empty()) continue;
+      const auto& later = later_layouts[index];
+      checks[index].has_changed =
+          !later || later->view().change_count() != layouts[index]->view().change_count() ||
+          later->placement().epoch() != layouts[index]->placement().epoch();
+      rechecks_[file_ids[index]] = std::move(checks[index]);
+    }
+    return {};
   }
 
   Result<std::vector<FileId>> list_stored_files(const pb::ServerAddress& server) {
@@ -172,13 +229,18 @@ class ConsistencyChecker {
     Orphans orphans;
     for (const auto& [server_id, server] : servers_) {
       if (!server.is_up()) continue;
-      ASSIGN_OR_RETURN(const auto file_ids, list_stored_files(server));
-      for (const FileId file_id : file_ids) {
-        if (replica_counts_.contains(file_id)) continue;
-        if (is_file_gone(admin_client_.describe_layout(make_file_location(file_id)))) {
-          orphans.emplace(server.name(), file_id);
-        } else {
-          replica_counts_[file_id] = 0;
+      ASSIGN_OR_RETURN(auto file_ids, list_stored_files(server));
+      std::erase_if(file_ids, [&](FileId file_id) { return existing_ids_.contains(file_id); });
+      for (size_t start = 0; start < file_ids.size(); start += kFilesPerBatch) {
+        const auto batch =
+            std::span(file_ids).subspan(start, std::min(kFilesPerBatch, file_ids.size() - start));
+        const auto layouts = admin_client_.describe_layouts(batch);
+        for (size_t index = 0; index < batch.size(); ++index) {
+          if (is_file_gone(layouts[index])) {
+            orphans.emplace(server.name(), batch[index]);
+          } else {
+            existing_ids_.insert(batch[index]);
+          }
         }
       }
     }
@@ -187,16 +249,23 @@ class ConsistencyChecker {
 
   AdminClient& admin_client_;
   std::map<ServerId, pb::ServerAddress> servers_;
-  std::map<FileId, uint64_t> replica_counts_;  // Has an entry for each file known to exist.
-  std::map<FileId, PendingRecheck> rechecks_;
+  const ConsistencyProgress& report_progress_;
+  absl::flat_hash_set<FileId> existing_ids_;
+  uint64_t inode_count_ = 0;
+  uint64_t replica_count_ = 0;  // Includes those of rechecks.
+  bool has_visited_root_ = false;
+  std::vector<FileId> batch_ids_;
+  std::vector<FileCheck> batch_checks_;  // One for each of `batch_ids_`.
+  std::map<FileId, FileCheck> rechecks_;
   ConsistencyReport report_;
 };
 
 }  // namespace
 
 Result<ConsistencyReport> check_consistency(BlockingSession& session, AdminClient& admin_client,
-                                            const std::string& path) {
-  return ConsistencyChecker(admin_client).check_tree(session, path);
+                                            const std::string& path,
+                                            const ConsistencyProgress& report_progress) {
+  return ConsistencyChecker(admin_client, report_progress).check_tree(session, path);
 }
 
 }  // namespace leasefs::admin

@@ -20,9 +20,14 @@ struct ConsistencyReport {
   std::vector<ConsistencyProblem> problems;
 };
 
-// Checks the files below `path`, and that no data server keeps a file that does not exist. Safe on
-// a cluster in use: a difference counts only if it persists for a few seconds.
+// Receives the number of inodes that have been visited.
+using ConsistencyProgress = std::function<void(uint64_t inode_count)>;
+
+// Checks the files below `path`, and for the root directory that no data server keeps a file that
+// does not exist. Safe on a cluster in use: a difference counts only if it persists for a few
+// seconds.
 Result<ConsistencyReport> check_consistency(BlockingSession& session, AdminClient& admin_client,
-                                            const std::string& path);
+                                            const std::string& path,
+                                            const ConsistencyProgress& report_progress);
 
 }  // namespace leasefs::admin

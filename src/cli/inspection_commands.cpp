@@ -128,8 +128,15 @@ Status show_layout(ClusterConnection& cluster, const InspectionOptions& options)
 Status check_file_system(ClusterConnection& cluster, const InspectionOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+  ASSIGN_OR_RETURN(const auto status, admin_client->get_status());
+  const uint64_t total_count = options.path == "/" ? status.inode_count() : 0;
+  ProgressBar progress_bar(ProgressBar::Fallback::kPeriodicLines, ProgressBar::Unit::kFiles);
+  const auto show_progress = [&](uint64_t count) {
+    progress_bar.show_progress("fsck", count, total_count);
+  };
   ASSIGN_OR_RETURN(const auto report,
-                   admin::check_consistency(*session, *admin_client, options.path));
+                   admin::check_consistency(*session, *admin_client, options.path, show_progress));
+  progress_bar.clear_line();
   Json problems = Json::array();
   for (const auto& [subject, description] : report.problems) {
     problems.push_back({{"subject", subject}, {"description", description}});

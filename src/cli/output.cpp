@@ -85,33 +85,37 @@ void print_result(const Json& result, bool is_json) {
   std::fflush(stdout);
 }
 
-ProgressBar::ProgressBar(Fallback fallback)
-    : is_terminal_(::isatty(STDERR_FILENO) != 0), fallback_(fallback) {}
+ProgressBar::ProgressBar(Fallback fallback, Unit unit)
+    : is_terminal_(::isatty(STDERR_FILENO) != 0), fallback_(fallback), unit_(unit) {}
 
-void ProgressBar::show_progress(const std::string& label, uint64_t done_bytes,
-                                uint64_t total_bytes) {
+std::string ProgressBar::format_amount(uint64_t amount) const {
+  return unit_ == Unit::kBytes ? format_size(amount) : fmt::format("{} files", amount);
+}
+
+void ProgressBar::show_progress(const std::string& label, uint64_t done_amount,
+                                uint64_t total_amount) {
   const auto now = Clock::now();
-  if (label != label_ || done_bytes < last_bytes_) {
+  if (label != label_ || done_amount < last_amount_) {
     label_ = label;
-    start_bytes_ = done_bytes;
+    start_amount_ = done_amount;
     start_time_ = now;
   }
-  last_bytes_ = done_bytes;
+  last_amount_ = done_amount;
   if (now < next_output_time_ || (!is_terminal_ && fallback_ == Fallback::kSilent)) return;
   next_output_time_ = now + (is_terminal_ ? 90ms : 2s);
 
   std::string line = label;
-  if (total_bytes > 0) {
-    const double fraction = std::min(1.0, static_cast<double>(done_bytes) / total_bytes);
+  if (total_amount > 0) {
+    const double fraction = std::min(1.0, static_cast<double>(done_amount) / total_amount);
     line += fmt::format(" [{:<{}}] {:3.0f}%", std::string(fraction * kBarWidth, '#'), kBarWidth,
                         100 * fraction);
   }
-  line += "  " + format_size(done_bytes);
-  if (done_bytes > start_bytes_) {
-    const double rate = (done_bytes - start_bytes_) / convert_to_seconds(now - start_time_);
-    line += fmt::format("  {}/s", format_size(rate));
-    if (total_bytes > done_bytes) {
-      line += fmt::format("  {:.0f} s remaining", std::ceil((total_bytes - done_bytes) / rate));
+  line += "  " + format_amount(done_amount);
+  if (done_amount > start_amount_) {
+    const double rate = (done_amount - start_amount_) / convert_to_seconds(now - start_time_);
+    line += fmt::format("  {}/s", format_amount(rate));
+    if (total_amount > done_amount) {
+      line += fmt::format("  {:.0f} s remaining", std::ceil((total_amount - done_amount) / rate));
     }
   }
   fmt::print(stderr, "{}", is_terminal_ ? "\r" + line + "\033[K" : line + "\n");

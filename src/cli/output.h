@@ -25,23 +25,28 @@ class ProgressBar {
   // What happens if standard error is not a terminal.
   enum class Fallback { kSilent, kPeriodicLines };
 
-  explicit ProgressBar(Fallback fallback = Fallback::kSilent);
+  enum class Unit { kBytes, kFiles };
+
+  explicit ProgressBar(Fallback fallback = Fallback::kSilent, Unit unit = Unit::kBytes);
   ~ProgressBar() { clear_line(); }
 
-  // A new `label`, or a lower `done_bytes`, starts a new rate estimate. A `total_bytes` of 0 means
-  // that it is unknown.
-  void show_progress(const std::string& label, uint64_t done_bytes, uint64_t total_bytes);
+  // A new `label`, or a lower `done_amount`, starts a new rate estimate. A `total_amount` of 0
+  // means that it is unknown.
+  void show_progress(const std::string& label, uint64_t done_amount, uint64_t total_amount);
   void clear_line();
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  [[nodiscard]] std::string format_amount(uint64_t amount) const;
+
   bool is_terminal_;
   Fallback fallback_;
+  Unit unit_;
   bool is_line_shown_ = false;
   std::string label_;
-  uint64_t start_bytes_ = 0;
-  uint64_t last_bytes_ = 0;
+  uint64_t start_amount_ = 0;
+  uint64_t last_amount_ = 0;
   Clock::time_point start_time_;
   Clock::time_point next_output_time_;
 };

@@ -3,6 +3,7 @@
 #include <bit>
 #include <climits>
 #include <cstring>
+#include <utility>
 
 #include "common/checksum.h"
 
@@ -31,28 +32,28 @@ Result<T> remove_last_field(std::string_view& bytes) {
   return value;
 }
 
-std::string append_trailer(std::string bytes) {
-  append_field(bytes, kFormatVersion);
+std::string append_trailer(std::string bytes, uint32_t version = kFormatVersion) {
+  append_field(bytes, version);
   append_field(bytes, compute_crc32c(bytes));
   return bytes;
 }
 
-Result<std::string_view> remove_trailer(std::string_view bytes) {
+// Returns the format version.
+Result<uint32_t> remove_trailer(std::string_view& bytes, uint32_t max_version = kFormatVersion) {
   ASSIGN_OR_RETURN(uint32_t checksum, remove_last_field<uint32_t>(bytes));
   if (checksum != compute_crc32c(bytes)) {
     return make_error(ErrorCode::kCorrupt, "checksum mismatch");
   }
   ASSIGN_OR_RETURN(uint32_t version, remove_last_field<uint32_t>(bytes));
-  if (version != kFormatVersion) {
+  if (version == 0 || version > max_version) {
     return make_error(ErrorCode::kNotSupported, "format version is {}; this program reads {}",
-                      version, kFormatVersion);
+                      version, max_version);
   }
-  return bytes;
+  return version;
 }
 
 template <typename Message>
 Result<Message> decode_message(std::string_view bytes) {
-  ASSIGN_OR_RETURN(bytes, remove_trailer(bytes));
   Message message;
   if (bytes.size() > INT_MAX ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
@@ -79,18 +80,31 @@ std::string encode_entry(const Entry& entry) {
 }
 
 Result<Entry> decode_entry(std::string_view bytes) {
+  RETURN_IF_ERROR(remove_trailer(bytes));
   return decode_message<Entry>(bytes);
 }
 
-Result<std::string> encode_backup(const Backup& backup) {
+Result<std::string> encode_backup(Backup backup) {
+  std::string bytes = std::exchange(*backup.mutable_state(), {});
+  const uint64_t state_size = bytes.size();
   if (size_t size = backup.ByteSizeLong(); size > INT_MAX) {
-    return make_error(ErrorCode::kLimitExceeded, "a backup of {} exceeds 2 GiB", format_size(size));
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the records since the last snapshot take {}, which exceeds 2 GiB",
+                      format_size(size));
   }
-  return append_trailer(backup.SerializeAsString());
+  backup.AppendToString(&bytes);
+  append_field(bytes, state_size);
+  return append_trailer(std::move(bytes), kBackupFormatVersion);
 }
 
 Result<Backup> decode_backup(std::string_view bytes) {
-  return decode_message<Backup>(bytes);
+  ASSIGN_OR_RETURN(const uint32_t version, remove_trailer(bytes, kBackupFormatVersion));
+  if (version == 1) return decode_message<Backup>(bytes);
+  ASSIGN_OR_RETURN(const uint64_t state_size, remove_last_field<uint64_t>(bytes));
+  if (state_size > bytes.size()) return make_error(ErrorCode::kCorrupt, "data is truncated");
+  ASSIGN_OR_RETURN(Backup backup, decode_message<Backup>(bytes.substr(state_size)));
+  backup.mutable_state()->assign(bytes.substr(0, state_size));
+  return backup;
 }
 
 Snapshot encode_snapshot(const LogPosition& position, std::string state) {
@@ -100,7 +114,8 @@ Snapshot encode_snapshot(const LogPosition& position, std::string state) {
 
 Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot) {
   if (snapshot.index == 0) return DecodedSnapshot{};
-  ASSIGN_OR_RETURN(std::string_view state, remove_trailer(snapshot.bytes));
+  std::string_view state = snapshot.bytes;
+  RETURN_IF_ERROR(remove_trailer(state));
   ASSIGN_OR_RETURN(SnapshotFooter footer, remove_last_field<SnapshotFooter>(state));
   if (footer.index != snapshot.index) {
     return make_error(ErrorCode::kCorrupt, "snapshot {} contains index {}", snapshot.index,

@@ -8,6 +8,8 @@
 namespace leasefs::journal {
 
 inline constexpr uint32_t kFormatVersion = 1;
+// In version 1 the state was part of the Backup message.
+inline constexpr uint32_t kBackupFormatVersion = 2;
 
 // What a node knows about the log up to one entry.
 struct LogPosition {
@@ -24,9 +26,9 @@ std::string encode_entry(const Entry& entry);
 // Fails with kCorrupt, or with kNotSupported for another format version.
 Result<Entry> decode_entry(std::string_view bytes);
 
-// Fails with kLimitExceeded above 2 GiB, the limit of Protocol Buffers.
-Result<std::string> encode_backup(const Backup& backup);
-// Fails like decode_entry().
+// Fails with kLimitExceeded if the records exceed 2 GiB, the limit of Protocol Buffers.
+Result<std::string> encode_backup(Backup backup);
+// Reads both versions. Fails like decode_entry().
 Result<Backup> decode_backup(std::string_view bytes);
 
 // Appends the index, term and leader lease of `position` (64 bits each) and the trailer to `state`.

@@ -26,13 +26,12 @@ struct StoreUsage {
   uint64_t capacity_bytes = kMaxStoreCapacity;
   uint64_t used_bytes = 0;
 
-  // At its peak, a Store holds two snapshots and the entries of two intervals between snapshots,
-  // and a backup, which is limited to 2 GiB, holds one of each. An interval may be three times
-  // overdue. These limits keep a Store below half of its capacity.
+  // At its peak, a Store holds two snapshots and the entries of two intervals between snapshots.
+  // An interval may be three times overdue. These limits keep a Store below 70% of its capacity.
   [[nodiscard]] uint64_t get_state_limit() const {
-    return std::min(capacity_bytes, kMaxStoreCapacity) / 8;
+    return std::min(capacity_bytes, kMaxStoreCapacity) / 4;
   }
-  [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 4; }
+  [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 8; }
 };
 
 // A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or

@@ -129,10 +129,12 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
     ASSIGN_OR_RETURN(inode, resolve_inode(state, caller.credentials, request.location()));
   }
   ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *inode));
+  const bool is_compact = request.accepts_server_rings();
   pb::DescribeLayout::Reply reply;
   *reply.mutable_attributes() = encode_attributes(state, *inode);
-  *reply.mutable_placement() = encode_placement(file->placement);
-  *reply.mutable_view() = encode_view(*file);
+  *reply.mutable_placement() = encode_placement(
+      file->placement, is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded);
+  *reply.mutable_view() = encode_view(*file, is_compact);
   reply.set_mirror_count(file->mirror_count);
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));

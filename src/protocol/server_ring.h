@@ -37,6 +37,7 @@ class ServerRing {
 
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] uint32_t get_slot_count() const { return slots_.size(); }
+  [[nodiscard]] ServerId get_server_id(uint32_t slot) const { return slots_[slot].server_id; }
   // The distance between the replicas of a stripe is at least the size of the largest domain.
   [[nodiscard]] uint32_t get_min_distance() const { return min_distance_; }
   [[nodiscard]] uint32_t count_distances(uint32_t replica_count) const;

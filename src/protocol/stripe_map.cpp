@@ -42,6 +42,31 @@ StripeList StripeMap::find_stripes(ServerId server_id) const {
   return stripes;
 }
 
+std::vector<uint32_t> StripeMap::count_writable_replicas() const {
+  std::vector<uint32_t> counts;
+  const auto get_count = [&](ServerId id) -> uint32_t& {
+    if (id >= counts.size()) counts.resize(id + 1);
+    return counts[id];
+  };
+  if (ring_ != nullptr) {
+    // A complete round uses each slot once for each replica.
+    const uint32_t round_count = size() / ring_->get_slot_count();
+    for (uint32_t slot = 0; round_count > 0 && slot < ring_->get_slot_count(); ++slot) {
+      get_count(ring_->get_server_id(slot)) += round_count * window_.replica_count;
+    }
+    for (uint32_t stripe = round_count * ring_->get_slot_count(); stripe < size(); ++stripe) {
+      ring_->visit_servers(window_, stripe, [&](ServerId id) { ++get_count(id); });
+    }
+  }
+  for (const auto& [stripe, placement] : get_explicit_stripes()) {
+    if (ring_ != nullptr) ring_->visit_servers(window_, stripe, [&](ServerId id) { --counts[id]; });
+    for (const ReplicaPlacement& replica : placement.replicas) {
+      if (replica.is_writable()) ++get_count(replica.server_id);
+    }
+  }
+  return counts;
+}
+
 bool StripeMap::operator==(const StripeMap& other) const {
   return size() == other.size() && find_changed_stripes(*this, other).empty();
 }

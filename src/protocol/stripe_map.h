@@ -71,6 +71,8 @@ class StripeMap {
 
   // Returns the stripes that have a replica on `server_id`.
   [[nodiscard]] StripeList find_stripes(ServerId server_id) const;
+  // Returns the number of writable replicas by server id, without visiting each stripe.
+  [[nodiscard]] std::vector<uint32_t> count_writable_replicas() const;
   // Every other stripe has get_window().replica_count replicas in sync, and a changed_epoch of 1.
   [[nodiscard]] std::span<const SparseArray<StripePlacement>::Entry> get_explicit_stripes() const {
     return explicit_stripes_.get_entries();

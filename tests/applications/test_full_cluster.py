@@ -147,3 +147,18 @@ def test_overwrites_without_pause_do_not_fill_the_cluster(start_small_cluster):
         with open(path, "r+b") as file:
             file.write(data)
     assert_same_bytes(cluster.start_client().read_file("/state"), data, "/state")
+
+
+@pytest.mark.parametrize("server_count", [4, 5])
+def test_df_is_true_with_one_large_server(start_cluster, request, server_count):
+    cluster = start_cluster(metadata_servers=1, data_servers=server_count)
+    limit_disk_sizes(cluster, DISK_SIZE, request.addfinalizer, sizes_by_node={"ds0": 4 * DISK_SIZE})
+    writer, reader = cluster.mount().path, cluster.mount().path
+    status = os.statvfs(writer)
+    # Each byte has at least one replica on a small server.
+    assert status.f_blocks * status.f_frsize == (server_count - 1) * DISK_SIZE
+    free_size = status.f_bfree * status.f_frsize
+    contents = fill_cluster(writer, 2 * MIB)
+    assert 0.85 * free_size < sum(map(len, contents.values())) <= free_size
+    for name, content in contents.items():
+        assert_same_bytes((reader / name).read_bytes(), content, name)

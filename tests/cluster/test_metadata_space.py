@@ -62,7 +62,7 @@ def test_growth_is_refused_while_everything_else_works(small_cluster, work_direc
             client.call_library(method, request=request)
     assert get_gauge(cluster, "space_refusals_total") == 4
     wait_until(lambda: get_gauge(cluster, "namespace_bytes") >= get_gauge(
-        cluster, "namespace_limit_bytes") == QUOTA / 8, "the gauges show the limit")
+        cluster, "namespace_limit_bytes") == QUOTA / 4, "the gauges show the limit")
 
     # The successor derives the same size from a snapshot and the journal.
     wait_until(lambda: "saved journal snapshot" in read_metadata_logs(cluster), "a snapshot")

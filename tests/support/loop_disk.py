@@ -33,10 +33,11 @@ def cycle_power(cluster, disks, clients=()):
         disk.restore_power()
 
 
-def limit_disk_sizes(cluster, size, add_finalizer, file_system="tmpfs"):
+def limit_disk_sizes(cluster, size, add_finalizer, file_system="tmpfs", sizes_by_node=None):
     """Restarts each data server on an empty disk of `size` bytes.
 
     `file_system` is "tmpfs" or "ext4" for each server, or "shared" for one tmpfs under all.
+    `sizes_by_node` gives some servers a tmpfs of another size.
     """
     def mount_path(path, *arguments):
         subprocess.run(["mount", *arguments, path], check=True)
@@ -59,7 +60,7 @@ def limit_disk_sizes(cluster, size, add_finalizer, file_system="tmpfs"):
             (shared_path / node).mkdir(mode=0o700)
             mount_path(path, "--bind", shared_path / node)
         else:
-            mount_tmpfs(path, size)
+            mount_tmpfs(path, (sizes_by_node or {}).get(node, size))
     cluster.start_nodes(servers)
     cluster.wait_until_healthy()
 

@@ -13,8 +13,9 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kMaxProbeAge = 200ms;
 constexpr size_t kMaxReportCount = 16384;
 
-// The stored files are listed at full speed after each registration, then a small page at a time.
-constexpr size_t kFirstListingPageSize = 1024;
+// The stored files are listed as fast as the metadata server allows after each registration, then a
+// small page at a time.
+constexpr size_t kMaxListingPageSize = 1024;
 // Ends a page early, because one file can have thousands of replicas on a server.
 constexpr int kMaxListedReplicaCount = 16384;
 constexpr size_t kListingPageSize = 128;
@@ -246,7 +247,9 @@ void ControlLoop::add_stored_files(pb::Heartbeat::Request& request) {
   const LocalTime now = server_.runtime.get_time();
   const bool is_first_pass = !listing_.next_page_time;
   if (!is_first_pass && now < listing_.next_page_time) return;
-  const size_t page_size = is_first_pass ? kFirstListingPageSize : kListingPageSize;
+  const size_t page_size = is_first_pass && listing_.first_pass_page_size > 0
+                               ? listing_.first_pass_page_size
+                               : kListingPageSize;
   const std::vector<FileId> page =
       router_.list_files(listing_.last_file_id, page_size, ReplicaTable::FileFilter::kKnown);
   for (const FileId file_id : page) {
@@ -269,6 +272,10 @@ void ControlLoop::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   for (const pb::Fence& fence : reply.fences()) server_.admission.apply_fence(fence);
   server_.admission.extend_service(reply.term(), reply.serve_until());
   space_monitor_.apply_heartbeat_reply(reply);
+  listing_.first_pass_page_size =
+      reply.listing_page_size() == 0
+          ? kMaxListingPageSize
+          : std::min<size_t>(reply.listing_page_size(), kMaxListingPageSize);
   server_.write_load.set_copy_limit(reply.copy_bytes_per_second());
   server_.write_load.set_scrub_limit(reply.scrub_bytes_per_second());
   if (is_ready_ && reply.scrub_id() != 0 && reply.scrub_id() != requested_scrub_id_) {

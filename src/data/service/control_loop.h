@@ -23,6 +23,7 @@ class ControlLoop {
   // The position in the repeated listing of the stored files.
   struct Listing {
     FileId last_file_id = 0;
+    size_t first_pass_page_size = 0;          // 0 until a heartbeat has been answered.
     std::optional<LocalTime> next_page_time;  // Unset during the first pass.
   };
 

@@ -3,6 +3,7 @@
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/placement/slot_allocation.h"
 #include "metadata/quota/quota_checks.h"
 #include "metadata/space/replacement_space.h"
 #include "metadata/trash/trash_records.h"
@@ -193,18 +194,20 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   if (servers_.is_awaiting_registrations()) {
     return make_error(ErrorCode::kRetryLater, "data servers have yet to register");
   }
-  uint64_t capacity_bytes = 0;
-  uint64_t free_bytes = 0;
+  // Both by failure domain.
+  std::map<uint32_t, uint64_t> capacity_bytes;
+  std::map<uint32_t, uint64_t> free_bytes;
   std::vector<uint32_t> domain_indexes;
   for (const RegisteredServer& server : servers_.get_servers()) {
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
     domain_indexes.push_back(server.domain_index);
-    capacity_bytes += server.report.capacity_bytes();
-    if (!server.report.is_full()) free_bytes += term_.space_ledger.get_share(server.id).free_bytes;
+    capacity_bytes[server.domain_index] += server.report.capacity_bytes();
+    free_bytes[server.domain_index] +=
+        server.report.is_full() ? 0 : term_.space_ledger.get_share(server.id).free_bytes;
   }
   pb::StatFileSystem::Reply reply;
-  reply.set_capacity_bytes(capacity_bytes / term_.options.mirror_count);
-  reply.set_free_bytes(free_bytes / term_.options.mirror_count);
+  reply.set_capacity_bytes(compute_mirrored_bytes(capacity_bytes, term_.options.mirror_count));
+  reply.set_free_bytes(compute_mirrored_bytes(free_bytes, term_.options.mirror_count));
   const size_t target_count = count_replacement_targets(domain_indexes, term_.options.mirror_count);
   reply.set_reserved_bytes(reply.free_bytes() - get_usable_bytes(reply.free_bytes(), target_count));
   reply.set_inode_count(term_.state.inodes.size());

@@ -1,8 +1,6 @@
 // Loops over many files that leave time for requests and journal appends.
 #pragma once
 
-#include <functional>
-
 #include "metadata/term.h"
 
 namespace leasefs::metadata {
@@ -17,15 +15,13 @@ class ScanPacer {
 
   // Accounts for work on `file`. Returns true if the loop must await pause_scan() now.
   [[nodiscard]] bool count_file(const File& file);
+  // The same for work that includes a change of its placement.
+  [[nodiscard]] bool count_moved_file(const File& file);
   Task<> pause_scan();
 
  private:
   Runtime& runtime_;
   size_t stripe_count_ = 0;
 };
-
-// Calls `visit` for each file in the order of ids, until it returns false. Suspends between some
-// files, so the state may change meanwhile.
-Task<> scan_files(const Term& term, std::function<bool(const File&)> visit);
 
 }  // namespace leasefs::metadata

@@ -28,12 +28,26 @@ class Rebalancer::Balance {
       loads_.push_back(static_cast<double>(replicas.get_replicas(server.id).estimated_bytes));
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
+      if (server.is_up()) sources_.emplace(get_utilization(server.id, 0), server.id);
     }
     for (const Candidate& candidate : servers.get_candidates()) {
       // The planner would choose another target, and the imbalance would start the move again.
       if (candidate.is_suspected) continue;
       targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
     }
+  }
+
+  // Returns the next file of the fullest server that still has files and could give one away, or 0.
+  FileId take_next_file(const ReplicaIndex& replicas) {
+    while (!targets_.empty() && !sources_.empty()) {
+      const auto [utilization, source_id] = *sources_.rbegin();
+      if (utilization / kMinImprovement <= targets_.begin()->first) break;
+      FileId& file_id = last_file_ids_[source_id];
+      file_id = replicas.get_replicas(source_id).file_ids.find_next(file_id);
+      if (file_id != 0) return file_id;
+      sources_.erase({utilization, source_id});
+    }
+    return 0;
   }
 
   FileMoves plan_file(const File& file) {
@@ -80,7 +94,9 @@ class Rebalancer::Balance {
 
   void add_load(ServerId id, double bytes) {
     const bool is_target = targets_.erase({get_utilization(id, 0), id}) > 0;
+    const bool is_source = sources_.erase({get_utilization(id, 0), id}) > 0;
     loads_[id - 1] += bytes;
+    if (is_source) sources_.emplace(get_utilization(id, 0), id);
     if (is_target) targets_.emplace(get_utilization(id, 0), id);
   }
 
@@ -111,7 +127,10 @@ class Rebalancer::Balance {
   const DataServers& servers_;
   std::vector<double> loads_;
   std::vector<double> capacities_;
-  absl::btree_set<std::pair<double, ServerId>> targets_;  // By utilization.
+  // Both by utilization.
+  absl::btree_set<std::pair<double, ServerId>> targets_;
+  absl::btree_set<std::pair<double, ServerId>> sources_;
+  absl::flat_hash_map<ServerId, FileId> last_file_ids_;  // From take_next_file().
 };
 
 Rebalancer::Rebalancer(Term& term, const DataServers& servers, Repair& repair)
@@ -155,7 +174,7 @@ Task<> Rebalancer::run_rebalance() {
       spdlog::info("the rebalance has finished");
       has_made_progress = true;
     }
-    start_queued_moves();
+    co_await start_queued_moves();
     has_made_progress |= !running_moves_.empty();
   }
 }
@@ -181,18 +200,35 @@ bool Rebalancer::is_ready_to_plan() const {
 Task<> Rebalancer::plan_moves() {
   Balance balance(servers_, term_.state.replicas);
   const size_t max_file_count = term_.runtime.get_size_limit(kQueuedFileCount);
-  for (const bool is_written : {false, true}) {
-    co_await scan_files(term_, [&](const File& file) {
-      if (queued_moves_.size() == max_file_count) return false;
-      if (file.writer_ids.empty() == is_written) return true;
-      FileMoves entry = balance.plan_file(file);
-      if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));
-      return true;
-    });
+  ScanPacer pacer(term_.runtime);
+  FileIdSet planned_ids;
+  // Files with writers come last, because their moves wait.
+  std::deque<FileId> written_ids;
+  while (queued_moves_.size() < max_file_count) {
+    FileId file_id = balance.take_next_file(term_.state.replicas);
+    const bool is_written_phase = file_id == 0;
+    if (is_written_phase) {
+      if (written_ids.empty()) break;
+      file_id = written_ids.front();
+      written_ids.pop_front();
+    } else if (planned_ids.contains(file_id)) {
+      continue;
+    }
+    planned_ids.set_membership(file_id, true);
+    const File* file = term_.state.find_file(file_id);
+    if (file == nullptr) continue;
+    if (!is_written_phase && !file->writer_ids.empty()) {
+      written_ids.push_back(file_id);
+      continue;
+    }
+    FileMoves entry = balance.plan_file(*file);
+    if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));
+    if (pacer.count_file(*file)) co_await pacer.pause_scan();
   }
 }
 
-void Rebalancer::start_queued_moves() {
+Task<> Rebalancer::start_queued_moves() {
+  ScanPacer pacer(term_.runtime);
   for (size_t count = queued_moves_.size(); count > 0 && repair_.can_start_copy(); --count) {
     FileMoves entry = std::move(queued_moves_.front());
     queued_moves_.pop_front();
@@ -204,6 +240,7 @@ void Rebalancer::start_queued_moves() {
     }
     repair_.start_moves(*file, std::move(entry.moves));
     if (count_syncing_replicas(*file) > 0) running_moves_.push_back(std::move(entry));
+    if (pacer.count_moved_file(*file)) co_await pacer.pause_scan();
   }
 }
 

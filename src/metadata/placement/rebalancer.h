@@ -24,7 +24,7 @@ class Rebalancer {
   Task<> run_rebalance();
   [[nodiscard]] bool is_ready_to_plan() const;
   Task<> plan_moves();
-  void start_queued_moves();
+  Task<> start_queued_moves();
 
   Term& term_;
   const DataServers& servers_;

@@ -13,12 +13,27 @@ constexpr Duration kPlanningDelay = 2ms;
 constexpr Duration kBacklogInterval = 50ms;
 constexpr Duration kPassInterval = 500ms;
 constexpr size_t kMaxStripesPerInterval = 50'000;
-constexpr SizeLimit kFilesPerInterval{"planned_files_per_interval", 256};
+constexpr SizeLimit kFilesPerInterval{"planned_files_per_interval", 512};
+// The copy of a small replica takes mostly round trips, so it costs less of this budget: one unit
+// for each kBytesPerCopyCost, and at most kMaxCopyCost.
 constexpr size_t kMaxCopiesPerServer = 4;
+constexpr uint64_t kMaxCopyCost = 16;
+constexpr uint64_t kBytesPerCopyCost = 256 * kKiB;
+// Bounds the time of update_copying_files().
+constexpr size_t kMaxCopyingFileCount = 1024;
 // A copy that cannot finish, for lack of a source, stops counting against the limit.
 constexpr Duration kCopyAccountingTimeout = 10min;
 
 constexpr Duration kFullDuration = 1s;  // Until heartbeats say the same.
+
+size_t compute_copy_cost(const File& file) {
+  size_t cost = 0;
+  for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
+    cost += count_syncing_replicas(placement) *
+            std::min(kMaxCopyCost, estimate_replica_bytes(file, stripe) / kBytesPerCopyCost + 1);
+  }
+  return cost;
+}
 
 }  // namespace
 
@@ -93,7 +108,8 @@ void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Mo
 }
 
 bool Repair::can_start_copy() const {
-  return copy_count_ < kMaxCopiesPerServer * servers_.get_servers().size();
+  return copy_cost_ < kMaxCopiesPerServer * kMaxCopyCost * servers_.get_servers().size() &&
+         copying_files_.size() < kMaxCopyingFileCount;
 }
 
 bool Repair::is_move_blocked(ServerId server_id) const {
@@ -128,15 +144,15 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
 }
 
 void Repair::plan_background_file(const File& file) {
-  const size_t previous_count = count_syncing_replicas(file);
+  const size_t previous_cost = compute_copy_cost(file);
   const PlacementHints* hints = find_value(hints_, file.id);
   const bool has_space = has_drain_space_ || (hints != nullptr && !hints->moves.empty());
   plan_file(file, {.is_written = !file.writer_ids.empty(),
                    .may_start_moves = has_space && admit_moves(file)});
-  const size_t count = count_syncing_replicas(file);
-  if (count <= previous_count) return;
-  copy_count_ += count - previous_count;
-  copying_files_[file.id] = {count, term_.runtime.get_time()};
+  const size_t cost = compute_copy_cost(file);
+  if (cost <= previous_cost) return;
+  copy_cost_ += cost - previous_cost;
+  copying_files_[file.id] = {cost, term_.runtime.get_time()};
 }
 
 void Repair::remove_finished_moves(const File& file) {
@@ -185,7 +201,7 @@ Task<> Repair::plan_scheduled_files() {
       const File* file = term_.state.find_file(file_id);
       if (file == nullptr) continue;
       plan_file(*file, {.is_written = !file->writer_ids.empty()});
-      if (pacer.count_file(*file)) co_await pacer.pause_scan();
+      if (pacer.count_moved_file(*file)) co_await pacer.pause_scan();
     }
   }
 }
@@ -218,9 +234,9 @@ Task<> Repair::plan_backlog() {
         }
       }
     }
-    advance_pass(repair_pass_, repaired_sets);
+    co_await advance_pass(repair_pass_, repaired_sets);
     if (!drained_sets.empty()) drained_sets.push_back(&drained_written_ids_);
-    advance_pass(drain_pass_, drained_sets);
+    co_await advance_pass(drain_pass_, drained_sets);
   }
 }
 
@@ -229,12 +245,13 @@ bool Repair::is_pass_due(const BacklogPass& pass) const {
          can_start_copy();
 }
 
-void Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
+Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
   if (pass.last_file_id == 0) {
-    if (!is_pass_due(pass)) return;
+    if (!is_pass_due(pass)) co_return;
     pass.next_start_time = term_.runtime.get_time() + kPassInterval;
     ++pass.number;
   }
+  ScanPacer pacer(term_.runtime);
   size_t stripe_count = 0;
   for (size_t file_count = term_.runtime.get_size_limit(kFilesPerInterval);
        file_count > 0 && can_start_copy() && stripe_count < kMaxStripesPerInterval; --file_count) {
@@ -244,24 +261,25 @@ void Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> f
       if (file_id != 0 && (next_id == 0 || file_id < next_id)) next_id = file_id;
     }
     pass.last_file_id = next_id;
-    if (next_id == 0) return;
+    if (next_id == 0) co_return;
     const File* file = term_.state.find_file(next_id);
     if (file == nullptr) continue;
     stripe_count += count_planned_stripes(*file);
     plan_background_file(*file);
+    if (pacer.count_moved_file(*file)) co_await pacer.pause_scan();
   }
 }
 
 void Repair::update_copying_files() {
   const LocalTime now = term_.runtime.get_time();
-  copy_count_ = 0;
+  copy_cost_ = 0;
   for (auto& [file_id, copying] : copying_files_) {
     const File* file = term_.state.find_file(file_id);
     const bool is_counted = file != nullptr && now - copying.start_time < kCopyAccountingTimeout;
-    copying.copy_count = is_counted ? count_syncing_replicas(*file) : 0;
-    copy_count_ += copying.copy_count;
+    copying.copy_cost = is_counted ? compute_copy_cost(*file) : 0;
+    copy_cost_ += copying.copy_cost;
   }
-  std::erase_if(copying_files_, [](const auto& entry) { return entry.second.copy_count == 0; });
+  std::erase_if(copying_files_, [](const auto& entry) { return entry.second.copy_cost == 0; });
 }
 
 void Repair::remove_expired_rejections() {

@@ -34,7 +34,7 @@ class Repair {
 
  private:
   struct CopyingFile {
-    size_t copy_count = 0;
+    size_t copy_cost = 0;
     LocalTime start_time;
   };
   // A repeated iteration over files in the order of their ids.
@@ -55,7 +55,7 @@ class Repair {
   Task<> plan_backlog();
   [[nodiscard]] bool is_pass_due(const BacklogPass& pass) const;
   // Plans the next members of `file_id_sets`, and starts over at the end.
-  void advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
+  Task<> advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
   void update_copying_files();
   void remove_expired_rejections();
 
@@ -75,7 +75,7 @@ class Repair {
   std::map<ServerId, uint64_t>
       blocked_passes_;  // The last drain pass in which a server was blocked.
   std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
-  size_t copy_count_ = 0;
+  size_t copy_cost_ = 0;
   std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.
 
   std::map<FileId, PlacementHints> hints_;

@@ -110,14 +110,18 @@ std::vector<uint32_t> allocate_slots(std::span<const Candidate> candidates,
 }
 
 // If the `count` largest domains hold one replica of everything each, the others hold the rest.
-uint64_t compute_mirrored_bytes(std::vector<uint64_t> bytes_by_domain, uint32_t replica_count) {
-  if (bytes_by_domain.size() < replica_count) return 0;
-  std::ranges::sort(bytes_by_domain, std::greater());
-  uint64_t other_bytes = std::reduce(bytes_by_domain.begin(), bytes_by_domain.end(), uint64_t{0});
+uint64_t compute_mirrored_bytes(const std::map<uint32_t, uint64_t>& bytes_by_domain,
+                                uint32_t replica_count) {
+  std::vector<uint64_t> sizes;
+  sizes.reserve(bytes_by_domain.size());
+  for (const auto& entry : bytes_by_domain) sizes.push_back(entry.second);
+  std::ranges::sort(sizes, std::greater());
+  uint64_t other_bytes = std::reduce(sizes.begin(), sizes.end(), uint64_t{0});
+  if (sizes.size() < replica_count) return other_bytes / replica_count;
   uint64_t mirrored_bytes = other_bytes;
   for (uint32_t count = 0; count < replica_count; ++count) {
     mirrored_bytes = std::min(mirrored_bytes, other_bytes / (replica_count - count));
-    other_bytes -= bytes_by_domain[count];
+    other_bytes -= sizes[count];
   }
   return mirrored_bytes;
 }

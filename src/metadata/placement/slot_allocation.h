@@ -6,6 +6,7 @@
 // limit gets slots in proportion to its free space. See journal/capacity-weights.md.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,8 @@ namespace leasefs::metadata {
 std::vector<uint32_t> allocate_slots(std::span<const Candidate> candidates, uint32_t replica_count);
 
 // Returns the size of the data that fits if each of `replica_count` replicas needs its own domain.
-uint64_t compute_mirrored_bytes(std::vector<uint64_t> bytes_by_domain, uint32_t replica_count);
+// With fewer domains than that, the others are presumed to be absent only for a while.
+uint64_t compute_mirrored_bytes(const std::map<uint32_t, uint64_t>& bytes_by_domain,
+                                uint32_t replica_count);
 
 }  // namespace leasefs::metadata

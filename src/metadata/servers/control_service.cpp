@@ -5,6 +5,10 @@
 namespace leasefs::metadata {
 namespace {
 
+// After a failover all servers list their replicas at once. This many files per round of heartbeats
+// take about a tenth of a core.
+constexpr size_t kListedFilesPerRound = 32'768;
+
 bool matches_placement(const State& state, ServerId server_id, const pb::StoredReplica& stored) {
   const File* file = state.find_file(stored.file_id());
   if (file == nullptr || stored.epoch() != file->placement.epoch ||
@@ -119,6 +123,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   reply.set_term(term_.number);
   reply.set_serve_until(servers_.record_heartbeat(server_id, request));
   fences_.encode_pending_fences(server_id, *reply.mutable_fences());
+  reply.set_listing_page_size(kListedFilesPerRound / servers_.get_servers().size());
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());
   reply.set_scrub_bytes_per_second(term_.state.settings.scrub_bytes_per_second());

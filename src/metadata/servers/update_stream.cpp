@@ -23,7 +23,7 @@ constexpr Duration kMaxBusyInterval = 100ms;
 constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr SizeLimit kFilesPerUpdate{"files_per_update", 2048};
+constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 // Replicas that have not reported are asked again, in case a report was lost.
 constexpr Duration kPollInterval = 1s;

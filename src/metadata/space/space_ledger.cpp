@@ -118,16 +118,13 @@ void SpaceLedger::update_placement(const File& file) {
 
 void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
   space.placement = file.placement;
-  std::vector<uint32_t> counts(servers_.size());
+  const std::vector<uint32_t> counts = file.placement.stripes.count_writable_replicas();
+  if (counts.size() > servers_.size()) servers_.resize(counts.size());
   absl::btree_set<ServerId> copy_target_ids;
-  for (uint32_t stripe = 0; stripe < file.placement.stripes.size(); ++stripe) {
-    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-      if (!replica.is_writable()) continue;
-      ServerEntry& server = get_entry(replica.server_id);
-      counts.resize(servers_.size());
-      ++counts[replica.server_id];
+  for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
+    for (const ReplicaPlacement& replica : placement.replicas) {
       if (replica.state != pb::REPLICA_SYNCING) continue;
-      server.replica_bytes.try_emplace({file.id, stripe});
+      servers_[replica.server_id].replica_bytes.try_emplace({file.id, stripe});
       copy_target_ids.insert(replica.server_id);
     }
   }

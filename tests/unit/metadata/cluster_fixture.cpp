@@ -1,6 +1,11 @@
 #include "unit/metadata/cluster_fixture.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ctime>
+
+#include "journal/backup.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -9,9 +14,21 @@ std::vector<std::string> get_addresses() {
   return {"mds0", "mds1"};
 }
 
+Duration get_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
-ClusterFixture::ClusterFixture(int data_server_count, journal::JournalOptions journal) {
+ClusterFixture::ClusterFixture(int data_server_count, journal::JournalOptions journal,
+                               std::string snapshot) {
+  if (!snapshot.empty()) {
+    journal::Store& store = store_.attach_node(simulator_.add_node("loader"));
+    LEASEFS_CHECK(
+        simulator_.run_task(journal::initialize_store(store, 1, std::move(snapshot))).has_value());
+  }
   options_.journal = journal;
   for (const std::string& name : get_addresses()) {
     start_metadata_server(metadata_nodes_.emplace_back(simulator_.add_node(name)));
@@ -140,6 +157,27 @@ Duration ClusterFixture::measure_time(const std::function<void()>& action) {
   const Duration start_time = simulator_.get_time();
   action();
   return simulator_.get_time() - start_time;
+}
+
+void ClusterFixture::measure_step(std::string_view name, const std::function<void()>& step) {
+  Duration total_time{};
+  Duration longest_time{};
+  simulator_.set_event_runner([&](Callback& callback) {
+    const bool is_measured = std::ranges::any_of(metadata_nodes_, [&](const MetadataNode& node) {
+      return &node.node == simulator_.get_current_node() && node.server->is_active();
+    });
+    if (!is_measured) return callback();
+    const Duration start_time = get_cpu_time();
+    callback();
+    const Duration time = get_cpu_time() - start_time;
+    total_time += time;
+    longest_time = std::max(longest_time, time);
+  });
+  const Duration simulated_time = measure_time(step);
+  simulator_.set_event_runner(nullptr);
+  fmt::print("{}: {:.3f} s of CPU time in {:.1f} simulated s, longest callback {:.1f} ms\n", name,
+             convert_to_seconds(total_time), convert_to_seconds(simulated_time),
+             1000 * convert_to_seconds(longest_time));
 }
 
 }  // namespace leasefs::metadata

@@ -24,9 +24,11 @@ class ClusterFixture : public testing::Test {
     std::unique_ptr<MetadataServer> server;
   };
 
-  // By default snapshots are frequent, so that a restarted server restores one.
+  // By default snapshots are frequent, so that a restarted server restores one. The journal starts
+  // with `snapshot` unless that is empty.
   explicit ClusterFixture(int data_server_count = 4,
-                          journal::JournalOptions journal = {.snapshot_entry_count = 10});
+                          journal::JournalOptions journal = {.snapshot_entry_count = 10},
+                          std::string snapshot = {});
 
   FakeDataServer& add_data_server();
   FakeDataServer& get_data_server(ServerId id);
@@ -53,6 +55,8 @@ class ClusterFixture : public testing::Test {
   // Returns how many replicas of `path` on `server` are in `state`.
   int count_replicas(std::string_view path, const FakeDataServer& server, pb::ReplicaState state);
   Duration measure_time(const std::function<void()>& action);
+  // Prints the CPU time that the active server takes during `step`.
+  void measure_step(std::string_view name, const std::function<void()>& step);
 
   MetadataServerOptions options_;
   simulation::Simulator simulator_{1};

@@ -56,15 +56,29 @@ Task<Status> FakeDataServer::register_server(rpc::ChannelPointer channel) {
   co_return {};
 }
 
+// A real server sends two heartbeats for every five of this one.
+Task<> FakeDataServer::receive_reply(Future<Result<rpc::Response<pb::Heartbeat>>> call) {
+  if (const auto response = co_await call)
+    listing_page_size_ = response->reply.listing_page_size() * 2 / 5;
+}
+
 Task<> FakeDataServer::send_heartbeats() {
   while (true) {
     if (const rpc::ChannelPointer channel = link_->get_channel()) {
       heartbeat.set_is_ready(has_listing_);
       heartbeat.set_disk_stall_ns(stall_start_time ? (node.get_time() - *stall_start_time).count()
                                                    : 0);
-      std::ignore = channel->call<pb::Heartbeat>(heartbeat, 1s);
+      while (!unlisted_file_ids.empty() &&
+             std::cmp_less(heartbeat.stored_replicas_size(), listing_page_size_)) {
+        pb::StoredReplica& replica = *heartbeat.add_stored_replicas();
+        replica.set_file_id(unlisted_file_ids.front());
+        replica.set_epoch(1);
+        unlisted_file_ids.pop_front();
+      }
+      scope_.spawn(receive_reply(channel->call<pb::Heartbeat>(heartbeat, 1s)));
       heartbeat.clear_reports();
       heartbeat.clear_stored_file_ids();
+      heartbeat.clear_stored_replicas();
     }
     co_await sleep_for(node, 100ms);
   }
@@ -81,6 +95,8 @@ Task<Result<rpc::Response<pb::UpdateReplicas>>> FakeDataServer::update_replicas(
     rpc::Call<pb::UpdateReplicas> call) {
   ++update_count;
   for (const pb::FileUpdate& file : call.request.files()) update_file(file);
+  file_update_count += call.request.files_size();
+  if (!keeps_files) files.clear();
   has_listing_ |= call.request.is_listing_complete();
   co_return pb::UpdateReplicas::Reply();
 }

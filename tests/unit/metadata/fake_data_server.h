@@ -1,6 +1,7 @@
 // A data server without data: it speaks the control protocol and records what it is told.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/control.pb.h"
@@ -37,17 +38,22 @@ class FakeDataServer {
   bool finishes_copies = true;
   bool has_lost_data = false;  // Reports every replica with data as incomplete until it syncs.
   std::optional<LocalTime> stall_start_time;
+  bool keeps_files = true;  // False leaves `files` empty, to save memory.
+  // Heartbeats remove them, and report stripe 0 of each at epoch 1, at the rate of a real server.
+  std::deque<FileId> unlisted_file_ids;
 
   // What the metadata server has sent.
   std::map<FileId, std::map<uint32_t, Replica>> files;
   std::vector<pb::Fence> fences;
   std::vector<FileId> deleted_file_ids;
   size_t update_count = 0;
+  size_t file_update_count = 0;
   std::string refusal;  // Of the last registration.
 
  private:
   Task<Status> register_server(rpc::ChannelPointer channel);
   Task<> send_heartbeats();
+  Task<> receive_reply(Future<Result<rpc::Response<pb::Heartbeat>>> call);
   Task<Result<rpc::Response<pb::ApplyFences>>> apply_fences(rpc::Call<pb::ApplyFences> call);
   Task<Result<rpc::Response<pb::UpdateReplicas>>> update_replicas(
       rpc::Call<pb::UpdateReplicas> call);
@@ -60,6 +66,7 @@ class FakeDataServer {
   uint64_t cluster_id_ = 0;
   uint64_t report_number_ = 0;
   bool has_listing_ = false;
+  size_t listing_page_size_ = 0;
   rpc::Dispatcher dispatcher_;
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;

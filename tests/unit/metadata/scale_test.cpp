@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <ctime>
 
 #include "unit/metadata/cluster_fixture.h"
 
@@ -16,12 +15,6 @@ struct Scale {
   int shared_file_count;  // Every client opens each of them.
   int idle_file_count;
 };
-
-Duration get_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 class ScaleTest : public ClusterFixture, public testing::WithParamInterface<Scale> {
  protected:
@@ -51,27 +44,6 @@ class ScaleTest : public ClusterFixture, public testing::WithParamInterface<Scal
   std::vector<pb::Open::Reply> open_on_writers(const std::string& path,
                                                pb::Iomode iomode = pb::IOMODE_WRITE) {
     return call_from_writers<pb::Open>([&](size_t) { return make_open_request(path, iomode); });
-  }
-
-  void measure_step(std::string_view name, const std::function<void()>& step) {
-    Duration total_time{};
-    Duration longest_time{};
-    simulator_.set_event_runner([&](Callback& callback) {
-      const bool is_measured = std::ranges::any_of(metadata_nodes_, [&](const MetadataNode& node) {
-        return &node.node == simulator_.get_current_node() && node.server->is_active();
-      });
-      if (!is_measured) return callback();
-      const Duration start_time = get_cpu_time();
-      callback();
-      const Duration time = get_cpu_time() - start_time;
-      total_time += time;
-      longest_time = std::max(longest_time, time);
-    });
-    const Duration simulated_time = measure_time(step);
-    simulator_.set_event_runner(nullptr);
-    fmt::print("{}: {:.3f} s of CPU time in {:.1f} simulated s, longest callback {:.1f} ms\n", name,
-               convert_to_seconds(total_time), convert_to_seconds(simulated_time),
-               1000 * convert_to_seconds(longest_time));
   }
 
   void expect_disjoint_exclusive_grants(pb::Iomode open_iomode) {

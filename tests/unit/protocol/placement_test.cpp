@@ -145,8 +145,12 @@ RC_GTEST_PROP(PlacementTest, RingSeparatesDomainsAndFindsTheStripesOfEachServer,
     for (const auto& replica : stripes[stripe].replicas)
       expected[replica.server_id].push_back(stripe);
   }
-  for (ServerId id = 1; id < expected.size(); ++id)
+  std::vector<uint32_t> counts = stripes.count_writable_replicas();
+  counts.resize(expected.size());
+  for (ServerId id = 1; id < expected.size(); ++id) {
     RC_ASSERT(stripes.find_stripes(id) == expected[id]);
+    RC_ASSERT(counts[id] == expected[id].size());
+  }
 }
 
 }  // namespace

@@ -104,9 +104,10 @@ TEST_F(PlacementTest, FilesFillUnequalServersUpToTheMirroredCapacity) {
   for (const auto& sizes : std::vector<std::vector<uint64_t>>{
            {4, 1, 1, 1}, {4, 1, 1, 1, 1}, {4, 1, 1, 1, 1, 1, 1, 1}, {9, 4, 2, 1}, {3, 3, 1, 1}}) {
     std::vector<Candidate> candidates = make_candidates(sizes.size(), sizes.size());
-    std::vector<uint64_t> capacities;
+    std::map<uint32_t, uint64_t> capacities;
     for (Candidate& candidate : candidates) {
-      capacities.push_back(candidate.free_bytes *= sizes[candidate.server_id - 1]);
+      candidate.free_bytes *= sizes[candidate.server_id - 1];
+      capacities[candidate.domain_index] = candidate.free_bytes;
     }
     constexpr uint64_t kStripeBytes = 4 * kMiB;
     uint64_t stored_bytes = 0;
