@@ -74,8 +74,8 @@ def test_quota_applies_to_open_files_and_survives_failover_and_restore(cluster):
         content += append_until_refused(file, 256 * KIB)
     assert len(content) == 12 * MIB
     expected = cluster.run_json_command("quota", "show")
-    assert {"kind": "user", "used_bytes": 12 * MIB, "limit_bytes": 12 * MIB,
-            "file_limit": 100}.items() <= expected["quotas"][0].items()
+    assert [(quota["used_bytes"], quota["limit_bytes"]) for quota in expected["quotas"]
+            if quota["file_limit"] == 100] == [(12 * MIB, 12 * MIB)]
 
     back_up_and_restore(cluster)
     assert cluster.run_json_command("quota", "show") == expected

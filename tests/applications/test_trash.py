@@ -6,7 +6,10 @@ import os
 import shutil
 import subprocess
 
+import pytest
+
 from applications.sharing import MIB, back_up_and_restore, expect_errno, fail_over, get_usage
+from support.loop_disk import has_loop_devices, limit_disk_sizes
 from support.metrics import fetch_metrics
 from support.processes import wait_until
 from support.users import KeyHolder, expect_command_error, needs_root, run_as_user
@@ -141,6 +144,24 @@ def test_trash_counts_toward_quotas_until_it_is_purged_or_expires(cluster):
         "leasefs_metadata_trash_bytes"] == 4 * MIB, "the gauge shows the trash")
     assert cluster.run_json_command("trash", "purge", "/home")["purged_count"] == 1
     wait_until_deleted(marker)
+
+
+@pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
+def test_full_cluster_keeps_the_trash_until_it_is_purged(start_cluster, request):
+    cluster = start_cluster(metadata_servers=1)
+    limit_disk_sizes(cluster, 64 * MIB, request.addfinalizer, "tmpfs")
+    cluster.run_command("trash", "set", "/", "--retention", "1h")
+    local_path = cluster.directory / "upload"
+    local_path.write_bytes(os.urandom(16 * MIB))
+    for _ in range(20):  # Each replaces the file, and the cluster has room for at most 8.
+        result = cluster.run_command("put", local_path, "/file", check=False)
+        if result.returncode != 0:
+            break
+    assert "see `leasefs trash purge`" in result.stderr
+    cluster.run_command("undelete", "/file", "--to", "/previous")
+    assert (cluster.mount().path / "previous").read_bytes() == local_path.read_bytes()
+    cluster.run_command("trash", "purge", "/")
+    cluster.run_command("put", local_path, "/file")
 
 
 @needs_root
