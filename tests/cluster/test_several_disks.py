@@ -1,5 +1,6 @@
 """Data servers with several directories, on file systems of limited size."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -172,3 +173,24 @@ def test_full_disk_fails_only_writes_of_its_own_files(start_cluster, mount_tmpfs
     assert len(content) > 16 * MIB
     assert (mount.path / "first").read_bytes() == content
     ExpectedFiles(cluster).write_files(count=1, size=16 * MIB).verify_files()
+
+
+@needs_mounts
+def test_checkpoint_continues_while_one_disk_hangs(start_cluster, request):
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    for node in cluster.list_nodes("ds"):
+        cluster.reconfigure_node(node, capacity="1GiB")
+    paths = make_directories(cluster, "ds0", 2)
+    disks = [LoopDisk(path.with_suffix(".image"), path, 512 * MIB) for path in paths]
+    request.addfinalizer(lambda: [disk.remove() for disk in disks])
+    configure_directories(cluster, "ds0", paths)
+    files = ExpectedFiles(cluster)
+    with contextlib.ExitStack() as stack:
+        with Checkpoint(files, sync_interval=10) as checkpoint:
+            assert list(paths[1].glob("*.log"))
+            stack.enter_context(disks[1].freeze())
+            checkpoint.wait_for_progress(100)
+        assert [disk["state"] == "up" for disk in list_disks(cluster, "ds0")] == [True, False]
+        files.verify_files()
+    wait_for_disk(cluster, "ds0", 1, lambda disk: disk["state"] == "up", "the disk works again")
+    files.verify_without_each_server()
