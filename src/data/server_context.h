@@ -24,7 +24,7 @@ struct SharedContext {
 };
 
 // The server as the replicas of one disk see it.
-struct ServerContext {
+struct DiskContext {
   SharedContext& shared;
   const DataServerOptions options;  // With the disk's share of each limit.
   Storage storage;

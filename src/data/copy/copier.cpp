@@ -46,7 +46,7 @@ struct Copier::Round {
   }
 };
 
-Copier::Copier(ServerContext& server)
+Copier::Copier(DiskContext& server)
     : server_(server), transfer_budget_(server.runtime, kTransferBudgetBytes) {
   server_.replicas.get_context().start_copy = [this](ReplicaKey key) { request_copy(key); };
 }

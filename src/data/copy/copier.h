@@ -7,7 +7,7 @@ namespace leasefs::data {
 
 class Copier {
  public:
-  explicit Copier(ServerContext& server);
+  explicit Copier(DiskContext& server);
   ~Copier();
 
   // Records the addresses of the peers that `update` names, and retries the copies that it may
@@ -51,7 +51,7 @@ class Copier {
   Task<> open_source(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
   Task<Status> copy_from_peer(Round& round, Source source);
 
-  ServerContext& server_;
+  DiskContext& server_;
   Semaphore transfer_budget_;
   std::map<ServerId, Peer> peers_;
   std::map<ReplicaKey, Job> jobs_;

@@ -10,7 +10,7 @@ namespace leasefs::data {
 class CopySession {
  public:
   struct Target {
-    ServerContext& server;
+    DiskContext& server;
     Semaphore& transfer_budget;  // In bytes, shared by all sessions.
     Replica& replica;
     ReplicaStore& store;

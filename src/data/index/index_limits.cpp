@@ -2,7 +2,7 @@
 
 namespace leasefs::data {
 
-Status check_index_size(const ServerContext& server, const ReplicaStore& store) {
+Status check_index_size(const DiskContext& server, const ReplicaStore& store) {
   if (store.estimate_memory_bytes() < server.options.index_memory_bytes) return {};
   return make_error(
       ErrorCode::kLimitExceeded,
@@ -12,7 +12,7 @@ Status check_index_size(const ServerContext& server, const ReplicaStore& store) 
       format_size(server.options.index_memory_bytes));
 }
 
-Status check_total_index_memory(ServerContext& server, const Replica& replica, bool is_write) {
+Status check_total_index_memory(DiskContext& server, const Replica& replica, bool is_write) {
   const uint64_t memory_bytes = server.replicas.get_context().memory_bytes;
   if (memory_bytes <= server.options.index_memory_bytes) return {};
   // A replica that is too large by itself gets the final error of check_index_size() instead.

@@ -6,10 +6,10 @@
 namespace leasefs::data {
 
 // Fails with kLimitExceeded if `store` may take no further extents.
-Status check_index_size(const ServerContext& server, const ReplicaStore& store);
+Status check_index_size(const DiskContext& server, const ReplicaStore& store);
 
 // Fails with kRetryLater if the request would enlarge or load the index of `replica` while the
 // loaded indexes exceed the limit. A refused request does not keep its replica loaded.
-Status check_total_index_memory(ServerContext& server, const Replica& replica, bool is_write);
+Status check_total_index_memory(DiskContext& server, const Replica& replica, bool is_write);
 
 }  // namespace leasefs::data

@@ -22,7 +22,7 @@ uint64_t get_garbage_divisor(CompactionMode mode) {
 
 class Compaction {
  public:
-  Compaction(ServerContext& server, ReplicaStore& store, CompactionMode mode)
+  Compaction(DiskContext& server, ReplicaStore& store, CompactionMode mode)
       : server_(server), store_(store), mode_(mode), end_position_(store.get_log().get_size()) {}
 
   Task<Result<uint64_t>> run_rounds() {
@@ -197,7 +197,7 @@ class Compaction {
     relocated_bytes_ = 0;
   }
 
-  ServerContext& server_;
+  DiskContext& server_;
   ReplicaStore& store_;
   CompactionMode mode_;
   // Later segments, and those that were victims already, are left to the next compaction.
@@ -209,7 +209,7 @@ class Compaction {
 
 }  // namespace
 
-Task<Result<uint64_t>> compact_replica(ServerContext& server, StorePointer store,
+Task<Result<uint64_t>> compact_replica(DiskContext& server, StorePointer store,
                                        CompactionMode mode) {
   if (store->get_log().get_stored_bytes() <= server.options.compaction_min_garbage_bytes) {
     co_return 0;

@@ -15,7 +15,7 @@ enum class CompactionMode {
 
 // Relocates the live bytes of a few segments at a time to the end of the log, writes a manifest and
 // frees those segments. Writes and reads continue. Returns the size of the freed segments.
-Task<Result<uint64_t>> compact_replica(ServerContext& server, StorePointer store,
+Task<Result<uint64_t>> compact_replica(DiskContext& server, StorePointer store,
                                        CompactionMode mode);
 
 }  // namespace leasefs::data

@@ -21,7 +21,7 @@ constexpr size_t kMaxRunningUnloadCount = 64;
 
 }  // namespace
 
-Maintenance::Maintenance(ServerContext& server)
+Maintenance::Maintenance(DiskContext& server)
     : server_(server), context_(server.replicas.get_context()) {
   scope_.spawn(run_idle_maintenance());
   scope_.spawn(run_unloading());

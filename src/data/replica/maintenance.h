@@ -7,7 +7,7 @@ namespace leasefs::data {
 
 class Maintenance {
  public:
-  explicit Maintenance(ServerContext& server);
+  explicit Maintenance(DiskContext& server);
 
   // Makes all applied records durable and seals every loaded log, so that the next start is quick.
   Task<> seal_all_logs();
@@ -23,7 +23,7 @@ class Maintenance {
   Task<> unload_replicas(std::vector<ReplicaPointer> replicas);
   Task<Status> unload_replica(ReplicaPointer replica);
 
-  ServerContext& server_;
+  DiskContext& server_;
   ReplicaContext& context_;
   // The time since which each replica has needed maintenance.
   absl::btree_map<ReplicaKey, LocalTime> waiting_since_;

@@ -19,7 +19,7 @@ constexpr size_t kMaxCandidateCount = 64;
 // Only a stripe record makes garbage, so a replica is scanned once per version, and again in a
 // shortage, when less garbage is worth a compaction. A failed compaction is repeated once the free
 // space has changed.
-bool needs_garbage_scan(const ServerContext& server, const Replica& replica) {
+bool needs_garbage_scan(const DiskContext& server, const Replica& replica) {
   // Until a copy has finished, the data that it has fetched appears as garbage.
   if (replica.is_incomplete()) return false;
   const auto found = server.compaction.garbage_scans.find(replica.get_key());
@@ -35,7 +35,7 @@ bool needs_garbage_scan(const ServerContext& server, const Replica& replica) {
 }
 
 // Prefers loaded replicas. The others are loaded only in a shortage.
-std::vector<ReplicaPointer> find_candidates(ServerContext& server, size_t max_count) {
+std::vector<ReplicaPointer> find_candidates(DiskContext& server, size_t max_count) {
   const ReplicaContext& context = server.replicas.get_context();
   const bool is_short = server.compaction.is_short_of_space;
   const uint64_t min_bytes =
@@ -58,19 +58,19 @@ std::vector<ReplicaPointer> find_candidates(ServerContext& server, size_t max_co
 
 }  // namespace
 
-bool is_reclaiming_space(ServerContext& server) {
+bool is_reclaiming_space(DiskContext& server) {
   return server.replicas.is_reclaiming() || server.storage.get_segment_pool().is_releasing() ||
          server.compaction.is_running() ||
          (server.compaction.is_short_of_space &&
           (!server.replicas.is_reconciled() || !find_candidates(server, 1).empty()));
 }
 
-Status postpone_full_disk(ServerContext& server, Status status) {
+Status postpone_full_disk(DiskContext& server, Status status) {
   if (!has_error(status, ErrorCode::kNoSpace) || !is_reclaiming_space(server)) return status;
   return make_error(ErrorCode::kNotReady, "{}; space is being reclaimed", status.error().message);
 }
 
-Reclaimer::Reclaimer(ServerContext& server) : server_(server) {
+Reclaimer::Reclaimer(DiskContext& server) : server_(server) {
   server.replicas.get_context().min_garbage_bytes = server.options.compaction_min_garbage_bytes;
   scope_.spawn(run_reclaiming());
 }

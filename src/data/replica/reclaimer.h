@@ -7,15 +7,15 @@ namespace leasefs::data {
 
 // True while a removal or a compaction may still raise the free space. In a shortage, that holds
 // from the arrival of a stripe record until its garbage has been measured and freed.
-bool is_reclaiming_space(ServerContext& server);
+bool is_reclaiming_space(DiskContext& server);
 
 // Turns kNoSpace into kNotReady while space is being reclaimed. Relocated bytes may have taken the
 // space that was granted to the write.
-Status postpone_full_disk(ServerContext& server, Status status);
+Status postpone_full_disk(DiskContext& server, Status status);
 
 class Reclaimer {
  public:
-  explicit Reclaimer(ServerContext& server);
+  explicit Reclaimer(DiskContext& server);
 
  private:
   struct Candidate {
@@ -30,7 +30,7 @@ class Reclaimer {
   // Returns the size of the freed segments.
   Task<uint64_t> compact_candidate(Candidate& candidate, CompactionMode mode);
 
-  ServerContext& server_;
+  DiskContext& server_;
   TaskScope scope_;
 };
 

@@ -12,7 +12,7 @@ constexpr Duration kRepairTimeout = 10s;
 constexpr Duration kRepairPollInterval = 20ms;
 
 // Always succeeds: the store remembers corrupt chunks.
-Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, DiskReadPlan plan,
+Task<Status> verify_plan(DiskContext& server, ReplicaStore& store, DiskReadPlan plan,
                          pb::ScrubProgress& progress, uint64_t& corrupt_count) {
   const uint64_t byte_count = plan.get_size();
   co_await server.write_load.pace_scrub(byte_count);
@@ -24,7 +24,7 @@ Task<Status> verify_plan(ServerContext& server, ReplicaStore& store, DiskReadPla
 }
 
 // Returns the number of transfers that met corruption.
-Task<uint64_t> verify_payloads(ServerContext& server, ReplicaStore& store,
+Task<uint64_t> verify_payloads(DiskContext& server, ReplicaStore& store,
                                pb::ScrubProgress& progress) {
   uint64_t corrupt_count = 0;
   TaskGroup pipeline(server.runtime, kPipelineDepth);
@@ -76,7 +76,7 @@ Task<Result<StorePointer>> reload_store(Replica& replica) {
   co_return co_await replica.load_store();
 }
 
-Task<> scrub_replica(ServerContext& server, Replica& replica, pb::ScrubProgress& progress) {
+Task<> scrub_replica(DiskContext& server, Replica& replica, pb::ScrubProgress& progress) {
   // A reload would discard the only intact copy of a damaged index, which is the one in memory.
   if (const StorePointer store = replica.get_store()) {
     const size_t damaged_count = co_await store->verify_indexes();
@@ -104,7 +104,7 @@ Task<> scrub_replica(ServerContext& server, Replica& replica, pb::ScrubProgress&
 
 }  // namespace
 
-Task<> scrub_replicas(ServerContext& server, pb::ScrubProgress& progress) {
+Task<> scrub_replicas(DiskContext& server, pb::ScrubProgress& progress) {
   progress.set_total_bytes(server.storage.get_used_bytes());
   for (ReplicaKey key; const ReplicaPointer replica = server.replicas.find_next_replica(key);) {
     key = {replica->get_key().file_id, replica->get_key().stripe + 1};

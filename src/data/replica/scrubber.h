@@ -6,6 +6,6 @@
 namespace leasefs::data {
 
 // Scrubs all replicas once and updates `progress` as it goes, except for is_done.
-Task<> scrub_replicas(ServerContext& server, pb::ScrubProgress& progress);
+Task<> scrub_replicas(DiskContext& server, pb::ScrubProgress& progress);
 
 }  // namespace leasefs::data

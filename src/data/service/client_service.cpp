@@ -196,7 +196,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   const ReplicaKey key{ticket.file_id(), call.request.stripe()};
   CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
   CO_RETURN_IF_ERROR(target.disk->admit_write(key));
-  ServerContext& disk = target.disk->get_context();
+  DiskContext& disk = target.disk->get_context();
   const uint64_t byte_count = call.payload.size();
   const auto& lengths = call.request.batch().lengths();
   const uint64_t original_size = std::accumulate(lengths.begin(), lengths.end(), uint64_t{0});
@@ -214,7 +214,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   co_return reply;
 }
 
-Task<Status> ClientService::store_batch(ServerContext& disk, Replica& replica,
+Task<Status> ClientService::store_batch(DiskContext& disk, Replica& replica,
                                         const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
                                         std::vector<Extent> extents) {
   pb::Batch& batch = *call.request.mutable_batch();

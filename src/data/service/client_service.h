@@ -33,7 +33,7 @@ class ClientService {
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
 
   TransferScheduler& get_write_scheduler(const rpc::Channel& channel);
-  static Task<Status> store_batch(ServerContext& disk, Replica& replica, const pb::Ticket& ticket,
+  static Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
                                   rpc::Call<pb::Write>& call, std::vector<Extent> extents);
 
   SharedContext& server_;

@@ -58,7 +58,7 @@ class DiskStore {
   [[nodiscard]] const pb::ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
-  [[nodiscard]] ServerContext& get_context() { return context_; }
+  [[nodiscard]] DiskContext& get_context() { return context_; }
   [[nodiscard]] Storage& get_storage() { return context_.storage; }
   [[nodiscard]] ReplicaTable& get_replicas() { return context_.replicas; }
   [[nodiscard]] DiskProbe& get_probe() { return probe_; }
@@ -72,7 +72,7 @@ class DiskStore {
 
   std::string path_;
   std::shared_ptr<Disk> disk_;
-  ServerContext context_;
+  DiskContext context_;
   bool is_stalled_ = false;
   std::list<RunningWrite*> running_writes_;
   absl::btree_set<ReplicaKey> refused_keys_;  // With writes that the present stall has failed.

@@ -19,7 +19,7 @@ constexpr Duration kSizeReportDuration = 1s;
 // A disk that does not answer in this time is about to count as stalled.
 constexpr Duration kSampleTimeout = 2s;
 
-void encode_resized_replicas(ServerContext& disk, pb::SpaceReport& report) {
+void encode_resized_replicas(DiskContext& disk, pb::SpaceReport& report) {
   const LocalTime now = disk.runtime.get_time();
   for (const ReplicaKey key : disk.replicas.get_context().loaded) {
     const ReplicaPointer replica = disk.replicas.find_replica(key);
