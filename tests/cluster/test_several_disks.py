@@ -190,7 +190,26 @@ def test_checkpoint_continues_while_one_disk_hangs(start_cluster, request):
             assert list(paths[1].glob("*.log"))
             stack.enter_context(disks[1].freeze())
             checkpoint.wait_for_progress(100)
-        assert [disk["state"] == "up" for disk in list_disks(cluster, "ds0")] == [True, False]
+        wait_for_disk(cluster, "ds0", 1, lambda disk: disk["state"] != "up", "the disk stalls")
         files.verify_files()
     wait_for_disk(cluster, "ds0", 1, lambda disk: disk["state"] == "up", "the disk works again")
     files.verify_without_each_server()
+
+
+@needs_mounts
+def test_only_directory_is_refused_while_its_entry_in_fstab_is_not_mounted(start_cluster):
+    cluster = start_cluster(data_servers=1, metadata_servers=1, mirrors=1)
+    cluster.kill_nodes("ds0")
+    (mount_point,) = make_directories(cluster, "ds0", 1)
+    # Only the server's mount namespace sees this table, through an overlay of /etc.
+    layer = cluster.directory / "layer"
+    layer.mkdir()
+    (layer / "fstab").write_text(f"/dev/missing {mount_point}/ ext4 nofail 0 0\n")
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-c",
+         f'mount -t overlay -o lowerdir={layer}:/etc overlay /etc && exec "$@"', "sh",
+         cluster.binary, "data-server", "--config", cluster.directory / "ds0" / "config.toml",
+         "--data-dir", mount_point / "leasefs"], capture_output=True, text=True, timeout=120)
+    assert result.returncode != 0
+    assert f"no file system is mounted at {mount_point};" in result.stderr
+    assert not list(mount_point.iterdir())

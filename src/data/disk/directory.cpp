@@ -81,6 +81,11 @@ Task<Result<DirectoryContents>> open_directory(Storage& storage, std::string ser
   } else if (has_error(identity, ErrorCode::kNotFound) &&
              std::ranges::none_of(contents.files, is_log)) {
     contents.identity.set_server_name(server_name);
+  } else if (has_error(identity, ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "the data directory has replicas but no file '{}'; empty it to have them "
+                         "copied from their mirrors",
+                         kIdentityName);
   } else {
     co_return make_error(identity.error().code,
                          "cannot read the file '{}' of the data directory: {}", kIdentityName,

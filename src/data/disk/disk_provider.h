@@ -10,6 +10,7 @@ struct DirectoryLocation {
   // The number of leading components of that path which name the mount point of its file system.
   uint32_t mount_depth = 0;
   bool has_identity = false;
+  uint32_t configured_mount_depth = 0;  // As `mount_depth`, according to /etc/fstab.
 };
 
 class DiskProvider {

@@ -1,8 +1,12 @@
 #include "data/disk/real_disk_provider.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
+#include <climits>
 #include <filesystem>
 
 #include "data/disk/directory.h"
@@ -10,6 +14,10 @@
 
 namespace leasefs::data {
 namespace {
+
+std::filesystem::path remove_trailing_slash(const std::filesystem::path& path) {
+  return path.has_filename() ? path : path.parent_path();
+}
 
 // Returns `path` or its nearest ancestor that is the root of a mount or of a file system.
 Result<std::filesystem::path> find_mount_point(std::filesystem::path path) {
@@ -29,16 +37,33 @@ Result<std::filesystem::path> find_mount_point(std::filesystem::path path) {
   return path;
 }
 
+uint32_t get_depth(const std::filesystem::path& path) {
+  return std::ranges::distance(path.relative_path());
+}
+
+uint32_t find_configured_mount_depth(const std::filesystem::path& path) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  uint32_t depth = 0;
+  mntent entry{};
+  std::array<char, 4 * PATH_MAX> buffer{};
+  while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    const std::filesystem::path mount_point = remove_trailing_slash(entry.mnt_dir);
+    if (std::ranges::mismatch(mount_point, path).in1 == mount_point.end()) {
+      depth = std::max(depth, get_depth(mount_point));
+    }
+  }
+  return depth;
+}
+
 Result<DirectoryLocation> find_location(const std::filesystem::path& path) {
   std::error_code error;
-  std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+  const auto canonical_path = remove_trailing_slash(std::filesystem::weakly_canonical(path, error));
   if (error) return make_system_error(error.value(), "cannot resolve " + path.string());
-  if (!canonical_path.has_filename()) canonical_path = canonical_path.parent_path();
   ASSIGN_OR_RETURN(const std::filesystem::path mount_point, find_mount_point(canonical_path));
   const bool has_identity = std::filesystem::exists(canonical_path / kIdentityName, error);
   if (error) return make_system_error(error.value(), "cannot search " + path.string());
-  const auto depth = static_cast<uint32_t>(std::ranges::distance(mount_point.relative_path()));
-  return DirectoryLocation{canonical_path, depth, has_identity};
+  return DirectoryLocation{canonical_path, get_depth(mount_point), has_identity,
+                           find_configured_mount_depth(canonical_path)};
 }
 
 }  // namespace

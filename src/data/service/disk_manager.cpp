@@ -100,11 +100,12 @@ Task<Result<DirectoryLocation>> DiskManager::locate_directory(Slot& slot) {
 Status DiskManager::check_mount_point(const Slot& slot, const DirectoryLocation& location) const {
   const auto record = std::ranges::find(identity_.directories(), compute_crc32c(slot.path),
                                         &pb::DirectoryRecord::path_checksum);
-  if (record == identity_.directories().end() || record->mount_depth() <= location.mount_depth) {
-    return {};
-  }
+  const uint32_t expected_depth =
+      std::max(location.configured_mount_depth,
+               record != identity_.directories().end() ? record->mount_depth() : 0);
+  if (expected_depth <= location.mount_depth) return {};
   std::filesystem::path mount_point = location.canonical_path;
-  while (std::ranges::distance(mount_point.relative_path()) > record->mount_depth()) {
+  while (std::ranges::distance(mount_point.relative_path()) > expected_depth) {
     mount_point = mount_point.parent_path();
   }
   return make_error(ErrorCode::kNotFound,
