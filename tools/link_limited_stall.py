@@ -94,6 +94,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     flags = ["--files", options.files, "--readers", options.readers]
     if options.data_file:
         flags += ["--data-file", options.data_file]
+    if options.skew:
+        flags += ["--skew", options.skew]
     if options.record_size:
         flags += ["--record-size", options.record_size]
     if options.mounts:
@@ -132,6 +134,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
     parser.add_argument("--compression", choices=["auto", "always", "never"])
     parser.add_argument("--record-size", type=int)
+    parser.add_argument("--skew", type=float, help="the Zipf exponent of the ranks' shares")
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--pattern", default="segmented")
     parser.add_argument("--stripe-count", type=int)

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 20s;
 constexpr Duration kDeferralDelay = 200ms;
-constexpr size_t kPipelineDepth = 6;
+constexpr size_t kPipelineDepth = 24;
+constexpr uint64_t kMaxFetchSize = kMiB;
 constexpr uint64_t kMinTransferSize = 16 * kKiB;
 // Under a rate limit transfers shrink, so that sessions take turns long before they expire.
 constexpr uint64_t kMinTransfersPerSecond = 8;
@@ -60,10 +61,22 @@ Future<Result<rpc::Response<M>>> CopySession::call_source(typename M::Request re
   return channel_->call<M>(request, kCallTimeout);
 }
 
+template <typename M>
+Task<Result<rpc::Response<M>>> CopySession::fetch_from_source(typename M::Request request,
+                                                              uint64_t byte_count) {
+  const Semaphore::Permit permit = co_await fetch_window_.admit_fetch(byte_count);
+  // Otherwise each waiting fetch would take its own timeout after a source has stopped answering.
+  CO_RETURN_IF_ERROR(fetch_status_);
+  auto response = co_await call_source<M>(std::move(request));
+  if (response) fetch_window_.record_reply(byte_count);
+  if (has_error(response, ErrorCode::kTimeout)) fetch_status_ = tl::unexpected(response.error());
+  co_return response;
+}
+
 uint64_t CopySession::get_transfer_size() const {
   const uint64_t limit = target_.server.write_load.get_copy_limit();
-  if (limit == 0 || target_.replica.is_copy_urgent()) return kTransferSize;
-  return std::clamp(limit / kMinTransfersPerSecond, kMinTransferSize, kTransferSize);
+  if (limit == 0 || target_.replica.is_copy_urgent()) return kMaxFetchSize;
+  return std::clamp(limit / kMinTransfersPerSecond, kMinTransferSize, kMaxFetchSize);
 }
 
 Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt) {
@@ -124,7 +137,8 @@ Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
         sizes.emplace_back(entry.has_stored_size() ? entry.stored_size() : entry.payload_size());
   }
   if (sizes.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchBatches>(request));
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await fetch_from_source<pb::FetchBatches>(request, byte_count));
   CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
   auto& batches = *response.reply.mutable_batches();
   if (batches.size() != std::ssize(sizes)) {
@@ -232,7 +246,8 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
     *request.mutable_extents() = encode_extents(extents);
     request.set_accepts_blocks(true);
     request.set_is_background(!target_.replica.is_copy_urgent());
-    CO_ASSIGN_OR_RETURN(auto response, co_await call_source<pb::FetchExtents>(request));
+    CO_ASSIGN_OR_RETURN(auto response, co_await fetch_from_source<pb::FetchExtents>(
+                                           request, get_total_length(extents)));
     CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
     if (parts.empty()) co_return response;
     ExtentIndex unavailable;

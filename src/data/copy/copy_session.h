@@ -1,6 +1,7 @@
 // The client side of one copy session: fetches from one peer what one replica lacks.
 #pragma once
 
+#include "data/copy/fetch_window.h"
 #include "data/copy/peer.pb.h"
 #include "data/server_context.h"
 
@@ -41,6 +42,10 @@ class CopySession {
 
   template <typename M>
   Future<Result<rpc::Response<M>>> call_source(typename M::Request request);
+  // For the requests whose reply has a payload of about `byte_count` bytes.
+  template <typename M>
+  Task<Result<rpc::Response<M>>> fetch_from_source(typename M::Request request,
+                                                   uint64_t byte_count);
   [[nodiscard]] uint64_t get_transfer_size() const;
   // Waits for the rate limit and for memory, and repeats `attempt` while the source defers it.
   Task<Status> run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt);
@@ -61,6 +66,8 @@ class CopySession {
   Target target_;
   rpc::ChannelPointer channel_;
   uint64_t session_id_;
+  Status fetch_status_;
+  FetchWindow fetch_window_{target_.server.runtime};
 };
 
 }  // namespace leasefs::data

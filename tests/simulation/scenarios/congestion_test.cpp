@@ -32,12 +32,33 @@ class CongestionTest : public CheckpointFixture {
       cluster.get_network().set_blocked(get_server_node(server_index), active, false);
     });
   }
+
+  std::map<uint64_t, int64_t> queued_bytes;  // Of payloads, by connection.
+  int64_t max_queued_bytes = 0;
 };
 
 TEST_F(CongestionTest, CheckpointLeavesAServerWithAFarSlowerLink) {
   simulator.schedule_event(1s, [&] { set_link_rate(0, kLinkRate / 20); });
   EXPECT_LT(run_checkpoint(), kHealthyStall * 3 / 2 + 5s);
   EXPECT_GT(get_epoch(), 1);
+}
+
+TEST_F(CongestionTest, CopyKeepsTheQueueOfASlowLinkShort) {
+  run_checkpoint();
+  constexpr uint64_t kSlowRate = 4 * kMiB;
+  for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kSlowRate);
+  const auto count_bytes = [this](int64_t sign, const FrameEvent& event) {
+    int64_t& byte_count = queued_bytes[event.connection_id];
+    byte_count += sign * static_cast<int64_t>(get_total_size(event.frame.payload));
+    max_queued_bytes = std::max(max_queued_bytes, byte_count);
+  };
+  cluster.get_network().add_send_observer(std::bind_front(count_bytes, 1));
+  cluster.get_network().add_receive_observer(std::bind_front(count_bytes, -1));
+  cluster.get_data_machines()[0]->crash_process();
+  simulator.run_for(5s);
+  ASSERT_THAT(cluster.wait_until_healthy(120s), is_ok());
+  EXPECT_GT(max_queued_bytes, 0);
+  EXPECT_LE(max_queued_bytes, kSlowRate / 2);
 }
 
 TEST_F(CongestionTest, SlightlySlowerLinkKeepsItsStripes) {
