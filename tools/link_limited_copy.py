@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the space, the drain and the repair of a checkpoint on servers with limited links.
 
-Needs root. Prints one JSON object. `repair_s` starts when the killed server is marked down.
+Needs root. Prints one JSON object. The repair starts when the killed server is marked down.
 """
 
 import argparse
@@ -11,13 +11,24 @@ import random
 import sys
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support.rate_limited_cluster import start_rate_limited_cluster  # noqa: E402
 
 MIB = 1 << 20
+
+
+def measure_step(cluster: Any, run_step: Callable[[], object]) -> dict[str, float]:
+    initial_bytes = cluster.get_received_bytes()
+    start_time = time.monotonic()
+    run_step()
+    seconds = time.monotonic() - start_time
+    received_mib = [(byte_count - initial_bytes[node]) / MIB
+                    for node, byte_count in cluster.get_received_bytes().items()]
+    return {"seconds": round(seconds, 2), "total_mib": round(sum(received_mib)),
+            "max_link_mib": round(max(received_mib))}
 
 
 def measure_copies(cluster: Any, options: argparse.Namespace) -> dict[str, object]:
@@ -29,17 +40,12 @@ def measure_copies(cluster: Any, options: argparse.Namespace) -> dict[str, objec
     result = cluster.run_json_command(*command, "--keep")
     usage = cluster.run_json_command("du", "--stored", "/run")
 
-    start_time = time.monotonic()
-    cluster.run_command("drain", "--wait", "ds0")
-    drain_seconds = time.monotonic() - start_time
-
+    drain = measure_step(cluster, lambda: cluster.run_command("drain", "--wait", "ds0"))
     cluster.kill_nodes("ds1")
     cluster.wait_for_server_state("ds1", "down")
-    start_time = time.monotonic()
-    cluster.wait_until_healthy()
-    repair_seconds = time.monotonic() - start_time
+    repair = measure_step(cluster, cluster.wait_until_healthy)
     return {"data": result["data"], "stored_bytes": usage["stored_bytes"],
-            "drain_s": round(drain_seconds, 2), "repair_s": round(repair_seconds, 2),
+            "drain": drain, "repair": repair,
             "verified": cluster.run_json_command(*command, "--verify-only")["verified"]}
 
 
