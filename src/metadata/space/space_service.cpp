@@ -10,6 +10,8 @@ namespace {
 // OPEN grants this much to all stripes together, but at least kMinOpenBaseLimit to each.
 constexpr uint64_t kMaxOpenGrantBytes = kGiB;
 constexpr uint64_t kMinOpenBaseLimit = 4 * kMiB;
+// The OPENs that reuse an earlier result take at most this fraction of the space that it divided.
+constexpr uint64_t kSharesPerReusedGrant = 64;
 // The desired bytes of one request take at most this fraction of a server's available space.
 constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
 // Keeps the sums of all grants far below 2^64.
@@ -112,6 +114,7 @@ void SpaceService::handle_effects(const Effects& effects) {
   FileId previous_file_id = 0;
   for (const Effects::ChangedStripe& change : effects.changed_stripes) {
     if (std::exchange(previous_file_id, change.file_id) == change.file_id) continue;
+    open_base_bytes_.clear();
     if (const File* file = term_.state.find_file(change.file_id)) ledger_.update_placement(*file);
   }
 }
@@ -153,6 +156,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
                                  pb::Heartbeat::Reply& reply) {
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
   const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
+  open_base_bytes_.clear();
   // Another program or server may have taken space since it was granted.
   const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
   if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
@@ -177,11 +181,8 @@ void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Reque
   // A repeated OPEN finds the grant of its first execution.
   if (!grants_.contains(layout->id)) {
     set_grant(*layout, {}, 0);
-    const SpaceLedger::FileSpace& file = *ledger_.find_file(layout->file_id);
-    const uint64_t max_bytes = std::clamp<uint64_t>(
-        kMaxOpenGrantBytes / file.placement.stripes.size(), kMinOpenBaseLimit, kMaxUnrequiredBytes);
-    set_grant(*layout, make_base_amount(choose_base_bytes(layout->file_id, max_bytes)), 0)
-        .is_complete = true;
+    set_grant(*layout, make_base_amount(choose_open_base_bytes(layout->file_id)), 0).is_complete =
+        true;
   }
   encode_grant(grants_.at(layout->id), *reply.mutable_space_grant());
 }
@@ -197,6 +198,7 @@ void SpaceService::process_reply(const Caller& /*caller*/, const pb::Connect::Re
     if (layout.may_write && (grant == nullptr || grant->is_presumed) &&
         check_amount(reclaimed.amount(), term_.state.files.at(layout.file_id),
                      kMaxUnrequiredBytes)) {
+      open_base_bytes_.clear();
       set_grant(layout, reclaimed.amount(), reclaimed.max_stored_bytes());
     }
   }
@@ -222,6 +224,7 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
     return make_error(ErrorCode::kInvalidArgument, "sequence {} of layout {} is below {}",
                       request.sequence(), layout->id, std::max<uint64_t>(last_sequence, 1));
   }
+  open_base_bytes_.clear();
   if (request.sequence() > last_sequence) {
     grant = &set_grant(*layout, request.held(), request.max_stored_bytes());
     grant->sequence = request.sequence();
@@ -282,8 +285,7 @@ uint64_t SpaceService::get_available_bytes(ServerId server_id, FileId file_id) c
 // copies and compaction have room.
 uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) const {
   const SpaceLedger::FileSpace& file = *ledger_.find_file(file_id);
-  const uint64_t share_count =
-      grants_.size() + kExpectedLayoutsPerClient * term_.state.clients.size();
+  const uint64_t share_count = get_share_count();
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
   const ClusterTime now = term_.get_time();
   for (const auto [server_id, count] : file.replica_counts) {
@@ -294,6 +296,25 @@ uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) con
     if (byte_count < pool_bytes * count && is_accounted(server_id)) pool_bytes = byte_count / count;
   }
   return pool_bytes / share_count;
+}
+
+uint64_t SpaceService::choose_open_base_bytes(FileId file_id) {
+  if (open_base_bytes_.empty() || remaining_reuse_count_-- == 0) {
+    open_base_bytes_.clear();
+    remaining_reuse_count_ = get_share_count() / kSharesPerReusedGrant;
+  }
+  const auto [position, is_new] = open_base_bytes_.try_emplace(file_id);
+  if (is_new) {
+    const size_t stripe_count = ledger_.find_file(file_id)->placement.stripes.size();
+    position->second =
+        choose_base_bytes(file_id, std::clamp<uint64_t>(kMaxOpenGrantBytes / stripe_count,
+                                                        kMinOpenBaseLimit, kMaxUnrequiredBytes));
+  }
+  return position->second;
+}
+
+uint64_t SpaceService::get_share_count() const {
+  return grants_.size() + kExpectedLayoutsPerClient * term_.state.clients.size();
 }
 
 pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,

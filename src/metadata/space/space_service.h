@@ -61,6 +61,10 @@ class SpaceService {
   [[nodiscard]] uint64_t get_available_bytes(ServerId server_id, FileId file_id) const;
   // The bytes for each stripe that a layout gets without having asked for them.
   [[nodiscard]] uint64_t choose_base_bytes(FileId file_id, uint64_t max_bytes) const;
+  // The same for an OPEN. In a storm of them it reuses the result, which takes a pass over all of
+  // the file's servers.
+  uint64_t choose_open_base_bytes(FileId file_id);
+  [[nodiscard]] uint64_t get_share_count() const;
   [[nodiscard]] pb::SpaceAmount limit_desired_bytes(FileId file_id,
                                                     const pb::SpaceAmount& desired) const;
 
@@ -82,6 +86,9 @@ class SpaceService {
   Repair& repair_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
+  // Cleared whenever anything but an OPEN may have taken space.
+  absl::btree_map<FileId, uint64_t> open_base_bytes_;
+  uint64_t remaining_reuse_count_ = 0;
   size_t presumed_count_ = 0;
   ClusterTime next_recall_time_ = 0;
   CommitRound commit_round_{term_, sessions_};
