@@ -24,6 +24,7 @@ constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
+constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 // Replicas that have not reported are asked again, in case a report was lost.
 constexpr Duration kPollInterval = 1s;
@@ -52,7 +53,8 @@ UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracke
       servers_(servers),
       tracker_(tracker),
       streams_(servers.get_servers().size()),
-      distribution_requested_(term.runtime) {
+      distribution_requested_(term.runtime),
+      listing_mutex_(term.runtime, 1) {
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(distribute_changes());
   scope_.spawn(poll_replicas());
@@ -203,6 +205,11 @@ Task<> UpdateStream::poll_replicas() {
 Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channel) {
   Stream& stream = streams_[server_id - 1];
   while (channel->is_open() && stream.has_work()) {
+    if (stream.listing == Listing::kRunning) {
+      const auto permit = co_await listing_mutex_.acquire();
+      co_await sleep_for(term_.runtime, kListingPause);
+      if (!channel->is_open()) break;
+    }
     const pb::UpdateReplicas::Request request = take_update(server_id);
     const ClusterTime sent_time = stream.has_work() ? stream.applied_time : get_distributed_time();
     co_await term_.wait_until_durable();

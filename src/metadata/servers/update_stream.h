@@ -71,6 +71,8 @@ class UpdateStream {
       serialized_records_;
   pb::StripeRecords records_message_;  // Reused for its capacity.
   Condition distribution_requested_;
+  // When all servers start together, their pages take turns with other requests.
+  Semaphore listing_mutex_;
   TaskScope scope_;
 };
 

@@ -150,8 +150,13 @@ class SmallFilesTest : public testing::WithParamInterface<Scale>,
                        public ClusterFixture {
  protected:
   SmallFilesTest() : BuiltNamespace(GetParam()), ClusterFixture(0, {}, std::move(snapshot)) {
-    while (data_servers_.size() < GetParam().data_server_count) start_data_server();
-    wait_for_data_servers();
+    measure_step("start of all data servers", [&] {
+      while (data_servers_.size() < GetParam().data_server_count) start_data_server();
+      wait_for_status([&](const auto& status) {
+        return std::ranges::count(status.data_servers(), "up", &pb::DataServerStatus::state) ==
+               std::ssize(data_servers_);
+      });
+    });
   }
 
   FakeDataServer& start_data_server() {
