@@ -7,7 +7,7 @@
 namespace leasefs::metadata {
 
 State::State() {
-  Inode& root = inodes[kRootId];
+  Inode& root = inodes.emplace(kRootId, {});
   root.attributes.set_file_id(kRootId);
   root.attributes.set_mode(S_IFDIR | 01777);
   root.link_count = 2;

@@ -14,6 +14,7 @@
 #include "common/cluster_clock.h"
 #include "metadata/layout/lock_table.h"
 #include "metadata/state/allocation.h"
+#include "metadata/state/id_map.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "metadata/state/stripe_usage.h"
@@ -184,11 +185,11 @@ struct State {
   // The source of file, client, layout and fence ids, and of incarnations.
   uint64_t next_id = kRootId + 1;
   std::vector<stored::Server> servers;
-  std::map<FileId, Inode> inodes;
+  IdMap<Inode> inodes;
   absl::btree_map<FileLink, uint32_t> file_links;  // The number of such names.
   // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
   uint64_t namespace_bytes = 0;
-  std::map<FileId, File> files;
+  IdMap<File> files;
   absl::btree_map<uint64_t, SharedRing> rings;  // By id.
   absl::btree_set<FileId> written_file_ids;     // Files whose writer_ids is not empty.
   absl::btree_set<FileId> incomplete_file_ids;
