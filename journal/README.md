@@ -31,7 +31,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [metadata-journal](metadata-journal.md) | Election by appending to the log; standbys take the snapshots | An outage of 1.05 s, where etcd's leases need 2 s |
 | [metadata-state-machine](metadata-state-machine.md) | Records hold effects, and a snapshot is a list of records | One decoder; policy is no part of the format |
 | [leader-lease-under-load](leader-lease-under-load.md) | A slow read extends the leader's time; heartbeats have their own queue | No takeover when an etcd member hangs, from 3 to 4 in nine |
-| [metadata-scale](metadata-scale.md) | Indexes of exclusive ranges and of stripes by server | 16,000 exclusive grants in 1.6 s, from 60 |
+| [metadata-scale](metadata-scale.md) | An index of exclusive ranges | 16,000 exclusive grants in 1.6 s, from 60 |
 | [renewal-cost](renewal-cost.md) | RENEW prefetches its layouts | Half of the handler's time |
 | [metadata-restore](metadata-restore.md) | A restore number, and moved replicas join as retired | Four ways to lose or mix data are closed |
 | [etcd-members](etcd-members.md) | Members without a quorum start in the order of their logs | An old disk loses no entry; a second restart waits for a dead member |
@@ -52,7 +52,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | [repair-planning](repair-planning.md) | One planner for repair, drain and rebalance | One set of rules for removing a replica |
 | [replica-copy](replica-copy.md) | A session pins the source, and the target fetches what it lacks | An old 4 MiB replica fetches 5,000 bytes |
 | [lost-data](lost-data.md) | A chunk that no source has is recorded as lost | The rest of the stripe is repaired, and reads give `EIO` |
-| [failure-stall](failure-stall.md) | Spare servers, and written files move after their last close | A hang adds 3 s in place of 5; a drain nothing |
+| [failure-stall](failure-stall.md) | Written files move after their last close | A drain adds nothing to a checkpoint |
+| [placement-rings](placement-rings.md) | Stripes computed from shared rings, four per server | A late hang adds 2.0 s in place of 6.1; a small file takes 0.8 kB, from 15 |
+| [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
 | [client-failure-handling](client-failure-handling.md) | A new lease object after an expiry; no sticky error flag | A commit whose reply was lost is never reported as failed |
 | [returning-servers](returning-servers.md) | A restarted mirror is reinstated beside its replacement; errors say whether a repair is advancing | No timeout drops a commit that waits for an advancing copy |
@@ -138,6 +140,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [send-window](send-window.md), [write-reservations](write-reservations.md) | Their limits on the bytes in flight; CUBIC and RESERVE remain | [flow-control](flow-control.md) |
 | [receive-window](receive-window.md) | The rejection of a receive window; one with a longer target delay is in use | [flow-control](flow-control.md) |
 | [preload-delegations](preload-delegations.md) | All of it; the library is removed | [write-ring](write-ring.md) |
+| [failure-stall](failure-stall.md) | The spare servers, and one stripe per server | [placement-rings](placement-rings.md) |
+| [metadata-size](metadata-size.md), [replica-index](replica-index.md) | The limit of 1 GiB, and the index of empty stripes | [placement-rings](placement-rings.md) |
 | [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
 | [write-ordering](write-ordering.md) | The wait on every call, for regular patterns | [stamp-leases](stamp-leases.md) |
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |
