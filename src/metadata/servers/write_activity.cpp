@@ -37,11 +37,12 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes()) {
     last_active_time_ = now;
   }
+  queue_delay_ = std::clamp<Duration>(Duration(current.flow().queue_delay_ns()), 0s, 24h);
   if (current.flow().waiting_bytes() == 0 || !previous.is_ready() ||
-      Duration(current.flow().queue_delay_ns()) < kCongestedQueueDelay) {
+      queue_delay_ < kCongestedQueueDelay) {
     uncongested_time_ = now;
   } else {
-    link_limited_until_ = now + kLinkLimitMemory;
+    congested_time_ = now;
   }
   // The counters start from 0 in each process, and the first heartbeat of a term has no base.
   if (!previous.is_ready() || !current.is_ready() ||
@@ -93,7 +94,7 @@ bool WriteActivity::is_saturated() const {
 
 double WriteActivity::get_attainable_rate() const {
   const double service_rate = min_service_rate_.get_bytes_per_second();
-  if (update_time_ >= link_limited_until_) return service_rate;
+  if (update_time_ >= congested_time_ + kLinkLimitMemory) return service_rate;
   return std::min(service_rate, peak_link_bytes_per_second_);
 }
 
@@ -121,8 +122,9 @@ bool WriteActivity::is_link_saturated() const {
 bool WriteActivity::is_link_far_slower_than(std::span<const WriteActivity* const> others) const {
   size_t faster_count = 0;
   for (const WriteActivity* other : others) {
-    if (other->update_time_ > other->uncongested_time_) return false;
+    if (update_time_ < other->congested_time_ + kSaturatedLinkDuration / 2) return false;
     if (other->bytes_per_second_ >= kComparableRateShare * bytes_per_second_ &&
+        kMinServiceRateRatio * other->queue_delay_ <= queue_delay_ &&
         other->peak_link_bytes_per_second_ >= kMinServiceRateRatio * link_bytes_per_second_) {
       ++faster_count;
     }

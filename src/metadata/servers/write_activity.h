@@ -23,8 +23,8 @@ class WriteActivity {
   [[nodiscard]] bool is_far_slower_than(std::span<const WriteActivity* const> others) const;
   // True if clients have been waiting for the server's link for two seconds.
   [[nodiscard]] bool is_link_saturated() const;
-  // True if most of the `others` take part in the writes, and have recently carried a much higher
-  // rate. False if another link is congested too, because the clients' links may be the cause.
+  // True if most of the `others` take part in the writes, receive them with much less delay, and
+  // have recently carried a much higher rate. A client's slow link delays all its servers alike.
   [[nodiscard]] bool is_link_far_slower_than(std::span<const WriteActivity* const> others) const;
 
  private:
@@ -57,7 +57,8 @@ class WriteActivity {
   LocalTime update_time_;
   LocalTime last_active_time_;
   LocalTime uncongested_time_;  // The last heartbeat without a queue in front of the link.
-  LocalTime link_limited_until_ = LocalTime::min();
+  LocalTime congested_time_ = LocalTime::min();  // The last one with such a queue.
+  Duration queue_delay_{};
   uint64_t backlog_bytes_ = 0;
   bool has_high_latency_ = false;
 };
