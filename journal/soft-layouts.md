@@ -36,6 +36,23 @@ normally 0.8 s or more away. A successor starts only after that, and has nobody 
 A new epoch needs no callback to a soft layout: a read fetches the state unless its view lease holds, and a replica of an earlier
 placement answers only if it is complete at the requested version.
 
+## Result
+
+On separate machines a first read-only `open` takes as long as a `stat`: 4.9, 2.7 and 3.6 ms against 4.7, 2.8 and 3.6.
+
+The stall of 40 clients that write 1 GiB, while 4,000 others open a file, read 1 KiB and close it. The same servers served a client
+that does not accept soft layouts, alternately. Without those readers the stall is 1.2, 1.6 and 1.2 s.
+
+| Pause between a reader's opens | Journaled: stall, s | Soft: stall, s | Journaled: median open and read, ms | Soft |
+| --- | --- | --- | --- | --- |
+| 1 s | 3.4, 2.8, 2.5 | 3.6, 2.6, 2.0 | 320, 279, 324 | 176, 136, 205 |
+| 10 ms | 10.5, 9.5, 7.5 | 9.7, 9.6, 7.5 | 499, 475, 364 | 485, 449, 337 |
+
+The guess that the journal was what readers cost a checkpoint was wrong, at least there. Each request of a writer waited 0.1 to 0.4 s,
+while the metadata server's process used 0.2 to 0.3 cores, and the tunnel and the machine's agent about 0.3 each. So the queue probably lies
+before the server, where no priority of its own can act; that was sampled in one run, and the readers also shared the writers' machines.
+Only fewer packets would help. The close is half of them, and could travel with the client's next request. That is not built.
+
 ## Not built
 
 An open for writing still takes two requests. Granting it during the path's resolution would recall the only writer, and could fail

@@ -51,7 +51,13 @@ second, and when it has used a quarter of its window.
 | A stride for each rank, one index group per stride | 0.43 s; 0.89 s | 15.7 s; 69 s |
 | The same, with at most 64 groups | 0.10 s; 0.04 s | 0.41 s; 0.15 s |
 
-A search among other moduli than its own is still linear, for example while ranks change from one pattern to another.
+A search among other moduli than its own is still linear, for example while ranks change from one pattern to another. Its steps only
+compare two windows. With 4,000 clients, half of them in each of two arrays with different strides, the first leases took 0.17 s and a
+round of renewals 0.13 s, where one array took 0.11 and 0.04 (one run, on a loaded machine). That did not justify a second index.
+
+`WriteHistory`, which predicts the space that a handle needs, was not merged with `PatternDetector`. It guesses from the second call and
+for any period up to 256, because a wrong guess costs only unused space. The detector waits for a third call and knows fewer shapes, because
+a wrong lease delays a neighbour. One class would have to give up one of the two.
 
 ## Predicting
 
