@@ -20,8 +20,8 @@ struct DataServerOptions {
   std::string failure_domain;      // Empty: the name.
   std::vector<std::string> metadata_addresses;
   TicketKey ticket_key{};
-  std::vector<std::string> directories;  // The disks get equal shares of the following two limits.
-  uint64_t capacity_bytes = 0;           // 0: whatever the disks have.
+  std::vector<std::string> directories;
+  uint64_t capacity_bytes = 0;  // Divided equally among the disks. 0: whatever they have.
   // For the indexes of the loaded replicas. The default holds about 67 million extents.
   uint64_t index_memory_bytes = 4 * kGiB;
   // A replica is compacted once it has been idle this long and holds this much garbage.

@@ -21,13 +21,14 @@ struct SharedContext {
   TransferScheduler write_scheduler{runtime, &write_load};
   TransferScheduler local_write_scheduler{runtime, &write_load, TransferScheduler::Path::kLoopback};
   Condition heartbeat_urgent{runtime};  // Notified when the next heartbeat should not wait.
+  uint64_t loaded_index_bytes = 0;      // Of the replicas of all disks, as last measured.
 };
 
 // The server as the replicas of one disk see it.
 struct DiskContext {
   SharedContext& shared;
-  const DataServerOptions options;  // With the disk's share of each limit.
   Storage storage;
+  const DataServerOptions& options = shared.options;
   Runtime& runtime = shared.runtime;
   rpc::Network& network = shared.network;
   Metrics& metrics = shared.metrics;

@@ -9,7 +9,9 @@ namespace {
 
 constexpr size_t kMaxUrgentJobCount = 32;
 constexpr size_t kMaxNormalJobCount = 4;
+// Of all disks together.
 constexpr uint64_t kTransferBudgetBytes = 96 * kMiB;
+constexpr uint64_t kMinDiskBudgetBytes = 24 * kMiB;
 constexpr Duration kOpenTimeout = 10s;
 // A peer that the metadata server deems down is asked too, but must not hold up the round.
 constexpr Duration kDownPeerOpenTimeout = 500ms;
@@ -47,7 +49,10 @@ struct Copier::Round {
 };
 
 Copier::Copier(DiskContext& server)
-    : server_(server), transfer_budget_(server.runtime, kTransferBudgetBytes) {
+    : server_(server),
+      transfer_budget_(
+          server.runtime,
+          std::max(kTransferBudgetBytes / server.options.directories.size(), kMinDiskBudgetBytes)) {
   server_.replicas.get_context().start_copy = [this](ReplicaKey key) { request_copy(key); };
 }
 

@@ -13,7 +13,7 @@ Status check_index_size(const DiskContext& server, const ReplicaStore& store) {
 }
 
 Status check_total_index_memory(DiskContext& server, const Replica& replica, bool is_write) {
-  const uint64_t memory_bytes = server.replicas.get_context().memory_bytes;
+  const uint64_t memory_bytes = server.shared.loaded_index_bytes;
   if (memory_bytes <= server.options.index_memory_bytes) return {};
   // A replica that is too large by itself gets the final error of check_index_size() instead.
   const StorePointer& store = replica.get_store();

@@ -99,7 +99,8 @@ std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
     const ReplicaPointer& replica = replicas.emplace_back(server_.replicas.find_replica(key));
     memory_bytes += replica->get_store()->estimate_memory_bytes();
   }
-  context_.memory_bytes = memory_bytes;
+  server_.shared.loaded_index_bytes += memory_bytes - std::exchange(index_bytes_, memory_bytes);
+  memory_bytes = server_.shared.loaded_index_bytes;
   const uint64_t target_bytes = std::min(kMemoryTargetBytes, server_.options.index_memory_bytes);
   std::ranges::sort(replicas, {}, &Replica::get_last_use_time);
   const size_t max_count =

@@ -8,6 +8,7 @@ namespace leasefs::data {
 class Maintenance {
  public:
   explicit Maintenance(DiskContext& server);
+  ~Maintenance() { server_.shared.loaded_index_bytes -= index_bytes_; }
 
   // Makes all applied records durable and seals every loaded log, so that the next start is quick.
   Task<> seal_all_logs();
@@ -28,6 +29,7 @@ class Maintenance {
   // The time since which each replica has needed maintenance.
   absl::btree_map<ReplicaKey, LocalTime> waiting_since_;
   absl::btree_set<ReplicaKey> running_;
+  uint64_t index_bytes_ = 0;  // This disk's part of SharedContext::loaded_index_bytes.
   TaskScope scope_;
 };
 

@@ -26,9 +26,8 @@ struct ReplicaContext {
   // Loaded or not, with more than min_garbage_bytes that reclaiming might free.
   absl::btree_set<ReplicaKey> reclaimable;
   uint64_t min_garbage_bytes = kMiB;
-  uint64_t memory_bytes = 0;  // Of the loaded replicas, as last measured.
-  Condition unload_needed;    // Notified when has_many_open_logs() holds.
-  Condition report_urgent;    // Notified when a report should not wait.
+  Condition unload_needed;  // Notified when has_many_open_logs() holds.
+  Condition report_urgent;  // Notified when a report should not wait.
   std::function<void(ReplicaKey)>
       start_copy;  // Invoked whenever needs_copy() may have become true.
 };

@@ -4,15 +4,6 @@
 #include "data/replica/scrubber.h"
 
 namespace leasefs::data {
-namespace {
-
-DataServerOptions divide_limits(DataServerOptions options) {
-  options.capacity_bytes /= options.directories.size();
-  options.index_memory_bytes /= options.directories.size();
-  return options;
-}
-
-}  // namespace
 
 DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket,
                                       rpc::Channel& channel, uint64_t byte_count)
@@ -47,8 +38,8 @@ Result<Duration> DiskStore::RunningWrite::finish_write() {
 DiskStore::DiskStore(SharedContext& shared, std::string path, std::shared_ptr<Disk> disk)
     : path_(std::move(path)),
       disk_(std::move(disk)),
-      context_{shared, divide_limits(shared.options),
-               Storage(shared.runtime, *disk_, divide_limits(shared.options).capacity_bytes)} {
+      context_{shared, Storage(shared.runtime, *disk_,
+                               shared.options.capacity_bytes / shared.options.directories.size())} {
   scrub_progress_.set_is_done(true);
   scope_.spawn(forward_urgent_reports());
 }

@@ -37,6 +37,17 @@ class IndexLimitsTest : public ServerFixture {
   }
 };
 
+TEST_F(IndexLimitsTest, DisksShareTheLimit) {
+  cut_power(0);
+  while (hosts_[0].disks.get_disk_count() < 4) hosts_[0].disks.add_disk();
+  get_value(start_server(0));
+  for (uint64_t transaction = 1; transaction <= 4; ++transaction) {
+    commit_small_extents(transaction, transaction - 1);
+  }
+  simulator_.run_for(1500ms);
+  EXPECT_EQ(get_error_code(write_small_extents(1, 0, kFileId + 1)), ErrorCode::kRetryLater);
+}
+
 TEST_F(IndexLimitsTest, ReplicaAtTheLimitRefusesWritesAndStaysReadable) {
   for (uint64_t transaction = 1; transaction <= 4; ++transaction) {
     commit_small_extents(transaction, transaction - 1);
