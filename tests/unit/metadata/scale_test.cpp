@@ -208,7 +208,7 @@ TEST_P(ScaleTest, WritersOfDisjointPatternsAllGetStampLeases) {
     ASSERT_EQ(writer->margin_callback_count, cases.size());
 }
 
-TEST_P(ScaleTest, ListingAndDrainCoverEveryFile) {
+TEST_P(ScaleTest, ListingAndDrainCoverEveryFileWithData) {
   const int file_count = GetParam().idle_file_count;
   measure_step("creates", [&] {
     std::vector<Pending<pb::MakeNode>> calls;
@@ -221,6 +221,9 @@ TEST_P(ScaleTest, ListingAndDrainCoverEveryFile) {
     }
     for (auto& call : calls) ASSERT_TRUE(operator_->finish_call(std::move(call)));
   });
+  for (int index = 0; index < file_count; index += file_count / 100) {
+    write_file(fmt::format("/{}", index));
+  }
   const FileId last_file_id = write_file("/last");
   FakeDataServer& server = data_servers_.front();
   measure_step("listing", [&] {
@@ -242,7 +245,6 @@ TEST_P(ScaleTest, ListingAndDrainCoverEveryFile) {
     }
   });
   for (int index = 0; index < file_count; index += file_count / 100) {
-    operator_->open_file(fmt::format("/{}", index));
     ASSERT_EQ(count_replicas(fmt::format("/{}", index), server, pb::REPLICA_IN_SYNC), 0);
   }
 }
