@@ -32,6 +32,9 @@ Metrics::Metrics(prometheus::Registry& registry)
                                          "Estimated stored size of all inodes and names")),
       namespace_limit_bytes(kFactory.add_gauge(registry, "namespace_limit_bytes",
                                                "The namespace_bytes at which growth is refused")),
+      file_bytes(kFactory.add_gauge(
+          registry, "file_bytes",
+          "Bytes of all files, without holes, before compression and mirroring")),
       trash_bytes(kFactory.add_gauge(registry, "trash_bytes",
                                      "Bytes of the files that only the trash keeps")),
       etcd_used_bytes(kFactory.add_gauge(registry, "etcd_used_bytes",
@@ -83,7 +86,7 @@ prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_
 void Metrics::reset_gauges() {
   for (prometheus::Gauge* gauge :
        {&is_active, &term, &in_grace, &clients, &layouts, &inodes, &namespace_bytes,
-        &namespace_limit_bytes, &trash_bytes, &etcd_used_bytes, &etcd_quota_bytes,
+        &namespace_limit_bytes, &file_bytes, &trash_bytes, &etcd_used_bytes, &etcd_quota_bytes,
         &incomplete_files, &data_servers_up}) {
     gauge->Set(0);
   }

@@ -51,6 +51,7 @@ struct Metrics {
   prometheus::Gauge& inodes;
   prometheus::Gauge& namespace_bytes;
   prometheus::Gauge& namespace_limit_bytes;
+  prometheus::Gauge& file_bytes;
   prometheus::Gauge& trash_bytes;
   prometheus::Gauge& etcd_used_bytes;
   prometheus::Gauge& etcd_quota_bytes;

@@ -10,6 +10,8 @@ import pytest
 
 from applications.marks import needs_shared_mappings
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
+from support.metrics import fetch_metrics
+from support.processes import wait_until
 
 BLOCK_SIZE = 4096
 FILE_SIZE = 64 * MIB + 123
@@ -88,6 +90,8 @@ def test_copies_of_a_sparse_file_stay_sparse(cluster, work_directory):
     usage = cluster.run_json_command("du")
     assert usage["size_bytes"] == 2 * FILE_SIZE
     assert 40_000 <= usage["stored_bytes"] <= usage["allocated_bytes"] < MIB
+    wait_until(lambda: fetch_metrics(cluster, "mds0")["leasefs_metadata_file_bytes"]
+               == usage["allocated_bytes"], "the gauge shows the bytes without holes")
 
 
 @needs_shared_mappings

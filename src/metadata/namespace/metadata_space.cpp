@@ -35,6 +35,7 @@ void MetadataSpaceReporter::report_usage() {
   Metrics& metrics = term_.metrics;
   metrics.namespace_bytes.Set(static_cast<double>(namespace_bytes));
   metrics.namespace_limit_bytes.Set(static_cast<double>(usage.get_state_limit()));
+  metrics.file_bytes.Set(static_cast<double>(term_.state.usage.get_total().byte_count));
   metrics.trash_bytes.Set(static_cast<double>(term_.state.usage.get_total().trash_byte_count));
   metrics.etcd_used_bytes.Set(static_cast<double>(usage.used_bytes));
   metrics.etcd_quota_bytes.Set(static_cast<double>(usage.capacity_bytes));
