@@ -81,6 +81,15 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  Task<Status> rewrite_file(Writer& writer) {
+    for (int round = 0; round < 8; ++round) {
+      for (uint64_t offset = 0; offset < kClusterBytes / 8; offset += 256 * kKiB) {
+        CO_RETURN_IF_ERROR(co_await write_bytes(writer, offset, 256 * kKiB));
+      }
+    }
+    co_return Status();
+  }
+
   void expect_saved(Writer& writer) {
     ASSERT_THAT(simulator.run_task(writer.file->close(), 30s), is_ok());
     client::Session& session = *connect_client().get_session();
@@ -239,14 +248,6 @@ TEST_P(SpaceTest, OverwritesWithoutPauseNeverFail) {
 
 TEST_P(SpaceTest, MountsCommitOverwritesThatExceedTheFreeSpace) {
   cluster.get_session_options().commits_by_age = true;
-  const auto rewrite_file = [&](Writer& writer) -> Task<Status> {
-    for (int round = 0; round < 8; ++round) {
-      for (uint64_t offset = 0; offset < kClusterBytes / 8; offset += 256 * kKiB) {
-        CO_RETURN_IF_ERROR(co_await write_bytes(writer, offset, 256 * kKiB));
-      }
-    }
-    co_return Status();
-  };
   const std::array writers{&open_writer("/first"), &open_writer("/second")};
   TaskGroup tasks(cluster.get_operator_node());
   for (Writer* writer : writers) tasks.spawn_task(rewrite_file(*writer));
