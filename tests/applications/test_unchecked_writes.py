@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -89,8 +90,12 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
         for offset in (4, 13):
             with expect_error(errno.EIO):
                 os.pread(descriptor, 99, offset)
-        with expect_error(errno.EIO), open(os.devnull, "wb") as sink:
-            os.sendfile(sink.fileno(), descriptor, 0, 12)
+        with tempfile.TemporaryFile() as sink:
+            # Depending on the kernel, it stops at the first lost byte or fails for the whole page.
+            with expect_error(errno.EIO):
+                byte_count = os.sendfile(sink.fileno(), descriptor, 0, 12)
+                os.sendfile(sink.fileno(), descriptor, byte_count, 12 - byte_count)
+            assert os.pread(sink.fileno(), 99, 0) in (b"", b"head")
     source = ("import mmap, os; "
               f"mmap.mmap(os.open('file', 0), 0, {READ_MAPPING_FLAGS}, {mmap.PROT_READ})[5]")
     mapper = machines.run_command(sys.executable, "-c", source, mount_index=2, check=False)
