@@ -23,7 +23,7 @@ constexpr size_t kLateServerCount = 3;
 constexpr int kTimeoutPerObservedDelay = 2;
 // Leaving a server costs copies, which slow others down. See journal/send-window.md.
 constexpr size_t kServersPerSlowServer = 64;
-// A server that is cut off from its clients receives no writes.
+// A server that is cut off from its clients serves neither writes nor reads.
 constexpr Duration kMinIdleDuration = 1s;
 // A client that cannot reach more servers than this is cut off itself. Reports of more servers
 // than this also make a missed PING insufficient.

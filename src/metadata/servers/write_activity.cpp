@@ -34,7 +34,8 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
   const Duration latency(current.write_latency_ns());
   backlog_bytes_ = current.backlog_bytes();
   has_high_latency_ = backlog_bytes_ > 0 && (latency == 0ns || latency >= kSaturatedLatency);
-  if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes()) {
+  if (backlog_bytes_ > 0 || current.written_bytes() != previous.written_bytes() ||
+      current.read_bytes() != previous.read_bytes()) {
     last_active_time_ = now;
   }
   queue_delay_ = std::clamp<Duration>(Duration(current.flow().queue_delay_ns()), 0s, 24h);

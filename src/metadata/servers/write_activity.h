@@ -13,7 +13,7 @@ class WriteActivity {
   void add_heartbeat(const pb::Heartbeat::Request& previous, const pb::Heartbeat::Request& current,
                      LocalTime now);
 
-  // How long the heartbeats have shown neither a backlog nor a finished write.
+  // How long the heartbeats have shown no backlog, and no finished write or read.
   [[nodiscard]] Duration get_idle_duration() const { return update_time_ - last_active_time_; }
   // True if writes have been queueing for more than a second.
   [[nodiscard]] bool is_saturated() const;
