@@ -61,7 +61,6 @@ Duration StampClock::get_ordering_delay(Stamp stamp) {
   const auto interval = link_.get_clock().get_interval(stamp.term, now);
   if (!interval || interval->earliest > stamp.time) return 0s;
   const Duration distance(stamp.time - interval->earliest + 1);
-  total_delay_ += distance;
   account_for_wait(now, distance);
   return distance + 2 * get_max_drift(distance);
 }

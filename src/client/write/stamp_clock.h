@@ -54,8 +54,6 @@ class StampClock {
   // Returns the time after which every node's next stamp is above `stamp`; zero if that is so now.
   Duration get_ordering_delay(Stamp stamp);
   Task<> wait_until_passed(Stamp stamp);
-  // The sum of those delays, for all of the client's handles.
-  [[nodiscard]] Duration get_total_delay() const { return total_delay_; }
   // Counts a large write call, and returns how many the client has lately made per second.
   double count_large_call();
 
@@ -80,7 +78,6 @@ class StampClock {
   LocalTime probe_request_time_ = runtime_.get_time();
   Duration avoidable_wait_{};  // The part of the waits since then that a probe might have saved.
   Duration probe_interval_ = 1ms;
-  Duration total_delay_{};
   DecayingSum large_call_count_{1s};
 };
 

@@ -13,8 +13,6 @@ constexpr uint64_t kWindowFactor = 32;
 // A request counts as useful once this many calls have been covered after it.
 constexpr uint64_t kUsefulCallCount = 8;
 constexpr uint64_t kMaxRequiredMatchCount = 256;
-// A client whose ordering waits take less than 1/16 of its time is limited by something else.
-constexpr int kMaxTimePerDelay = 16;
 // Calls of this size ask for a lease only beyond that many per second and client. Fewer wait for
 // the data servers rather than for the clock, and a request costs about as much as the waits that
 // it saves.
@@ -64,21 +62,12 @@ void StampLease::record_call(std::span<const WritePiece> pieces) {
     if (!piece.bytes.empty()) detector_.record_range(get_range(piece));
     byte_count += piece.bytes.size();
   }
-  const bool is_delayed = measure_delay_share();
+  // The calls of all handles count, because a mount's extending writes wait for each other.
   if (byte_count >= kMinLargeCallBytes &&
       layout_.get_lease()->get_clock().count_large_call() < kMinLargeCallRate) {
     return;
   }
-  if ((is_delayed || was_last_call_covered_) && needs_request()) start_request();
-}
-
-// Returns true if ordering waits have taken a large share of the time since the last call. Those of
-// all handles count, because a mount's extending writes wait for each other in the kernel.
-bool StampLease::measure_delay_share() {
-  const LocalTime now = layout_.get_runtime().get_time();
-  const Duration total_delay = layout_.get_lease()->get_clock().get_total_delay();
-  return kMaxTimePerDelay * (total_delay - std::exchange(last_total_delay_, total_delay)) >=
-         now - std::exchange(last_call_time_, now);
+  if (needs_request()) start_request();
 }
 
 void StampLease::trim_lease(uint64_t offset) {

@@ -25,7 +25,6 @@ class StampLease {
   static constexpr uint64_t kMinMatchCount = 1;
 
   [[nodiscard]] bool is_valid() const;
-  bool measure_delay_share();
   [[nodiscard]] bool needs_request() const;
   void start_request();
   [[nodiscard]] WritePatterns select_desired_patterns();
@@ -47,8 +46,6 @@ class StampLease {
   uint64_t unsupported_term_ = 0;  // Its metadata server has no stamp leases.
   bool was_last_call_covered_ = false;
   uint64_t covered_call_count_ = 0;  // Since the last request.
-  LocalTime last_call_time_;
-  Duration last_total_delay_{};  // The clock's, at the last call.
   // Both grow while requests are of no use, which limits the cost of patterns that end early.
   uint64_t required_match_count_ = kMinMatchCount;
   Duration request_interval_{};

@@ -101,15 +101,6 @@ TEST_F(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, WriterThatRarelyWaitsGetsNoLease) {
-  for (uint64_t index = 0; index < 20; ++index) {
-    EXPECT_TRUE(write_range(*holder_, get_row(index)));
-    simulator.run_for(50 * kRoundTrip);
-  }
-  EXPECT_LE(write_rows({{holder_, [](uint64_t index) { return get_row(20 + index); }}}, 100), 8);
-  expect_content();
-}
-
 // As the ranks of a mount do when they extend a file. None alone makes 8 calls per second.
 TEST_F(StampLeaseScenario, HandlesThatTakeTurnsWithLargeCallsGetLeases) {
   constexpr uint64_t kHandleCount = 8;
