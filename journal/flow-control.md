@@ -76,7 +76,7 @@ machines at 32 MiB/s, 120 clients.
 Clients on other machines with saturated processors still pay for a RESERVE per small batch. Kernel receive timestamps at both
 ends would separate such delays exactly; that was not built.
 
-## Results
+## First results
 
 Separate virtual machines with a tunnelled network and a round trip of 2 to 3 ms; their processors differ by a factor of two.
 Data servers have one core and 400 Mbit/s. Each client machine has two cores and 40 mounts. The links need 13.7 s, or 6.9 s for
@@ -121,7 +121,7 @@ It had no false alarm either. Fewer requests per open did not shorten the opens,
 
 On 951 machines, 3,750 mounts wrote 64 GiB to 200 servers at 200 Mbit/s, for which the links need 27.5 s. Segmented took
 35.7 s, with a p99 of 234 ms for the readers, and strided 47.8 s. Both were verified. **Healthy servers were marked down 24 times**
-for missing heartbeats, and all returned. The run was too short to find the cause. That tunnel delays the first packet to a peer after
+for missing heartbeats, and all returned. [metadata-packet-rate.md](metadata-packet-rate.md) has the probable cause. That tunnel delays the first packet to a peer after
 half a minute of silence, by seconds if many machines start at once, and each server had 750 such peers. A grid run had not
 ended when the machines were released.
 
@@ -134,17 +134,53 @@ On one loaded machine, one run each; shares of the link rate:
 | 10 servers, 200 ranks on 20 mounts: segmented with 2 s; strided with 50 ms | 98%; 98% | 0.01% |
 | 4 servers at 112 MiB/s with 4 readers, whose p99 was 39 ms | 99% | 0.01% |
 
-## Bottlenecks that remain
+## What the machines can do
 
-- **Segmented, and the fixed cost: opens.** Once the writes have begun, the links run at 96 to 100%. Before that, 16,000 opens took
-  3 to 7 s. The metadata server's machine handled about 25,000 requests per second, and its tunnel's single thread was saturated when
-  it was sampled under a similar load. Nothing here addressed that.
-- **Strided and grid: processors.** Data servers were 98% busy at 35 to 40 MB/s, of which the tunnel takes more than leasefs; for the
-  grid, the client machines were saturated too. No run with plain TCP separated the two. On one machine, strided reaches 81 to 98%.
-- **Small reads.** Their median is 23 ms: the target of 15 ms and a round trip. Borrowing an idle write channel in place of a new
-  connection left the p99 at 300 ms. It is probably set by the first two seconds, when the clients' processors are saturated.
-- **A late failure with one file** waits for copies of whole replicas over single links. On 50 servers it added 6.5 s. With eight stripes
-  per server it added 1.6 s (16.6 against 14.9 s), but a strided checkpoint took 25.7 s in place of 19.8, and every small file would have
-  that placement. So the default stays. Mirror pairs that change with the offset would avoid both costs, but change the striping that
-  tickets and older clients assume; they were not built.
-- **A slow link is not detected,** only a slow disk. And copies into a server bypass its window.
+`tools/network_limit.py` on 20 servers and 10 client machines, with 400 Mbit/s and no disk. It is Python, and each message has its own
+grant. One run each; times are of the median and the slowest server.
+
+| Connections per server | Messages | The links need | Time, s | Share of the links | Server's processor |
+| --- | --- | --- | --- | --- | --- |
+| 160 | 1 MiB | 13.4 s | 14.1, 14.5 | 93% | |
+| 4,000 | 47,008 B | 15.0 s | 16.7, 18.7 | 80% | 85 to 90% |
+| 4,000 | 16,000 B | 6.4 s | 8.7, 10.4 | 61% | 99% |
+
+So with the messages of the strided and grid patterns, plain TCP alone misses their targets of 85 and 80% on these machines.
+
+## Small records
+
+Wrong guess: that packets were the cost on the data servers. On 50 servers, the tunnel took 22% of the core for strided records and 25% for
+segments, and leasefs 15 and 8%. The rest of the 91% was in the kernel, which the syncs of small groups kept busy.
+
+| Attempt | Measured on | Effect |
+| --- | --- | --- |
+| A grant also covers what was sealed during its wait, and small batches count a quarter in the send window | 200 servers, together with fewer probes | Strided 24.5 and 27.1 s against 26.4; grid 28.8 against 35.4 s. Not measured alone |
+| Small WRITEs are held for up to 100 ms while the link is saturated | 20 servers, 400 mounts, old then new | Servers 58 to 79% busy, from 93 to 99%. Strided 17.3 and 15.9 s against 17.4 and 16.6. The grid did not change, because its links were not saturated |
+| The mount does not poll `/dev/fuse` | Grid, 40 mounts per two cores | 10.9, 11.5 s against 12.8, 13.5 before and 12.2, 11.4 after. Kept only for a contended processor, where 20 servers then showed no clear gain: 15.8, 16.1 against 15.6, 18.3 s |
+| `SCHED_BATCH` for the mount | The same | 13.5, 13.6 s; without polling 11.8, 11.5. Not kept |
+
+- **One frame for several batches was again not built.** Those of one grant already share a system call and packets.
+- **The hold precedes admission.** A wait inside the log would count as disk latency, and make a busy server look slow.
+- **The grid is bound by the clients.** A machine's 84,000 writes of 4 kB take 11 to 13 s of both cores even without a rate limit, at about
+  five context switches each. On the development machine the same write costs 70 us in all. The profile is flat.
+
+## Slow links, stragglers and copies
+
+One loaded machine unless stated, one run each.
+
+| Observation | Change | Effect |
+| --- | --- | --- |
+| A link that is 20 times slower held up a whole checkpoint | It counts as slow if it alone is saturated for 2 s, and most others have carried four times its rate | In the simulator the checkpoint leaves it |
+| With one heavy rank behind its own link, a healthy server counted as slow once | The others must also see a quarter of its delay | Not seen in three further runs, but neither in four without the change |
+| On separate machines, a server that kept up with its link counted as a slow disk once the others held their writes | The others are at most as fast as their saturated links | Reproduced and fixed in the simulator |
+| 4,000 ranks read a header from one server, which then missed a PING and was left | A server that serves reads is not idle | Seen once |
+| Six servers at 4 MiB/s behind 2 s, one killed at 80% of 16 s: copies kept 24 MiB in flight, and 20 reports of unreachable servers started more copies | A window for each copy session | 25.1 s and no report, from 66.8 s |
+
+Copies do not use the receive window: their delay includes the source's disk. A window for all sessions of a server together would
+serialize copies from slow disks.
+
+Ranks with Zipf exponents of 0.5 and 1 reached 91 and 96% of 10 servers' links. With client links as slow as the servers', the heaviest
+rank's machine is the limit: 58%, and 31 to 39%.
+
+After 15 idle minutes, a strided checkpoint of 48 ranks on 12 mounts took 8.14 s, against 8.15 to 8.19 s before and 8.17 s after. The links
+needed 8 s. That was not run at full scale.
