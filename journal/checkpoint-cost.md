@@ -36,3 +36,30 @@ The 80 s include the cluster's start and the verification. The first segmented r
 The 3% are missed where processors are the limit. The fixed cost rose by 0.19 s, which is most of the segmented difference. It was not
 divided among the changes: the one attempt chose a commit that does not build. The suspects are the probe before each commit
 and the space grant in each OPEN. Behind links, where the real job runs, the new code is faster.
+
+## Dividing the cost
+
+The same setup, three alternating runs, on 3dffcfa: with segments, the pacing of opens and one probe for all earlier stamps. Temporary switches
+removed one mechanism each. The first row of each group is abdb37c.
+
+| Workload | Variant | Stall, s | Slowest open, s |
+| --- | --- | --- | --- |
+| 4 KiB to each of 4 files, nine checkpoints | abdb37c | 0.45 (0.43 to 0.49) | 0.26 |
+| | 3dffcfa | 0.66 (0.54 to 0.70) | 0.41 |
+| | Without space grants | 0.58 (0.54 to 0.61) | 0.39 |
+| | Without the probe before a commit | 0.64 (0.59 to 0.68) | 0.46 |
+| Segmented, 12 GiB | abdb37c | 3.09, 2.65, 2.71 | |
+| | 3dffcfa | 2.92, 2.95, 2.97 | |
+| Strided, 8 GiB | abdb37c | 3.56, 3.25, 3.49 | |
+| | 3dffcfa | 5.51, 4.52, 4.49 | |
+| | Without the first attempt below | 4.04, 4.14, 4.04 | |
+
+So the probe, the first suspect, is within the noise, and the grants explain about a third of the fixed cost's rise. The rest is not attributed.
+The clients use 6.0 s of CPU time for that checkpoint instead of 5.0 s, and their profile has no new peak.
+
+| Attempt | Result |
+| --- | --- |
+| Ask for a stamp lease only while ordering waits take a sixteenth of the client's time (27f878a). A strided client sent 7 requests for 46 records. | Slower, and reverted. The variants ran in a fixed order on one cluster, which may explain part of the difference. |
+| Compute the base grant once for a storm of OPENs. The pass over the file's servers was the largest new item in the metadata server's profile. | Kept. It can gain at most the 0.08 s above, and was not timed by itself. |
+
+The 3% remain missed where processors are the limit: +9% segmented and +16% strided.

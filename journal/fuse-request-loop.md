@@ -72,6 +72,19 @@ it needs three, because the first `fsync` holds the kernel's inode lock and the 
 wait for it. In single runs, FUSE reached 30 records per second against the library's 39 with four writers
 per mount, and 62 against 43 with one.
 
+## Reads of /proc
+
+Wrong guess: that they slow the opens of a checkpoint. A process without root opened, wrote, synced and closed 4 files, two directories deep. Per file, on a
+loaded machine:
+
+| Version | Opens in `/proc` | CPU time of the daemon, ms |
+| --- | --- | --- |
+| abdb37c | 8.1 | 1.89 to 1.97 |
+| With the look at paths and signals | 5.7 | 1.95 to 2.12 |
+| With one read for each status file, where libfuse needed two for the groups | 3.9 | 2.01 to 2.18 |
+
+They take about 7% of the daemon's time. Most of the rest is the handover between threads: 12 requests cause 40 `futex` and 14 `epoll_wait` calls.
+
 ## Copies
 
 In a segmented write the copy from `/dev/fuse` is 17% of the mounts' CPU time, the copy into the batch

@@ -50,3 +50,16 @@ they did with the first library.
 
 Measure it again if writes to a shared file stop paying the ordering wait: the rows with one writer then apply. Until then,
 `leasefs_pwritev` pays one wait for many records.
+
+## The bound after stamp leases
+
+Regular writes no longer wait, so the library's rate bounds that of a ring. 16 strided writers of 3,992 B records, 256 MiB in one file, 8 data servers
+on tmpfs, a round trip of 200 us, three alternating runs at a load average of 28 to 87, all verified:
+
+| Interface | Stall, s |
+| --- | --- |
+| 2 mounts | 3.15, 2.81, 3.41 |
+| The library, in 2 processes | 1.24, 1.30, 1.54 |
+
+The bound is now 2.4 times FUSE, from 1.3, so a ring could pass the bar. It would also avoid the kernel's lock for extending writes. Load favours the
+library, a ring pays two system calls and a second copy on top, and its coherence is still unbuilt. It has not been restored.
