@@ -21,6 +21,9 @@ that load, and only the fastest of each says much.
 | Four bands of pairs that change every 4 rows | 12.4, 12.5, 12.4 | 10.4, 10.2, 13.1 | 10.5, 14.0, 11.8 |
 | Eight rounds, round-robin | 11.9, 11.9, 11.9 | 10.4, 10.2, 14.9 | 10.5, 14.3, 10.5 |
 
+The finished default, through 10 mounts at load averages of 137 to 184, took 12.8, 12.8 and 11.9 s without a fault, 14.8, 14.7 and 14.2 s
+with a hang, and 13.5, 13.4 and 14.1 s with a kill.
+
 The bands are the prototype in commit fdbe310, on the branch `prototype/offset-bands`. They were no faster, and they change
 the stripe of an offset, which clients and data servers of 0.1.0 compute themselves: neither could have served such a file.
 Wrong guess: that bands would keep the commits small. A strided writer touches every band, so its commit lists as many
