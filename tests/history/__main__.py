@@ -15,13 +15,15 @@ from history import checker, clock, recorder
 from history.checkpoint_workload import CheckpointWorkload
 from history.descriptor_workload import DescriptorWorkload
 from history.events import HistoryLog, load_operations
+from history.name_workload import NameWorkload
+from history.overwrite_workload import OverwriteWorkload
 from history.row_workload import RowWorkload
 from history.workload import LibraryWorkload, Workload
 from support.client import Client
 from support.protocol import Protocol
 
 WORKLOADS = {"mixed": Workload, "checkpoint": CheckpointWorkload, "descriptors": DescriptorWorkload,
-             "rows": RowWorkload}
+             "rows": RowWorkload, "names": NameWorkload, "overwrites": OverwriteWorkload}
 
 
 def parse_address(text):

@@ -27,7 +27,7 @@ FILE_RULES = (
     metadata_rules.check_failed_handles,
 )
 COUNTED_VARIANTS = ("final", "relaxed", "shared", "flock", "additional", "mapped", "threaded",
-                    "unchecked")
+                    "unchecked", "held", "hole")
 MAX_VIOLATIONS_PER_RULE = 3  # For each file.
 
 
@@ -101,10 +101,10 @@ def _count_coverage(operations):
 
 
 def _count_errors(operations):
-    """A file that is not yet created or already unlinked causes no error."""
+    """Omits calls on a missing file, and the loser of two renames to the name of a directory."""
     return collections.Counter(
         f"{operation.kind}{' (mapped file)' if '.mapped' in (operation.path or '') else ''}: "
         f"{re.sub(r'(?<!Errno )(?<![0-9])[0-9]+', 'N', operation.error)}"
         for operation in operations
-        if operation.error and not (
+        if operation.error and not operation.has_errno(errno.ENOTEMPTY) and not (
             operation.kind in ("open", "stat", "unlink") and operation.has_errno(errno.ENOENT)))

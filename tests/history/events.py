@@ -32,7 +32,7 @@ class HistoryLog:
                            "start": self.clock.get_earliest_time()})
         try:
             yield results
-        except Exception as error:
+        except BaseException as error:
             results["error"] = f"{type(error).__name__}: {error}"
             raise
         finally:

@@ -157,10 +157,9 @@ class EtcdFaults(DiskFaults):
         self.cluster.wait_until_etcd_is_healthy()
 
 
-class SpaceFaults(FaultGroup):
+class FullClusterFaults(FaultGroup):
     """Fills data servers of a limited size with files of its own."""
 
-    LABEL = "space"
     FILLER_WRITE_SIZES = (4 << 10, 64 << 10, 1 << 20)
     NO_SPACE_PATTERN = rb"\[Errno 28]"
 
@@ -173,17 +172,6 @@ class SpaceFaults(FaultGroup):
 
     def inject_full_cluster(self, _):
         with self._fill_cluster():
-            self.wait_briefly()
-
-    def inject_restart_in_full_cluster(self, node):
-        with self._fill_cluster(), failures.kill_node(self.cluster, node):
-            self.wait_briefly()
-        self.cluster.wait_until_healthy()
-
-    def inject_failover_in_full_cluster(self, _):
-        with self._fill_cluster():
-            with failures.kill_node(self.cluster, self.cluster.get_active_metadata_server()):
-                self.cluster.wait_until_healthy()
             self.wait_briefly()
 
     @contextlib.contextmanager
@@ -212,6 +200,47 @@ class SpaceFaults(FaultGroup):
             assert client.get_size(path) == size, path
             client.remove_file(path)
         client.disconnect()
+
+
+class SpaceFaults(FullClusterFaults):
+    LABEL = "space"
+
+    def inject_restart_in_full_cluster(self, node):
+        with self._fill_cluster(), failures.kill_node(self.cluster, node):
+            self.wait_briefly()
+        self.cluster.wait_until_healthy()
+
+    def inject_failover_in_full_cluster(self, _):
+        with self._fill_cluster():
+            with failures.kill_node(self.cluster, self.cluster.get_active_metadata_server()):
+                self.cluster.wait_until_healthy()
+            self.wait_briefly()
+
+
+class LeaseFaults(FaultGroup):
+    """Keeps revocations from the holders of directory leases, and discards the soft layouts."""
+
+    LABEL = "lease"
+    PARTITION_COUNT = 8
+
+    def __init__(self, cluster, log, max_duration, recording):
+        super().__init__(cluster, log, max_duration)
+        self._recording = recording
+
+    def choose_target(self):
+        return self.cluster.get_active_metadata_server()
+
+    def inject_failover(self, node):
+        with failures.kill_node(self.cluster, node):
+            self.cluster.wait_until_healthy()
+
+    def inject_short_partitions(self, _):
+        """Only the start of a partition meets a lease."""
+        for name in self.random.choices(self._recording.list_recorders_on_mounts(),
+                                        k=self.PARTITION_COUNT):
+            with failures.partition_from_metadata_servers(self.cluster, name):
+                time.sleep(self.random.uniform(0.1, 0.3))
+            self.wait_briefly()
 
 
 class ClientFaults(FaultGroup):

@@ -57,7 +57,7 @@ def check_marks(history):
 
 
 def check_space(history):
-    """ENOSPC comes from a write, which then has no effect, and never from the commit of a write.
+    """ENOSPC and EDQUOT come from a write, which then has no effect, and never from its commit.
 
     A store into a mapping makes no call that could be refused.
     """
@@ -66,7 +66,7 @@ def check_space(history):
         if any(write.is_mapped for write in writes):
             continue
         for call in operations:
-            if not call.has_errno(errno.ENOSPC):
+            if not (call.has_errno(errno.ENOSPC) or call.has_errno(errno.EDQUOT)):
                 continue
             if call.kind in WRITE_KINDS:
                 if call.committed_by < math.inf:

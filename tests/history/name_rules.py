@@ -39,7 +39,10 @@ def _check_errors(operations):
 
 
 def _check_lookups(operations):
-    """A lookup finds the whole file of a rename, or none after a removal, and is not outdated."""
+    """A lookup finds the whole file of a rename, or none after a removal, and is not outdated.
+
+    A fetch has either the `runs` of the file or only its `size`.
+    """
     renames = {rename.id: rename for rename in operations if rename.kind == "rename"}
     removals = [removal for removal in operations
                 if removal.kind == "remove" and not removal.is_missing]
@@ -47,16 +50,19 @@ def _check_lookups(operations):
                if lookup.is_successful and (lookup.kind == "fetch" or lookup.is_missing)]
     updates = [*renames.values(), *removals]
     applied_by = {update.id: update.end for update in updates}
+    sources = {lookup.id: _list_sources(lookup, renames) for lookup in lookups}
     for lookup in lookups:
-        if rename := _find_rename(lookup, renames):
+        if len(sources[lookup.id]) == 1:
+            [rename] = sources[lookup.id]
             applied_by[rename.id] = min(applied_by[rename.id], lookup.end)
     update_starts = PrefixMaximum((applied_by[update.id], update.start) for update in updates)
     removal_ends = PrefixMaximum((removal.start, removal.end) for removal in removals)
 
     for lookup in lookups:
-        rename = _find_rename(lookup, renames)
+        rename = max(sources[lookup.id], key=lambda source: applied_by[source.id], default=None)
         if not rename and not lookup.is_missing:
-            yield "rename", f"{lookup} found {lookup.runs[:3]}, which is no whole renamed file"
+            found = lookup.runs[:3] if lookup.size is None else f"{lookup.size} bytes"
+            yield "rename", f"{lookup} found {found}, which is no whole renamed file"
             continue
         source_time = (applied_by[rename.id] if rename
                        else removal_ends.get_maximum_below(lookup.end + 1))
@@ -64,8 +70,12 @@ def _check_lookups(operations):
             yield "rename", f"{lookup} found {rename or 'no file'}, which had been replaced"
 
 
-def _find_rename(lookup, renames):
-    """Returns the rename whose whole file `lookup` has read, or None."""
+def _list_sources(lookup, renames):
+    """Returns the rename whose whole file `lookup` has read, or those that explain its size."""
+    if lookup.size is not None:
+        return [rename for rename in renames.values()
+                if rename.length == lookup.size and rename.start <= lookup.end]
     rename = renames.get(lookup.runs[0][2]) if lookup.runs else None
     if rename and rename.start <= lookup.end and lookup.runs == [[0, rename.length, rename.id]]:
-        return rename
+        return [rename]
+    return []

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import socket
+from pathlib import Path
 
 ACCESS_FLAGS = {"r": os.O_RDONLY, "w": os.O_WRONLY | os.O_CREAT, "rw": os.O_RDWR | os.O_CREAT}
 
@@ -14,8 +15,9 @@ class PosixClient:
 
     def __init__(self, mount_point):
         self._mount_point = mount_point
-        self._device = os.stat(mount_point).st_dev
-        self.instance_id = f"{socket.gethostname()}:{self._device}"  # One for each mount.
+        device = os.stat(mount_point).st_dev
+        self._device_field = f" {os.major(device)}:{os.minor(device)} "
+        self.instance_id = f"{socket.gethostname()}:{device}"  # One for each mount.
 
     def open_file(self, path, access="r", is_relaxed=False, truncate=False):
         assert not is_relaxed, "a mount has no relaxed ordering"
@@ -24,6 +26,12 @@ class PosixClient:
 
     def get_size(self, path):
         return os.stat(self.resolve_path(path)).st_size
+
+    def make_directory(self, path):
+        os.mkdir(self.resolve_path(path))
+
+    def list_directory(self, path):
+        return [f"{path}/{name}" for name in os.listdir(self.resolve_path(path))]
 
     def rename_file(self, source, target):
         os.rename(self.resolve_path(source), self.resolve_path(target))
@@ -35,7 +43,8 @@ class PosixClient:
         """The mount outlives this process."""
 
     def resolve_path(self, path):
-        if os.stat(self._mount_point).st_dev != self._device:
+        # A stat of the mount point would put a round trip before each call.
+        if self._device_field not in Path("/proc/self/mountinfo").read_text():
             raise SystemExit(f"{self._mount_point} was unmounted")
         return f"{self._mount_point}{path}"
 
@@ -67,6 +76,14 @@ class PosixFile:
         buffers = [bytearray(b"?" * length) for _, length in ranges]
         byte_count = os.preadv(self._descriptor, buffers, ranges[0][0])
         return b"".join(buffers)[:byte_count]
+
+    def seek_data(self, offset):
+        """Returns None if no data follows `offset`."""
+        try:
+            return os.lseek(self._descriptor, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
 
     def map_pages(self, length):
         return Mapping(self._descriptor, length)

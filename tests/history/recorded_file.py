@@ -74,6 +74,15 @@ class RecordedFile:
             results["piece_runs"] = [content.decode_runs(self.path, offset, stream.read(length))
                                      for offset, length in ranges]
 
+    def seek_data(self, offset, max_file_size):
+        """Logs the hole that SEEK_DATA skips as a read of zeros."""
+        with self._record_call("read", offset=offset, length=0) as results:
+            end = self._file.seek_data(offset)
+            self._finish_transfer(results)
+            end = max_file_size if end is None else end
+            results.update(length=end - offset, is_hole=end > offset,
+                           runs=[[offset, end, content.HOLE]] if end > offset else [])
+
     @contextlib.contextmanager
     def map_pages(self, length):
         """Within the context, load() and store() use a shared mapping of `length` bytes."""

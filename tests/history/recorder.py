@@ -6,8 +6,7 @@ import signal
 import subprocess
 import time
 
-from history import checkpoint_workload, content, rotation
-from history.descriptor_workload import DescriptorWorkload
+from history import checkpoint_workload, content, name_workload, overwrite_workload, rotation
 from history.posix_client import PosixClient
 from history.recorded_file import RecordedFile
 from support.build import BINARY
@@ -16,6 +15,8 @@ from support.client import Client, ClientExited
 STRIPE_UNIT = 16 << 10
 DEFAULT_STRIPE_UNIT = 1 << 20
 MAX_STRIPE_COUNT = 8
+SUBDIRECTORIES = [checkpoint_workload.SUBDIRECTORY, overwrite_workload.SUBDIRECTORY,
+                  name_workload.SUBDIRECTORY, *name_workload.SUBDIRECTORIES]
 
 
 class Deadline:
@@ -39,13 +40,18 @@ def create_directory(client, directory, server_count):
                           compression="COMPRESSION_ALWAYS")
     client.make_directory(f"{directory}/{checkpoint_workload.SUBDIRECTORY}",
                           stripe_unit=DEFAULT_STRIPE_UNIT, compression="COMPRESSION_AUTO")
+    client.make_directory(f"{directory}/{overwrite_workload.SUBDIRECTORY}",
+                          stripe_unit=overwrite_workload.STRIPE_UNIT,
+                          stripe_count=overwrite_workload.STRIPE_COUNT)
+    for name in name_workload.SUBDIRECTORY, *name_workload.SUBDIRECTORIES:
+        client.make_directory(f"{directory}/{name}")
 
 
 def list_recorded_paths(client, directory):
     """Returns the files that a history has written, without the shared names."""
-    subdirectory = f"{directory}/{checkpoint_workload.SUBDIRECTORY}"
-    return [path for path in client.list_directory(directory) + client.list_directory(subdirectory)
-            if path != subdirectory and not rotation.is_rotation_file(path)]
+    directories = [directory, *(f"{directory}/{name}" for name in SUBDIRECTORIES)]
+    return [path for parent in directories for path in client.list_directory(parent)
+            if path not in directories and not rotation.is_rotation_file(path)]
 
 
 def record_library_client(create_workload, deadline):
@@ -68,7 +74,7 @@ def record_posix_client(create_workload, deadline, mount_point):
 def _run_workload(workload, deadline):
     while not deadline.has_passed():
         workload.run_episode()
-    if isinstance(workload, DescriptorWorkload):
+    if hasattr(workload, "close_files"):
         workload.close_files()
 
 

@@ -35,6 +35,8 @@ REQUIRED_COVERAGE = {
     ("checkpoint", "mount"): ["writev", "readv"],
     ("descriptors", "mount"): ["open:threaded", "open:unchecked",
                                *(["read:mapped", "write:mapped"] if HAS_SHARED_MAPPINGS else [])],
+    ("names", "mount"): ["fetch:held"],
+    ("overwrites", "mount"): ["write", "read"],
 }
 
 
@@ -75,6 +77,11 @@ class Recording:
                                     *REQUIRED_COVERAGE.get((workload, interface), [])]
         return mount
 
+    def start_name_and_overwrite_recorders(self, interfaces):
+        for interface in interfaces:
+            mount = self.start_recorder(interface, workload="names")
+            self.start_recorder(interface, workload="overwrites", mount=mount)
+
     def list_recorders_on_mounts(self):
         return [name for name, interface in self._interfaces.items() if interface == "mount"]
 
@@ -88,6 +95,9 @@ class Recording:
         """Returns the matches of `pattern` in the logs of recorder `name`, by default of all."""
         return sum(len(re.findall(pattern, path.read_bytes()))
                    for path in self._output.glob(f"{name}/*.jsonl"))
+
+    def list_operations(self, name):
+        return load_operations([self._output / name])
 
     def wait_for_transfers(self):
         """Waits until each recorder on a mount has started one more read or write."""

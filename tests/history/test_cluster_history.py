@@ -5,12 +5,12 @@ import os
 
 import pytest
 
-from history import faults
+from history import faults, storage_faults
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
 from support.delay import delay_traffic
-from support.loop_disk import limit_disk_sizes
+from support.loop_disk import has_loop_devices, limit_disk_sizes
 from support.metrics import fetch_metrics
 from support.processes import CORE_COUNT, wait_until
 
@@ -18,10 +18,12 @@ SOAK_DURATION = 300
 SMALL_DISK_SIZE = 128 << 20
 # Outgoing and incoming, in microseconds. Asymmetry moves a client's stamps away from the true time.
 CLIENT_DELAYS = [(3000, 50), (50, 3000), (50, 50), (2000, 50), (50, 2000)]
+# The same for one holder of directory leases, whose revocations arrive after a change could end.
+LEASE_HOLDER_DELAYS = (50, 20_000)
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
-def start_recording(start_cluster, lease, may_evict):
+def start_recording(start_cluster, lease, may_evict, is_soak):
     cluster = start_cluster(data_servers=SERVER_COUNT, lease=f"{lease}s", move_delay="100ms",
                             is_partitionable=True)
     recording = Recording(cluster, lease, may_evict)
@@ -31,6 +33,8 @@ def start_recording(start_cluster, lease, may_evict):
     mount = None  # Shared, as by the ranks of one machine.
     for interface in interfaces * RECORDERS_PER_INTERFACE:
         mount = recording.start_recorder(interface, workload="checkpoint", mount=mount) or mount
+    if is_soak:
+        recording.start_name_and_overwrite_recorders(interfaces)
     start_descriptor_recorders(recording, interfaces)
     wait_until(lambda: has_compressed_writes(cluster), "a data server stores compressed blocks")
     return recording
@@ -60,7 +64,7 @@ def run_faults(recording, groups, duration):
     "group_type", [faults.DataServerFaults, faults.MetadataServerFaults, faults.EtcdFaults],
     ids=lambda group_type: group_type.LABEL)
 def test_single_server_faults_cause_no_violation_and_no_error(start_cluster, is_soak, group_type):
-    recording = start_recording(start_cluster, lease=10, may_evict=False)
+    recording = start_recording(start_cluster, lease=10, may_evict=False, is_soak=is_soak)
     group = group_type(recording.cluster, recording.log, max_duration=5)
     report, checkpoint_failures = run_faults(recording, [group], SOAK_DURATION * is_soak)
     assert not list_application_errors(report), report.format_text()
@@ -68,7 +72,7 @@ def test_single_server_faults_cause_no_violation_and_no_error(start_cluster, is_
 
 
 def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluster, is_soak):
-    recording = start_recording(start_cluster, lease=3, may_evict=True)
+    recording = start_recording(start_cluster, lease=3, may_evict=True, is_soak=is_soak)
     arguments = recording.cluster, recording.log, 6
     groups = [faults.DataServerFaults(*arguments), faults.MetadataServerFaults(*arguments),
               faults.EtcdFaults(*arguments), faults.ClientFaults(*arguments, recording)]
@@ -110,3 +114,43 @@ def test_full_disks_refuse_writes_and_lose_none(start_cluster, request, is_soak)
     # A store that finds no space at its write-back is lost, which fails the descriptor.
     assert not [error for error in errors
                 if "[Errno 28]" not in error and "(mapped file)" not in error], report.format_text()
+
+
+def test_cached_names_and_removed_open_files_stay_correct(start_cluster, is_soak):
+    cluster = start_cluster(data_servers=SERVER_COUNT, is_partitionable=True)
+    recording = Recording(cluster, lease=10, may_evict=False)
+
+    def has_used_lease():
+        return any(lookup.kind == "fetch" and lookup.size
+                   and lookup.end - lookup.start < 1000 * sum(LEASE_HOLDER_DELAYS)
+                   for lookup in recording.list_operations("client0"))
+
+    with delay_traffic(BINARY.parent / "leasefs_packet_delay", cluster.get_group_id("client0"),
+                       *LEASE_HOLDER_DELAYS):
+        for interface in "mount", *INTERFACES:
+            recording.start_recorder(interface, workload="names")
+        wait_until(has_used_lease, "a stat takes less than a round trip")
+        group = faults.LeaseFaults(cluster, recording.log, 0.5, recording)
+        faults.run_fault_groups([group], SOAK_DURATION * is_soak or 10)
+        report = recording.finish_history()
+    assert not list_application_errors(report), report.format_text()
+
+
+@pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
+def test_overwrites_survive_reclamation_and_disk_failures(start_cluster, request, is_soak):
+    cluster = start_cluster(data_servers=SERVER_COUNT)
+    disks_by_node = {}
+    for node in cluster.list_nodes("ds"):
+        disks = disks_by_node[node] = storage_faults.ServerDisks(cluster, node)
+        request.addfinalizer(disks.remove_disks)
+        cluster.reconfigure_node(node, data_dir=disks.get_directories())
+    recording = Recording(cluster, lease=10, may_evict=False)
+    for interface in INTERFACES:
+        recording.start_recorder(interface, workload="overwrites")
+    wait_until(lambda: any(fetch_metrics(cluster, node)["leasefs_data_reclaimed_bytes_total"]
+                           for node in disks_by_node), "a data server releases a segment")
+    group = storage_faults.StorageFaults(cluster, recording.log, 2, recording, disks_by_node)
+    faults.run_fault_groups([group], SOAK_DURATION * is_soak)
+    report = recording.finish_history()
+    assert not [error for error in list_application_errors(report)
+                if "[Errno 28]" not in error and "[Errno 122]" not in error], report.format_text()

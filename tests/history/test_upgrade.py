@@ -55,12 +55,14 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
     write_checkpoint(previous_binary)
     for interface in INTERFACES:
         recording.start_recorder(interface)
+    recording.start_name_and_overwrite_recorders(INTERFACES[:2])
     recording.wait_for_transfers()
     with repeat_in_background(write_checkpoint, previous_binary):
         time.sleep(STEP_DURATION)
         cluster.binary = BINARY
         for interface in INTERFACES:
             recording.start_recorder(interface)
+        recording.start_name_and_overwrite_recorders(INTERFACES[:2])
         recording.wait_for_transfers()
         with repeat_in_background(write_checkpoint, BINARY):
             upgrade_servers(cluster)

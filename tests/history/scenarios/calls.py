@@ -415,6 +415,20 @@ def rename_is_undone(history, is_wrong):
 
 
 @violates("rename")
+def size_of_a_replaced_file_is_reported(history, is_wrong):
+    history.rename()
+    history.add("rename", path=None, name="name", length=24)
+    history.add("fetch", path=None, name="name", size=16 if is_wrong else 24)
+
+
+@violates("rename")
+def size_matches_no_renamed_file(history, is_wrong):
+    history.rename()
+    history.rename()
+    history.add("fetch", path=None, name="name", size=0 if is_wrong else 16)
+
+
+@violates("rename")
 def observed_rename_is_undone(history, is_wrong):
     old_id, new_id = history.rename(), history.rename(error="timeout")
     for rename_id in (new_id, old_id) if is_wrong else (old_id, new_id):

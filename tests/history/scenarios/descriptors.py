@@ -169,6 +169,14 @@ def close_lacks_the_space_for_a_returned_write(history, is_wrong):
 
 
 @violates("space")
+def close_exceeds_the_quota_with_a_returned_write(history, is_wrong):
+    handle = history.open("w")
+    history.write(handle)
+    history.write(handle, offset=8, error="[Errno 122] quota")
+    history.add("close", handle, **({"error": "[Errno 122] quota"} if is_wrong else {}))
+
+
+@violates("space")
 def refused_write_is_visible(history, is_wrong):
     error = "[Errno 28] full" if is_wrong else "[Errno 110] timeout"
     history.read(history.write(history.open("w"), error=error))
