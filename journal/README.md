@@ -118,14 +118,14 @@ Some decisions have been [superseded](#superseded-decisions).
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
 | [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
 | [preload-delegations](preload-delegations.md) | Each preloaded process is a client | 2.7 us per write in place of 14, for a file's only writer |
-| [write-ring](write-ring.md) | No preload library; a ring in shared memory was prototyped and removed | The ring gained at most a third on a shared file with a round trip of 200 us or more |
+| [write-ring](write-ring.md) | No preload library; a ring in shared memory was prototyped and removed | The ring gained at most a third behind 200 us; since stamp leases its bound is 2.4 times |
 
 ## Measurement and testing
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
 | [roofline](roofline.md) | The limit is fio, measured beside each run | The history of runs against `baseline` |
-| [checkpoint-cost](checkpoint-cost.md) | The stricter promises stay | A cost of 8 to 14% where processors are the limit; 95% of congested links |
+| [checkpoint-cost](checkpoint-cost.md) | The stricter promises stay | A cost of 9 to 16% where processors are the limit; 95% of congested links |
 | [performance-0.1](performance-0.1.md) | | Every run of the first release, and its bottlenecks |
 | [benchmark-design](benchmark-design.md) | Test data from one stream with a prime period | Every byte is verified at no cost to the stall |
 | [simulator](simulator.md) | Checkers of both calls and frames | 18 kinds of bug that no scripted scenario had found |
