@@ -112,7 +112,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
-| [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | `ls -l` needs no request per file, and a checkpoint waits for no holder |
+| [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | With soft layouts, behind 2 ms, `ls -l` is 10 times and an import twice as fast; a checkpoint waits for no holder |
 | [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
@@ -132,7 +132,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
 | [test-review](test-review.md) | Changed tests are reviewed by a model that wrote none of them | Loosened checks were restored, and found a breach of P2 |
 | [source-tree](source-tree.md) | Subdirectories, one backoff and task group, an annotated mutex | Lock errors fail the build; one allocator mismatch was introduced and fixed |
-| [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | MPICH at 77% or more of `pwrite`, from 4 to 10%; the default is unchanged |
+| [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | Behind 2 ms, MPICH at 59 to 77% of `pwrite`, from 10 to 13%; the default is unchanged |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
 
 ## Superseded decisions

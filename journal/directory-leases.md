@@ -26,6 +26,21 @@ that is older than a second, and the rename or `chmod` of a directory above one.
 A handler does not wait for the revocation. It fails with `kRetryLater`, which changes nothing, and the directory gets no new lease
 for a second. So `rm -r` pays one retry per second.
 
+## Result
+
+One cluster with two mounts, of which one used neither these leases nor [soft layouts](soft-layouts.md); the two changes were not timed
+separately. They ran alternately, at a load of 19 to 108 on 32 cores. Seconds:
+
+| Program | Round trip | Without | With | Local disk |
+| --- | --- | --- | --- | --- |
+| `ls -l` of 600 files | 2 ms | 2.05, 2.02, 2.04 | 0.18, 0.18, 0.21 | |
+| First `import xarray`, one run | 2 ms | 19.3 | 10.4 | |
+| Repeated | 2 ms | 16.7, 17.3, 16.2 | 7.8, 7.4, 7.8 | 0.78, 0.77, 0.80 |
+| Repeated | 0.2 ms | 8.5, 7.9, 7.4 | 3.2, 3.2, 3.1 | 0.94, 1.02, 0.85 |
+
+So three times the local disk is missed. The repeated import makes 2,300 `stat` and `open` calls and waits for 1,620 requests: 708 for the
+`stat` of a directory, which Python makes before each module, and about 470 for opens. The first kind is the price of never delaying a create.
+
 ## In the mount
 
 The kernel still sends a GETATTR and a LOOKUP for each component. A directory's cached times may be outdated, so the cache answers

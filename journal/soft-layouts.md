@@ -51,7 +51,11 @@ that does not accept soft layouts, alternately. Without those readers the stall 
 The guess that the journal was what readers cost a checkpoint was wrong, at least there. Each request of a writer waited 0.1 to 0.4 s,
 while the metadata server's process used 0.2 to 0.3 cores, and the tunnel and the machine's agent about 0.3 each. So the queue probably lies
 before the server, where no priority of its own can act; that was sampled in one run, and the readers also shared the writers' machines.
-Only fewer packets would help. The close is half of them, and could travel with the client's next request. That is not built.
+Only fewer packets would help. The close is half of them.
+
+So a second attempt let each close wait up to 100 ms for another request of its client to carry it. It was reverted. A file that one
+machine had closed and another then removed kept its space for those 100 ms, and a write to the full cluster failed with `ENOSPC` in
+the existing scenarios. Deferring only the closes of small files would not help the readers of a header. Its gain in time was not measured.
 
 ## Not built
 
