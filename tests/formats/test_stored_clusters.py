@@ -92,7 +92,6 @@ def test_logs_of_version_1_are_evacuated_through_crashes(start_cluster, work_dir
         cluster.start_node(node)
     wait_until(lambda: all(path.stat().st_size == LOG_HEADER_SIZE for path in first_segments),
                "the stored bytes have moved to new segments")
-    cluster.wait_until_healthy()
-    files.verify_files()
+    files.verify_without_each_server()
     assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
     cluster.run_command("fsck")

@@ -1,4 +1,5 @@
 // The reuse and the removal of segment files.
+#include "data/disk/directory.h"
 #include "unit/data/store_fixture.h"
 
 namespace leasefs::data {
@@ -78,6 +79,57 @@ TEST_F(SegmentPoolTest, DiskWithLittleFreeSpaceKeepsNoSpares) {
   replace_log();
   simulator.run_for(100ms);
   EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(SegmentPoolTest, SparesExpireAfterOneMinuteDespiteNewSegments) {
+  append_mebibytes(36);
+  replace_log();
+  for (uint64_t second = 1; second <= 65; ++second) {
+    simulator.run_for(1s);
+    if (second == 55) EXPECT_GT(count_spares(), 0);
+    const auto segment = std::make_shared<LogSegment>(SegmentId{{kKey, 1}, second * kBlockSize});
+    segment->size_limit = kBlockSize;  // Too small for a spare.
+    get_value(simulator.run_task(storage->get_segment_pool().create_segment(segment)));
+  }
+  EXPECT_EQ(count_spares(), 0);
+}
+
+TEST_F(SegmentPoolTest, SparesExpireOnceLittleSpaceIsFree) {
+  append_mebibytes(36);
+  replace_log();
+  simulator.run_for(100ms);
+  ASSERT_GT(count_spares(), 0);
+  disk.get_options().capacity_bytes = 10 * kGiB;
+  simulator.run_task(storage->refresh_space());
+  simulator.run_for(1500ms);
+  EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(SegmentPoolTest, StartupRemovesSpares) {
+  append_mebibytes(36);
+  replace_log();
+  simulator.run_for(1s);
+  ASSERT_GT(count_spares(), 0);
+  get_value(simulator.run_task(open_directory(*storage, "ds0")));
+  EXPECT_EQ(count_spares(), 0);
+}
+
+TEST_F(SegmentPoolTest, GroupHeadersInPayloadDoNotEndRecovery) {
+  std::string bytes;
+  // The payload follows the log header and the descriptor's block.
+  const uint64_t payload_position = kFirstGroupPosition + kBlockSize;
+  while (bytes.size() < kMiB) {
+    Group group{.header = {.identity = {kKey, 1}, .position = payload_position + bytes.size()}};
+    bytes += concatenate_buffers(encode_group(group, {})).get_view();
+  }
+  get_value(simulator.run_task(start_write(1, 0, bytes)));
+  get_value(simulator.run_task(start_write(2, 0, "later")));
+  const Buffer block =
+      disk.take_snapshot().at(kKey.get_log_name()).read_range(payload_position, kBlockSize);
+  ASSERT_TRUE(decode_group_header(block.get_view(), payload_position));
+  flip_bit(kFirstGroupPosition);
+  restart_after_power_loss();
+  EXPECT_TRUE(store->has_batch({1, 2, 0}));
 }
 
 TEST_F(SegmentPoolTest, RemovedLogStaysReadableWhileItsStoreExists) {
