@@ -43,3 +43,13 @@ cache, which other machines' writes do not invalidate. So the error stays, and t
 
 The test machine has no KVM. Under emulation, three metadata servers that poll etcd at nice -10 took all the processors, and etcd never
 started. User-mode Linux was no faster. `tools/run-in-qemu` therefore tells the guest a multiple of the real TSC frequency, which slows its clock.
+
+These ran under Debian's 6.1.197, spread over several commits. The pytest runs mostly had one metadata server, to save emulated time.
+
+| Tests | Result |
+| --- | --- |
+| The demo; a checkpoint on tmpfs | Verified |
+| `common_test`, `system_test`, `rpc_test`, `etcd_test`, `data_test` | Passed. In an earlier run on an overloaded host, `StepLengthTest` had missed its ratio of times. |
+| `tests/applications` | Of 166, 150 passed, 14 were skipped, and 2 did not run for lack of time. One first failed: `sendfile` stops at a lost byte there, where 7.3 fails the whole page. Both are right. |
+| `tests/cluster`: activity, deployment, disk failures, mount paths, space, striping | 37 passed, and one was skipped |
+| The other unit and cluster tests, the simulation, `tests/history`, `tests/formats` | Not run |
