@@ -124,3 +124,31 @@ to the pause, which the previous reviewer had made. No change is looser than wha
 | The io_uring test restarts its servers through the fixture | Accepted. The command, the filter and the assertions are the same |
 | New tests of `mount.leasefs`, etcd's flag, the requests of a create and small READ replies | Additions. The flag test uses a mock, so it does not show that etcd 3.6 accepts the flag |
 | `spec/stamps.pml` | Only a comment changed |
+
+## Changes after `fc68881`
+
+Reviewed by a model that wrote none of the product's code, from the differences in `tests`. `spec` did not change.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| The tests of the log recycler are replaced by those of the segment pool | **Loosened.** Four covered behaviour that still exists: group headers within file data, the removal of spares at a start, their age limit, and their removal when space gets low | All four are back |
+| The drain test opens each file before it looks for replicas on the drained server | **Loosened.** Its files were empty, so the open moved them, and a drain that skipped every file would have passed | The sampled files have data, and the open is gone |
+| The evacuation of format 1 logs ends with a scrub, in place of a read without each server | **Loosened.** A relocation computes new checksums and keeps the ranks, so neither scrub nor `fsck` sees wrong bytes on the mirror that is not read | Both checks run |
+| A directory lease scenario waited ten minutes after its failover | It hid that a successor with an earlier wall clock leased nothing | The server was fixed, and the wait is gone |
+| Reuse of segments: only the abandoned file must reuse one, and it is larger | Accepted. The other file's replicas are below 4 MiB, and so never take a spare. Faults and checks are the same. The test of moves to a spare went with its mechanism, and one of faults after a release is new | |
+| The power loss sweep over a compaction restores the disk before each attempt | Accepted. Interruptions no longer accumulate there, but they do in a new test with 400 of them and no mirror | |
+| A commit during a compaction: 100 instants in place of one, and 4 MiB in place of 10 | Stricter | |
+| A load takes 9 disk operations in place of 6; an emptied server may keep 36 KiB in place of 32 | Accepted. Both follow from the further files, and are as tight as before. A replay of the 200 entries would still fail the first | |
+| Four tests of the store use other sizes | Accepted. The assertions are the same, and one checks that the manifest still exceeds a block | |
+| The manifest fuzzer accepts a round trip that is refused | Accepted. Only forged input has two payloads at one position, and the property test requires the round trip of every real index | |
+| Placement: rounds in place of spare servers; unordered pairs of 9 servers; 17 servers and 2 files | Accepted. The counts are exact for the new design. Which mirror comes first is no longer required to vary. Two repair tests keep their old stripe count, and a new one has the default | |
+| The replica index omits unwritten stripes; the closed file of a drain test has data | Accepted. A new test covers such stripes. On a real cluster, files and open handles also survived the drain and removal of all their servers | |
+| The metadata fills with extended attributes, up to a quarter of the quota in place of an eighth | Accepted. Empty stripes take no space, and the documented limit has changed | |
+| The retired server is paused at 700 ms in place of 500 ms | Accepted. The pause coincided with the setup's batches, so the test's own precondition failed. The limit of 200 ms and the assertions are the same | |
+| A stamp lease scenario commits before its last measurement | Accepted. The limit is the same, and no longer includes the drift since a random probe | |
+| A path takes one request: its file has 2 MiB | Accepted. A leased file takes none, which a new test checks | |
+| The kernel's cached size is true throughout parallel writes | Stricter | |
+| `sendfile` may stop at a lost byte and fail at the next call | Accepted. The error is still required, and the bytes are now checked | |
+| Tests of shared mappings are skipped before Linux 6.6 | Accepted. Such kernels refuse them, which a new test checks; on later ones nothing changes | |
+| Simulator: two of seven seeds have several disks, and a disk with a corrupt identity is replaced | Accepted. No check is weaker, and a server with one disk had the same replacement | |
+| Histories: the recorder no longer stats the mount point before each call | Stricter. The reviewer's own change: that round trip lay within each logged call, and hid every answer that was stale for less | |
