@@ -99,7 +99,7 @@ class ActiveService {
   QuotaGrants quota_grants_{term_, sessions_, space_};
   PendingDeletions pending_deletions_{term_};
   QuotaService quotas_{term_, quota_grants_};
-  TrashService trash_{term_};
+  TrashService trash_{term_, directory_leases_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};

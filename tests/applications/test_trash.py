@@ -1,14 +1,18 @@
 """The trash, through mounts and commands."""
 
+import concurrent.futures
 import errno
 import json
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from applications.sharing import MIB, back_up_and_restore, expect_errno, fail_over, get_usage
+from support.build import BINARY
+from support.delay import delay_traffic
 from support.loop_disk import has_loop_devices, limit_disk_sizes
 from support.metrics import fetch_metrics
 from support.processes import wait_until
@@ -242,3 +246,27 @@ def test_user_without_a_key_reaches_the_trash_and_quotas_through_a_mount(cluster
         with expect_errno(error_number):
             os.setxattr(root, "system.leasefs.trash_command", value)
     assert len(list_trash(cluster)) == 2
+
+
+@needs_root
+def test_undelete_of_a_link_revokes_the_cached_link_count(start_cluster):
+    cluster = start_cluster(metadata_servers=1, is_partitionable=True)
+    directory = cluster.mount().path
+    (directory / "deleted").mkdir()
+    cluster.run_command("trash", "set", "/deleted", "--retention", "1h")
+    (directory / "kept").write_bytes(b"x")
+    os.link(directory / "kept", directory / "deleted/link")
+    (directory / "deleted/link").unlink()
+    with delay_traffic(BINARY.parent / "leasefs_packet_delay", cluster.get_group_id("holder"),
+                       50, 30_000), concurrent.futures.ThreadPoolExecutor() as executor:
+        path = cluster.mount(name="holder").path / "kept"
+
+        def undelete_link():
+            time.sleep(1.5)  # A file gets a lease one second after its last change.
+            cluster.run_command("undelete", "/deleted/link")
+
+        undelete = executor.submit(undelete_link)
+        while not undelete.done():
+            path.stat()
+        undelete.result()
+        assert path.stat().st_nlink == 2

@@ -117,8 +117,7 @@ void DirectoryLeases::start_revocations(FileId file_id) {
   }
 }
 
-// Bounds the effect of a change without check_change(), such as a hard link's return from the
-// trash.
+// Bounds the effect of a change without check_change().
 void DirectoryLeases::revoke_for_record(const stored::Record& record) {
   if (leased_inodes_.empty()) return;
   for (const stored::Mutation& mutation : record.mutations()) {

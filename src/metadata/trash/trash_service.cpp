@@ -102,7 +102,8 @@ Result<ResolvedPath> resolve_target(const State& state, const pb::Credentials& c
 
 }  // namespace
 
-TrashService::TrashService(Term& term) : term_(term) {
+TrashService::TrashService(Term& term, DirectoryLeases& directory_leases)
+    : term_(term), directory_leases_(directory_leases) {
   scope_.spawn(expire_entries());
 }
 
@@ -212,7 +213,10 @@ Result<pb::Undelete::Reply> TrashService::restore_entries(const Caller& caller,
   RETURN_IF_ERROR(check_item_count(request.items_size()));
   pb::Undelete::Reply reply;
   for (const pb::Undelete::Item& item : request.items()) {
-    *reply.add_results() = encode_status(restore_entry(caller.credentials, item, "/"));
+    const Status status = restore_entry(caller.credentials, item, "/");
+    // The repeated request finds the earlier items restored.
+    if (has_error(status, ErrorCode::kRetryLater)) return tl::unexpected(status.error());
+    *reply.add_results() = encode_status(status);
   }
   return reply;
 }
@@ -244,6 +248,7 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
   RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id(), false));
+  RETURN_IF_ERROR(directory_leases_.check_change(inode));
   stored::Record record;
   add_entry(record, target,
             inode.is_directory() ? add_directory_copy(record, inode) : inode.get_id());

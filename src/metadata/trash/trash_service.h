@@ -1,6 +1,7 @@
 // The methods of protocol/trash.proto, and the expiry of trash entries. See journal/trash.md.
 #pragma once
 
+#include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/sessions.h"
 #include "protocol/trash.pb.h"
@@ -9,7 +10,7 @@ namespace leasefs::metadata {
 
 class TrashService {
  public:
-  explicit TrashService(Term& term);
+  TrashService(Term& term, DirectoryLeases& directory_leases);
 
   Result<pb::SetTrashRetention::Reply> set_retention(const Caller& caller,
                                                      const pb::SetTrashRetention::Request& request);
@@ -39,6 +40,7 @@ class TrashService {
   Task<> expire_entries();
 
   Term& term_;
+  DirectoryLeases& directory_leases_;
   TaskScope scope_;
 };
 
