@@ -45,3 +45,25 @@ WRF through mounts, three runs each, alternating with incompressible data. The l
 
 The slow runs are probably short of processors, since `always` has them too: three more pairs of grid runs took 4.29, 6.54 and 7.11 s, and 4.21, 5.41 and 6.93 s with `always`.
 With six such clusters at once on the loaded machine, the worst stalls were 5.65, 6.04 and 8.03 s.
+
+## Slow disks, drains and repairs
+
+WRF against incompressible data, three runs each, at a load of 100 to 140. For the first two rows, 16 ranks wrote 400 MiB through 4 mounts to 4 servers,
+each on a loop device that the kernel's block controller limited to 20 MiB/s. The others are `tools/link_limited_copy.py --servers 12 --size-mib 1536`.
+
+| | Incompressible | Model data |
+| --- | --- | --- |
+| Stall, s | 10.09, 10.09, 10.10 | 5.08, 5.04, 5.00 |
+| Restart read, MiB/s | 75, 75, 75 | 152, 152, 151 |
+| Stored, MiB | 1,545, 1,546, 1,546 | 741, 746, 740 |
+| Drain: MiB copied; seconds | 258, 257, 257; 20.4, 16.3, 16.3 | 120, 135, 125; 3.7, 8.3, 10.0 |
+| Repair: MiB copied; seconds | 289, 305, 257; 6.9, 8.7, 8.6 | 148, 126, 148; 4.9, 3.7, 4.4 |
+
+A repair takes the time of its busiest link. Most drains took two to four times that; the cause is not established. With 6 servers the spread of the
+replicas over the targets hid the gain: 9 to 25 s against 6 to 9 s.
+
+## Rejected: compressing for capacity on an idle cluster
+
+`auto` stores the data of a client with fast servers unchanged. A budget of 3% of the client's processors would not help, because a model writes its
+history in bursts at the speed of memory. A budget that accumulates between bursts would slow such a burst by up to 45%, as `always` does. Neither
+was built. Compression of idle replicas by the servers would cost the clients nothing, and was not tried.

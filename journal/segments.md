@@ -91,6 +91,18 @@ random order. The target of 50% is missed. With relocation disabled, the same ru
 each). So at 70%, the space beside the room for a replacement is smaller than the garbage in partly overwritten segments, and writers wait for relocations.
 Smaller segments on such disks, and keeping relocated bytes apart from new ones, were not tried.
 
+A second attempt shrank that room instead: twice as many stripes halve the largest replica. One run each on 8 servers, at a load of about 80,
+which slows the first write and so raises every share:
+
+| Rewritten part of the capacity | Disks | 8 stripes (the default) | 16 stripes |
+| --- | --- | --- | --- |
+| 35% | 512 MiB | 44% | 56% |
+| 35% | 2 GiB | 47% | 66% |
+| 70%, one file | 512 MiB | `ENOSPC` | 39% |
+
+From 9 servers on, the default already has at least two stripes per server. Giving them to 6 to 8 servers is one condition in `count_rounds`, but its
+cost for interleaved writes is not measured, and twelve repair and placement tests count the present stripes. It is not adopted.
+
 ### Checking the tests
 
 Of ten deliberate defects, the first tests caught six. They missed a sync of only the first of several segments, an index that kept a repaired
