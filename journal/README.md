@@ -82,7 +82,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
-| [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 strided clients on 200 separate servers finish in 29.3 s, where they had failed; one run |
+| [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 mounts on 200 separate servers: segmented 16 s, strided 23 to 26 s; one strided run lost leases |
 | [metadata-packet-rate](metadata-packet-rate.md) | Fewer probes and updates; the ranks of a job open and commit in turn | The links no longer wait for the last rank's opens |
 | [send-window](send-window.md) | CUBIC in place of BBR, and a window per client | A stall of 5.5 s, from 9 to 35 |
 | [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |

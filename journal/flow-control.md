@@ -184,3 +184,29 @@ rank's machine is the limit: 58%, and 31 to 39%.
 
 After 15 idle minutes, a strided checkpoint of 48 ranks on 12 mounts took 8.14 s, against 8.15 to 8.19 s before and 8.17 s after. The links
 needed 8 s. That was not run at full scale.
+
+## Results at full scale
+
+Commit 7fd0f2d on 304 machines; [performance.md](../docs/performance.md) has every run. Of the targets, only the cost of a fault is met.
+Segments sent twice fell from 2 to 7% to 0.02 to 0.2%, and 0.7% in the last runs. The drain had ended before the strided runs that finished.
+
+| Miss | Measured bottleneck | Attempts |
+| --- | --- | --- |
+| Segmented, 87 to 89% | The links; plain TCP reaches 93% on 20 servers. With readers and a drain, a few servers with saturated processors finish 2.5 to 3.5 s late | Fewer metadata requests; paced opens |
+| Strided, 52 to 61% | Processors; plain TCP reaches 80% on 20 servers. At 200 Mbit/s, 87% in one run | Shared grants; a larger window for small batches; coalesced log writes |
+| Grid, 21 to 22% | The clients' processors | The same; less polling in the mount |
+| Fixed cost, 4.2 to 4.5 s | At least 17 requests per rank at 15,000 per second | [Fewer requests; paced opens](metadata-packet-rate.md) |
+| Readers' p99, 107 to 182 ms | Not established; 48 to 52 ms on 20 servers. The metadata server's latency is suspected | Readers on a machine of their own; fewer metadata requests |
+
+Pacing costs about 0.07 s where the metadata server is not the limit: fixed costs of 1.14, 0.93 and 0.73 s on one loaded machine, against
+1.06, 0.89 and 0.64 s.
+
+### Open defects
+
+- **One of four strided runs at 400 Mbit/s failed with `EIO`.** One client machine had both cores saturated and resent 10% of its segments for
+  10 s. Twelve of its 40 mounts lost their leases, and the files were marked incomplete. The renewals probably waited in TCP's exponential
+  backoff; the larger window for small batches may contribute. `TCP_THIN_LINEAR_TIMEOUTS` on metadata connections is a candidate that no
+  cluster run has tested.
+- **The grid at 100 Mbit/s did not finish in 80 s.** Healthy servers were marked down about 85 times, as not connected or without
+  heartbeats, and one lease expired. It was the last run, after all faults and two changes of the link rate. The cause is not established.
+- At 200 Mbit/s one server counted as a slow disk. Its processor had been saturated earlier, so that may have been wrong.
