@@ -209,4 +209,6 @@ Pacing costs about 0.07 s where the metadata server is not the limit: fixed cost
   cluster run has tested.
 - **The grid at 100 Mbit/s did not finish in 80 s.** Healthy servers were marked down about 85 times, as not connected or without
   heartbeats, and one lease expired. It was the last run, after all faults and two changes of the link rate. The cause is not established.
+  The marks began while the ranks wrote. Client machines then sent 30 to 42 MB/s each for 70 s, where the servers' links carry 25, so the
+  receive window did not bound the traffic. Reproduce it first with about 20 servers at that rate.
 - At 200 Mbit/s one server counted as a slow disk. Its processor had been saturated earlier, so that may have been wrong.
