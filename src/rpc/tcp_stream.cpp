@@ -1,6 +1,7 @@
 #include "rpc/tcp_stream.h"
 
 #include <linux/pkt_sched.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/dispatch.hpp>
@@ -79,6 +80,9 @@ void TcpStream::start_transfer() {
     // These are the connections with the metadata server. Renewals and heartbeats then overtake
     // file data in this machine's transmit queue.
     set_socket_option(socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+    // With fewer than four segments in flight, the first six retransmissions do not double the
+    // retransmission timeout. Exponential backoff can delay a renewal beyond the lease duration.
+    set_socket_option(socket_, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
     set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     last_read_clocks_ = read_clocks();
   }
