@@ -36,11 +36,22 @@ function(leasefs_add_component name)
 endfunction()
 
 # Builds the GoogleTest program <name>_test from the .cpp files of the current directory.
-# The remaining arguments are its link dependencies.
+# SHARD_COUNT splits it into that many CTest tests. The other arguments are its link dependencies.
 function(leasefs_add_test name)
+  cmake_parse_arguments(option "" SHARD_COUNT "" ${ARGN})
   leasefs_find_sources(sources *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck ${ARGN})
-  add_test(NAME ${name}_test COMMAND ${name}_test)
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck
+                                             ${option_UNPARSED_ARGUMENTS})
+  if(NOT option_SHARD_COUNT)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+    return()
+  endif()
+  math(EXPR last_index "${option_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+    set_tests_properties(${name}_test_${index} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${option_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()

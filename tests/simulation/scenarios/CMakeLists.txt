@@ -1,1 +1,1 @@
-leasefs_add_test(scenario leasefs_simulated_cluster)
+leasefs_add_test(scenario leasefs_simulated_cluster SHARD_COUNT 4)
