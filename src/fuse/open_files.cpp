@@ -23,11 +23,12 @@ FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId fil
 }
 
 void OpenFiles::remove_handle(FuseHandle& handle) {
+  const auto owner = handle.shared_from_this();  // The entry may hold the only other reference.
   --handle.inode->handle_count;
   if (handle.is_writable) --handle.inode->writer_count;
   const MutexLock lock(mutex_);
   const auto position = entries_.find(handle.file_id);
-  position->second.handles.erase(handle.shared_from_this());
+  position->second.handles.erase(owner);
   if (!position->second.handles.empty()) return;
   for (SizeReport& report : reported_sizes_) {
     if (report.file_id == handle.file_id && !handle.inode->kernel_size.may_equal(report.size))
