@@ -38,7 +38,8 @@ separately. They ran alternately, at a load of 19 to 108 on 32 cores. Seconds:
 | Repeated | 2 ms | 16.7, 17.3, 16.2 | 7.8, 7.4, 7.8 | 0.78, 0.77, 0.80 |
 | Repeated | 0.2 ms | 8.5, 7.9, 7.4 | 3.2, 3.2, 3.1 | 0.94, 1.02, 0.85 |
 
-So three times the local disk is missed. The repeated import makes 2,300 `stat` and `open` calls and waits for 1,620 requests: 708 for the
+So three times the local disk is missed. On an idle machine behind 0.2 ms, the repeated import took 2.3 to 2.9 s against 0.4 to 0.5 s: the load hid
+the gap. The repeated import makes 2,300 `stat` and `open` calls and waits for 1,620 requests: 708 for the
 `stat` of a directory, which Python makes before each module, and about 470 for opens. The first kind is the price of never delaying a create.
 
 ## In the mount

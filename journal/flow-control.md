@@ -205,8 +205,9 @@ Pacing costs about 0.07 s where the metadata server is not the limit: fixed cost
 
 - **One of four strided runs at 400 Mbit/s failed with `EIO`.** One client machine had both cores saturated and resent 10% of its segments for
   10 s. Twelve of its 40 mounts lost their leases, and the files were marked incomplete. The renewals probably waited in TCP's exponential
-  backoff; the larger window for small batches may contribute. `TCP_THIN_LINEAR_TIMEOUTS` on metadata connections is a candidate that no
-  cluster run has tested.
+  backoff; the larger window for small batches may contribute. Metadata connections now have `TCP_THIN_LINEAR_TIMEOUTS`, which no
+  cluster run has tested. On one machine, 20 idle mounts lost half of their packets to the metadata server for 70 s. In three runs, 0, 0 and 6 leases
+  expired without the option, and none with it. At a loss of 30%, none expired in either case. That is too few events to call it a fix.
 - **The grid at 100 Mbit/s did not finish in 80 s.** Healthy servers were marked down about 85 times, as not connected or without
   heartbeats, and one lease expired. It was the last run, after all faults and two changes of the link rate. The cause is not established.
   The marks began while the ranks wrote. Client machines then sent 30 to 42 MB/s each for 70 s, where the servers' links carry 25, so the
