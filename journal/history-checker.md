@@ -229,7 +229,8 @@ histories had no drain, no flipped bits, no stopped clock and no crash of a moun
 
 ## A killed mount that cannot exit
 
-At each of the two final power losses, one of the twelve mounts did not exit. The defect is **not fixed**.
+At each of the two final power losses, one of the twelve mounts did not exit. The watchdog
+[now prevents that](fuse-mappings.md#a-daemon-that-dies-during-its-own-write-back), unless it is [killed too](#defects).
 
 A lock or unlock on a file with cached pages calls `fuse_lowlevel_notify_inval_inode` in `sync_mapped_pages`. The kernel then
 writes back the dirty pages and waits for the replies uninterruptibly, in `fuse_launder_folio`. SIGKILL ends the threads that
@@ -240,5 +241,70 @@ To reproduce it, let a process repeat `flock`, a store to 16 MiB of a shared map
 `wchan` of one of its threads starts with `folio_wait`. That hung 3 of 3 times, and as often with `abdb37c`. A forced unmount
 (`MNT_FORCE`, as in `umount -f`) ended the daemon and failed the call each time. No call returned a wrong result.
 
-The barrier threads avoid such a deadlock by closing their copy of `/dev/fuse`, but a notification needs that descriptor. An
-untested option is a watchdog that detects the exit of the daemon's main thread, and aborts the connection after its signals.
+The barrier threads avoid such a deadlock by closing their copy of `/dev/fuse`, but a notification needs that descriptor.
+
+## Segments, several disks and directory leases
+
+Checked by a model that wrote none of the product's code. The earlier workloads hardly reach these mechanisms: their files are small and written
+for 2 s, and a name never stays unchanged for the second that a lease needs. The workloads `names` and `overwrites` do. They need few new rules:
+a `stat` identifies a rename by its size, a file that stays open counts as a lookup at the time of its open, and the hole that
+`SEEK_DATA` skips as a read of zeros.
+
+| Disabled in a private build | Result of one short history |
+| --- | --- |
+| A change waits for the revocation of directory leases | `rename` |
+| Revocations of leases are sent | `saved-write` |
+| An unlink journals the soft layouts | `ESTALE` on 23 open files |
+| A client reclaims its soft layouts | `ESTALE` on 4 |
+| A relocation keeps the bytes in place | `provenance` |
+| `SEEK_DATA` refreshes the view | `writable-read` |
+| A truncation revises the segment indexes | **Not detected**, nor in 300 s. Two unit tests detect it |
+
+The first and the fourth were missed at first. The holder of leases was too near, and then spent its time in listings; and open files were replaced
+before a failover could meet them. The recorder also began each call with a `stat` of the mount point, so no call was faster than a round trip.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 2,000 simulator seeds from 9910000000 | `7fd0f2d` | Passed |
+| The upgrade test from `abdb37c`, with both new workloads in both versions | `a382ef1` | No violation and no failed call |
+| Seven long histories on one loaded machine: 503 faults, 230,000 writes, 446,000 reads | `a382ef1` | No violation. They include 40 failovers under leases, 16 failed disks, 8 power losses and 8 exhausted quotas |
+| A history of 385 s on fourteen machines | `2dd1e52` | No violation |
+| A history of 150 s on the same machines, with a `capacity` of 512 MiB | `2dd1e52` | **15 violations of `space`**, and none of another rule |
+
+Later commits change a socket option and the lifetime of a handle in the mount, and have not run on separate machines.
+
+The virtual machines were 3 with a metadata server and etcd, 6 data servers with two directories on one file system, 4 client machines with two
+mounts each, and one for the clock and the operator. 34 recorders ran all six workloads, beside checkpoints of 16 MiB. Each history ended with a power
+loss on all machines under load.
+
+| | First history | Small capacity |
+| --- | --- | --- |
+| Operations | 691,000: 199,000 writes, 147,000 reads, 95,000 lookups of replaced names | 140,000 |
+| Data servers | Power loss on 2 single servers and twice on all; partition, pause, packet loss; 2 directories removed while in use, and one returned old; an empty server; a deleted segment; a drain | Power loss on one server and twice on all; a partition; a directory removed |
+| Metadata machines | 3 kills and a pause of the active server; partition of each; power loss on one and twice on all | A kill of the active server |
+| Clients | A partition and a pause of 14 s, and shorter ones; power loss on one machine; 38 evictions; an exhausted quota | A pause of 14 s; 4 evictions |
+| Releases of segments | 797, of which 664 followed a relocation | 428 and 283 |
+| Leases | 2,440 changes of polled names. At least 2,305 of 42,353 `stat` calls on mounts were cached: they were faster than any through the library | 824 changes |
+| Files read 8 s after their open | 2,511, of which 2,468 had been replaced | 792 and 751 |
+| Failed calls | `EDQUOT`; `EIO` and `ESTALE` on clients that had lost their lease; `EIO` for the bytes that those lost | `ENOSPC`, and the same |
+| Checkpoints | 468 verified, and 60 again at the end. One reported lost writes, on the paused machine | 58 verified, and 9 again; 18 failed |
+| Final reads | 2,050 files; `fsck` found no problem | 672 files; the same |
+| Longest call | 15 s, on the machine that was cut off | 62 s |
+
+One more kept checkpoint was missing at the end, because a later run had drawn its seed and removed it. The power loss is emulated, and these disks are
+too small for spares. Neither history had flipped bits, a stepped clock or a real I/O error.
+
+### Defects
+
+| Defect | Evidence | State |
+| --- | --- | --- |
+| After `undelete` had restored a hard link, another mount reported the old link count | 6 of 6 tries behind a delay of 30 ms. Found by listing the records that skip the revocation | Fixed in `40064e8` |
+| On a full cluster, commits of writes that had returned fail at once with `ENOSPC` when all data servers restart | Both power losses on all data servers. For about a second they reported no free byte. After the first, some writes waited for 61 s. Every loss was reported | **Not fixed** |
+| A killed mount cannot exit if its watchdog is killed with it | One of eight mounts at the last power loss, in `fuse_launder_folio` as before. `umount -f` ended it | **Not fixed** |
+
+The cause of the second is not confirmed. A starting server counts the sizes of its files, with their preallocation, against `capacity` until it has loaded
+each log: 120 MiB for 60 MiB in a small test. The metadata server then refuses a commit at the first report of a full server. Three histories on one machine, with
+three kills of all servers each, did not reproduce it.
+
+These attempts found nothing: draining and removing all servers of files with unwritten stripes, also under open handles and with a mount of `abdb37c`;
+two failovers while the only reader of removed files is paused; and 1,210 comparisons of the holes of randomly written files with a model.
