@@ -271,7 +271,8 @@ before a failover could meet them. The recorder also began each call with a `sta
 | A history of 385 s on fourteen machines | `2dd1e52` | No violation |
 | A history of 150 s on the same machines, with a `capacity` of 512 MiB | `2dd1e52` | **15 violations of `space`**, and none of another rule |
 
-Later commits change a socket option and the lifetime of a handle in the mount, and have not run on separate machines.
+Later commits change a socket option and the lifetime of a handle in the mount, and have not run on separate machines. With them, at `8c18d4d`,
+the upgrade test and three short histories passed.
 
 The virtual machines were 3 with a metadata server and etcd, 6 data servers with two directories on one file system, 4 client machines with two
 mounts each, and one for the clock and the operator. 34 recorders ran all six workloads, beside checkpoints of 16 MiB. Each history ended with a power
@@ -287,7 +288,7 @@ loss on all machines under load.
 | Leases | 2,440 changes of polled names. At least 2,305 of 42,353 `stat` calls on mounts were cached: they were faster than any through the library | 824 changes |
 | Files read 8 s after their open | 2,511, of which 2,468 had been replaced | 792 and 751 |
 | Failed calls | `EDQUOT`; `EIO` and `ESTALE` on clients that had lost their lease; `EIO` for the bytes that those lost | `ENOSPC`, and the same |
-| Checkpoints | 468 verified, and 60 again at the end. One reported lost writes, on the paused machine | 58 verified, and 9 again; 18 failed |
+| Checkpoints | 468 verified, and 60 again at the end. One reported lost writes, on the paused machine | 58 verified, and 9 again; 17 failed |
 | Final reads | 2,050 files; `fsck` found no problem | 672 files; the same |
 | Longest call | 15 s, on the machine that was cut off | 62 s |
 
