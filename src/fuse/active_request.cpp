@@ -89,10 +89,18 @@ Status ActiveRequest::begin_effect() {
                     "a signal has interrupted the call");
 }
 
+bool ActiveRequest::begin_reply() {
+  return (state_.fetch_or(kReplyBegun) & kAbandoned) == 0;
+}
+
 // EINTR says that nothing has happened, and programs repeat the call. After close(), they take it
 // for success. So a call that may still take effect reports ETIMEDOUT, as after operation_timeout.
-int ActiveRequest::abandon() {
-  const bool has_begun = (state_.fetch_or(kAbandoned) & kEffectBegun) != 0;
+std::optional<int> ActiveRequest::abandon() {
+  unsigned state = state_;
+  do {
+    if ((state & kReplyBegun) != 0) return std::nullopt;
+  } while (!state_.compare_exchange_weak(state, state | kAbandoned));
+  const bool has_begun = (state & kEffectBegun) != 0;
   const bool may_take_effect =
       opcode == FUSE_FLUSH || is_lock_request() || (has_begun && is_modifying);
   return may_take_effect ? ETIMEDOUT : EINTR;

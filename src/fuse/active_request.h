@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "common/result.h"
@@ -30,8 +31,12 @@ class ActiveRequest {
 
   // Call it before each step that takes effect for the caller. Fails once it is abandoned.
   Status begin_effect();
-  // Returns the errno value that describes the outcome. Thread-safe.
-  int abandon();
+  // Returns false if it is abandoned. Otherwise the kernel will get the handler's own reply, so the
+  // handler must not block afterwards.
+  bool begin_reply();
+  // Returns the errno value that describes the outcome, or nothing after begin_reply().
+  // Thread-safe.
+  std::optional<int> abandon();
   [[nodiscard]] bool has_begun_effect() const { return (state_ & kEffectBegun) != 0; }
   [[nodiscard]] bool is_abandoned() const { return (state_ & kAbandoned) != 0; }
 
@@ -57,6 +62,7 @@ class ActiveRequest {
  private:
   static constexpr unsigned kEffectBegun = 1;
   static constexpr unsigned kAbandoned = 2;
+  static constexpr unsigned kReplyBegun = 4;
 
   std::atomic<unsigned> state_ = 0;
 };

@@ -173,9 +173,10 @@ bool InterruptMonitor::is_exit_overdue(const Entry& entry, Clock::time_point now
 }
 
 void InterruptMonitor::abandon_request(ActiveRequest& request) {
+  const std::optional<int> error_number = request.abandon();
+  if (!error_number) return;
   ++abandoned_count_;
-  const fuse_out_header reply{
-      .len = sizeof(reply), .error = -request.abandon(), .unique = request.id};
+  const fuse_out_header reply{.len = sizeof(reply), .error = -*error_number, .unique = request.id};
   // ENOENT means that the handler has just replied.
   if (write(device_, &reply, sizeof(reply)) < 0) return;
   spdlog::info("a signal has ended a blocked call of thread {}: opcode {}, node {}",
