@@ -61,7 +61,7 @@ void add_etcd_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("etcd", "Run a member of the journal's etcd cluster");
   group.require_subcommand(1);
   CLI::App& init = *group.add_subcommand(
-      "init", "Let a directory vote as it is, at once; for a new cluster, not for a lost disk");
+      "init", "Prepare a new cluster, or let a waiting member start without a lost one");
   set_action(init, [state = std::make_shared<EtcdCommand>(init)] {
     return state->initialize_directory();
   });

@@ -5,6 +5,8 @@
 namespace leasefs::journal {
 namespace {
 
+constexpr int kMaxReadAttemptCount = 3;
+
 class BackupCollector final : public StateMachine {
  public:
   explicit BackupCollector(Backup& backup) : backup_(backup) {}
@@ -27,9 +29,7 @@ class BackupCollector final : public StateMachine {
   Backup& backup_;
 };
 
-}  // namespace
-
-Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
+Task<Result<Backup>> collect_backup(Store& store, uint64_t minimum_index) {
   Backup backup;
   BackupCollector collector(backup);
   Replayer replayer(store, collector);
@@ -47,6 +47,18 @@ Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
   backup.set_index(replayer.get_position().index);
   backup.set_term(replayer.get_position().term);
   co_return backup;
+}
+
+}  // namespace
+
+Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Backup> backup = co_await collect_backup(store, minimum_index);
+    if (!has_error(backup, ErrorCode::kCorrupt) || attempt_count == kMaxReadAttemptCount) {
+      co_return backup;
+    }
+    store.avoid_last_replica();
+  }
 }
 
 // Entry 1 claims the store. It does not decode, so no Journal can lead until the snapshot covers

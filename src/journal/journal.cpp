@@ -49,6 +49,7 @@ class Journal::Implementation {
       if (status) {
         co_await lead_term();
       } else if (!has_error(status, ErrorCode::kTrimmed)) {
+        if (has_error(status, ErrorCode::kCorrupt)) store_.avoid_last_replica();
         co_await back_off(status.error());
       }
     }

@@ -58,6 +58,8 @@ class Store {
     CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot());
     co_return SnapshotInfo{snapshot.index, snapshot.bytes.size()};
   }
+  // The latest read has returned corrupt bytes, so later reads prefer another replica.
+  virtual void avoid_last_replica() {}
   // A recent measurement.
   [[nodiscard]] virtual StoreUsage get_usage() const { return {}; }
 };

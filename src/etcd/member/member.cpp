@@ -6,9 +6,12 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <asio/ip/tcp.hpp>
 #include <regex>
 #include <thread>
 
+#include "etcd/member/database_check.h"
+#include "etcd/member/member_directory.h"
 #include "etcd/member/start_order.h"
 #include "etcd/member/wal.h"
 #include "etcd/store/transaction.h"
@@ -20,6 +23,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kStartKey = "leasefs-member/start";
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryDelay = 1s;
 // Then the member counts as damaged, and the others start without its entries.
@@ -30,20 +34,6 @@ constexpr Duration kWaitReportDelay = 5s;
 std::string join_host_and_port(const std::string& host, uint16_t port) {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
-}
-
-// etcd keeps all its state below "member".
-fs::path get_mark_path(const fs::path& directory) {
-  return directory / "member" / "current";
-}
-
-// While the log ends at the position in this file, a start does not wait for the other members.
-fs::path get_exemption_path(const fs::path& directory) {
-  return directory / "member" / "exempt";
-}
-
-std::string format_position(const pb::LogPosition& position) {
-  return fmt::format("{} {}\n", position.term(), position.index());
 }
 
 // Returns the flag that lets a peer connect from an address that its certificate does not list.
@@ -85,29 +75,24 @@ class MemberStarter {
                         options_.directory.string());
     }
     while (true) {
+      ASSIGN_OR_RETURN(log_, read_log_summary(options_.directory));
       ASSIGN_OR_RETURN(const Permission permission, wait_for_permission());
       if (permission == Permission::kExemption) return {};
-      if (is_directory_current(options_.directory)) {
-        // etcd exits if its files are damaged. After a rollback below the file system, it also does
-        // when the leader refers to an entry that it lacks.
-        ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
-        if (wait_until_serving(etcd)) return {};
-        if (etcd.was_killed())
-          return make_error(ErrorCode::kIo, "etcd was killed during its start");
-        spdlog::warn("etcd exited on the data in {}", options_.directory.string());
-        ++failed_trial_count_;
+      // With a port in use, neither a trial run nor a learner would say anything about the data.
+      RETURN_IF_ERROR(check_port_is_free(self_.client_port));
+      const bool is_foreign = permission == Permission::kQuorum && is_log_foreign();
+      if (!is_foreign && may_vote()) {
+        ASSIGN_OR_RETURN(const bool has_passed, run_trial());
+        if (has_passed) return remove_replaced_data(options_.directory);
+      } else if (permission == Permission::kQuorum) {
+        Status status = rejoin_as_learner(is_foreign);
+        if (!has_error(status, ErrorCode::kTimeout) &&
+            !has_error(status, ErrorCode::kDisconnected)) {
+          return status;
+        }
+        spdlog::warn("{} is empty or old, and cannot rejoin yet: {}", options_.directory.string(),
+                     status.error().message);
       }
-      if (permission != Permission::kQuorum) {
-        std::this_thread::sleep_for(kRetryDelay);
-        continue;
-      }
-      Status status = rejoin_as_learner();
-      if (status) return mark_directory_current(options_.directory);
-      if (!has_error(status, ErrorCode::kTimeout) && !has_error(status, ErrorCode::kDisconnected)) {
-        return status;
-      }
-      spdlog::warn("{} is empty or old, and cannot rejoin yet: {}", options_.directory.string(),
-                   status.error().message);
       std::this_thread::sleep_for(kRetryDelay);
     }
   }
@@ -134,6 +119,9 @@ class MemberStarter {
         fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
         "--logger=zap",
         "--log-level=warn"};
+    if (cluster_token_ != 0) {
+      command.push_back(fmt::format("--initial-cluster-token={:x}", cluster_token_));
+    }
     for (const std::string prefix : {"--", "--peer-"}) {
       command.push_back(prefix + "client-cert-auth");
       command.push_back(prefix + "trusted-ca-file=" + (tls / "ca.crt").string());
@@ -145,14 +133,67 @@ class MemberStarter {
 
  private:
   enum class Permission {
-    kQuorum,  // A majority without this member has every entry.
-    kTurn,    // See StartOrder.
-    kExemption
+    kQuorum,    // A majority without this member has every entry.
+    kTurn,      // See StartOrder.
+    kExemption  // The member is new, or the operator has declared the missing members lost.
   };
 
   // etcd binds only IP addresses.
+  [[nodiscard]] std::string get_listen_host() const {
+    return is_ip_address(self_.host) ? self_.host : "0.0.0.0";
+  }
+
   [[nodiscard]] std::string get_listen_address(uint16_t port) const {
-    return join_host_and_port(is_ip_address(self_.host) ? self_.host : "0.0.0.0", port);
+    return join_host_and_port(get_listen_host(), port);
+  }
+
+  [[nodiscard]] Status check_port_is_free(uint16_t port) const {
+    try {
+      asio::io_context context;
+      const asio::ip::tcp::acceptor acceptor(context,
+                                             {asio::ip::make_address(get_listen_host()), port});
+      return {};
+    } catch (const std::system_error& error) {
+      return make_error(ErrorCode::kIo, "cannot listen on {}: {}", get_listen_address(port),
+                        error.code().message());
+    }
+  }
+
+  [[nodiscard]] bool may_vote() const {
+    return failed_trial_count_ < kMaxFailedTrialCount && !log_.is_empty() &&
+           is_directory_current(options_.directory);
+  }
+
+  // True only if a quorum of the others has answered, with another cluster id than the log's.
+  bool is_log_foreign() {
+    if (log_.cluster_id == 0) return false;
+    api::GetRange::Request request;
+    request.set_key(kStartKey);
+    const auto reply = call_peers<api::GetRange>(request);
+    return reply && reply->header().cluster_id() != log_.cluster_id;
+  }
+
+  // etcd exits if its files are damaged. After a rollback below the file system, it also does when
+  // the leader refers to an entry that it lacks.
+  Result<bool> run_trial() {
+    ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
+    const LocalTime start_time = runtime_.get_time();
+    while (!is_serving()) {
+      if (etcd.has_exited()) {
+        if (etcd.was_killed())
+          return make_error(ErrorCode::kIo, "etcd was killed during its start");
+        spdlog::warn("etcd exited on the data in {}", options_.directory.string());
+        ++failed_trial_count_;
+        return false;
+      }
+      if (runtime_.get_time() - start_time >= kWaitReportDelay && is_log_foreign()) return false;
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    if (!is_database_damaged(own_client_, *peers_)) return true;
+    spdlog::warn("the database in {} differs from that of the other members",
+                 options_.directory.string());
+    failed_trial_count_ = kMaxFailedTrialCount;
+    return false;
   }
 
   Result<Permission> wait_for_permission() {
@@ -162,24 +203,28 @@ class MemberStarter {
       prctl(PR_SET_NAME, program_invocation_short_name);
     };
     spdlog::set_level(spdlog::level::err);
-    ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(options_.directory));
-    const bool may_vote =
-        failed_trial_count_ < kMaxFailedTrialCount && is_directory_current(options_.directory);
+    StartOrder::MemberState state;
+    if (may_vote()) {
+      *state.mutable_position() = log_.position;
+      state.set_cluster_id(log_.cluster_id);
+    }
     StartOrder order(options_);
-    RETURN_IF_ERROR(order.publish_position(get_listen_address(self_.peer_port),
-                                           may_vote ? std::optional(position) : std::nullopt));
+    RETURN_IF_ERROR(order.publish_state(get_listen_address(self_.peer_port), state));
     const LocalTime start_time = runtime_.get_time();
     for (std::string reported_reason;;) {
+      const bool is_exempt = has_exemption(options_.directory, log_);
+      if (is_exempt && log_.is_empty()) order.declare_new();
       const Result<StartOrder::Step> step = order.find_next_step();
+      if (step == StartOrder::Step::kCreateCluster) {
+        cluster_token_ = order.get_cluster_token();
+        return Permission::kExemption;
+      }
       Status status = step.map([](auto) {});
       if (step == StartOrder::Step::kUseQuorum) {
         status = write_through_peers();
         if (status) return Permission::kQuorum;
       }
-      if (system::read_file(get_exemption_path(options_.directory)) == format_position(position) &&
-          is_directory_current(options_.directory)) {
-        return Permission::kExemption;
-      }
+      if (is_exempt && may_vote()) return Permission::kExemption;
       if (status) return Permission::kTurn;
       const bool is_delayed = runtime_.get_time() - start_time >= kWaitReportDelay;
       if (is_delayed && reported_reason != status.error().message) {
@@ -217,24 +262,15 @@ class MemberStarter {
 
   // A deletion is a Raft entry too, and unlike a put it is allowed under the alarm NOSPACE.
   Status write_through_peers() {
-    RETURN_IF_ERROR(runtime_.run_task(
-        run_transaction(*peers_, {.on_success = {make_erase("leasefs-member/start")}})));
+    RETURN_IF_ERROR(
+        runtime_.run_task(run_transaction(*peers_, {.on_success = {make_erase(kStartKey)}})));
     return {};
   }
 
   // A linearizable read succeeds only on a voting member that has caught up.
   bool is_serving() {
-    return runtime_
-        .run_task(run_transaction(own_client_, {.on_success = {make_get("leasefs-member/start")}}))
+    return runtime_.run_task(run_transaction(own_client_, {.on_success = {make_get(kStartKey)}}))
         .has_value();
-  }
-
-  bool wait_until_serving(system::ChildProcess& etcd) {
-    while (!is_serving()) {
-      if (etcd.has_exited()) return false;
-      std::this_thread::sleep_for(kPollInterval);
-    }
-    return true;
   }
 
   // A member that moved to another host is recognized by its name.
@@ -253,11 +289,12 @@ class MemberStarter {
   }
 
   // Can be interrupted and repeated at any point.
-  Status rejoin_as_learner() {
+  Status rejoin_as_learner(bool is_foreign) {
     RETURN_IF_ERROR(write_through_peers());
     spdlog::info("{} rejoins as a learner", self_.name);
-    fs::remove_all(options_.directory / "member");
     RETURN_IF_ERROR(remove_old_identity());
+    RETURN_IF_ERROR(is_foreign ? archive_foreign_data(options_.directory, log_.cluster_id)
+                               : retire_data(options_.directory));
     api::AddMember::Request addition;
     addition.add_peer_urls(self_.get_peer_url());
     addition.set_is_learner(true);
@@ -276,7 +313,8 @@ class MemberStarter {
       std::this_thread::sleep_for(kPollInterval);
     }
     spdlog::info("{} has caught up and votes again", self_.name);
-    return {};
+    RETURN_IF_ERROR(mark_directory_current(options_.directory));
+    return remove_replaced_data(options_.directory);
   }
 
   const MemberOptions& options_;
@@ -285,6 +323,8 @@ class MemberStarter {
   RealRuntime runtime_{1};
   EtcdClient own_client_;
   std::optional<EtcdClient> peers_;
+  LogSummary log_;
+  uint64_t cluster_token_ = 0;  // Only for a new cluster.
   // Not stored, because the cause may be transient, and two such members could never start.
   int failed_trial_count_ = 0;
 };
@@ -320,27 +360,6 @@ Result<MemberAddress> parse_member_address(std::string_view text) {
                     "etcd member \"{}\" is not of the form NAME=HOST:CLIENT_PORT:PEER_PORT", text);
 }
 
-Status mark_directory_current(const fs::path& directory) {
-  fs::path path = get_mark_path(directory);
-  RETURN_IF_ERROR(system::create_private_directory(directory));
-  RETURN_IF_ERROR(system::create_private_directory(path.parent_path()));
-  RETURN_IF_ERROR(system::replace_file(path, ""));
-  ASSIGN_OR_RETURN(std::string identity, system::get_file_identity(path));
-  return system::overwrite_file(path, identity);
-}
-
-Status initialize_directory(const fs::path& directory) {
-  RETURN_IF_ERROR(mark_directory_current(directory));
-  ASSIGN_OR_RETURN(const pb::LogPosition position, read_log_position(directory));
-  return system::replace_file(get_exemption_path(directory), format_position(position));
-}
-
-bool is_directory_current(const fs::path& directory) {
-  Result<std::string> mark = system::read_file(get_mark_path(directory));
-  Result<std::string> identity = system::get_file_identity(get_mark_path(directory));
-  return mark && identity && *mark == *identity;
-}
-
 Status run_member(const MemberOptions& options) {
   auto self = std::ranges::find(options.members, options.name, &MemberAddress::name);
   if (self == options.members.end()) {
@@ -348,8 +367,8 @@ Status run_member(const MemberOptions& options) {
                       options.name);
   }
   RETURN_IF_ERROR(system::create_private_directory(options.directory));
-  ASSIGN_OR_RETURN(system::FileLock lock,
-                   system::FileLock::try_acquire(options.directory / "lock"));
+  ASSIGN_OR_RETURN(system::FileLock lock, lock_directory(options.directory));
+  RETURN_IF_ERROR(remove_stored_exemption(options.directory));
   ASSIGN_OR_RETURN(TlsCredentials credentials, issue_credentials(options.server_key, {self->host}));
   RETURN_IF_ERROR(save_credentials(credentials, options.directory / "tls"));
   setenv("NO_PROXY", "*", 1);  // Raft traffic must not follow HTTPS_PROXY.
@@ -362,7 +381,7 @@ Status run_member(const MemberOptions& options) {
     command = starter.build_command();
   }
   // That of a new cluster would apply again if the log were lost.
-  fs::remove(get_exemption_path(options.directory));
+  remove_exemption(options.directory);
   lock.keep_across_exec();
   return system::replace_process(command);
 }

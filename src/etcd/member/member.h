@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "etcd/member/member_directory.h"
 #include "journal/store.h"
 #include "rpc/keys.h"
 
@@ -31,20 +32,13 @@ struct MemberOptions {
   uint64_t quota_bytes = journal::kMaxStoreCapacity;
 };
 
-// Declares that `directory` may vote as it is: it belongs to a new cluster, or it was moved on
-// purpose. The mark is bound to its own inode, so a copy of the directory does not have it.
-Status mark_directory_current(const std::filesystem::path& directory);
-bool is_directory_current(const std::filesystem::path& directory);
-// Marks `directory`, and lets the member start without the others until its log has changed.
-Status initialize_directory(const std::filesystem::path& directory);
-
 // The name of the process while run_member() has waited for other members for several seconds.
 inline constexpr const char* kWaitingProcessName = "etcd-waiting";
 
-// Replaces this process with etcd, and returns only on an error. If the directory is not marked, or
-// the leader finds entries missing from it, the member first rejoins as a learner and is promoted;
-// that waits until the other members have a quorum. Without one, a marked directory waits for all
-// members; see StartOrder.
+// Replaces this process with etcd, and returns only on an error. If the directory is not marked,
+// is damaged, belongs to another cluster, or lacks entries, the member first rejoins as a learner
+// and is promoted; that waits until the other members have a quorum. Without one, a marked
+// directory waits for all members; see StartOrder.
 Status run_member(const MemberOptions& options);
 
 }  // namespace leasefs::etcd

@@ -1,6 +1,8 @@
 // Decides which etcd member may start while there is no quorum. See journal/etcd-members.md.
 #pragma once
 
+#include <map>
+
 #include "etcd/member/member.h"
 #include "etcd/member/start_order.pb.h"
 #include "rpc/server.h"
@@ -9,28 +11,47 @@
 namespace leasefs::etcd {
 
 // Any one member may have lost entries, so the first quorum must consist of the longest logs.
+// A new cluster needs a majority of new members, and gets an id that no earlier cluster has.
 class StartOrder {
  public:
-  enum class Step { kStart, kUseQuorum };
+  enum class Step { kStart, kUseQuorum, kCreateCluster };
+  using MemberState = pb::GetLogPosition::Reply;
 
   explicit StartOrder(const MemberOptions& options);
   ~StartOrder();
 
-  // Answers the other members on `listen_address` until this object is destroyed. `position` is
-  // nullopt if the member may not vote with its directory.
-  Status publish_position(const std::string& listen_address,
-                          std::optional<pb::LogPosition> position);
-  // Returns kUseQuorum if a majority runs without this member, and otherwise kStart if every other
+  // Answers the other members on `listen_address` until this object is destroyed.
+  Status publish_state(const std::string& listen_address, MemberState state);
+  // Publishes that the empty directory has been initialized.
+  void declare_new();
+  // Returns kCreateCluster if this member is new and a majority has accepted one cluster token.
+  // Otherwise returns kUseQuorum if a majority runs without this member, and kStart if every other
   // one runs or publishes an earlier position. Fails with kNotReady and the reason in other cases.
   Result<Step> find_next_step();
+  // Valid after kCreateCluster.
+  [[nodiscard]] uint64_t get_cluster_token() const { return cluster_token_; }
 
  private:
+  struct PollResult {
+    std::vector<std::string> waiting_names;
+    std::vector<std::string> running_names;
+    Status absence;  // An error if a member neither waits nor runs.
+  };
+
   Task<Result<rpc::Response<pb::GetLogPosition>>> serve_position(
       rpc::Call<pb::GetLogPosition> call);
-  Task<Result<pb::GetLogPosition::Reply>> fetch_position(std::string address);
+  Task<Status> exchange_states(MemberAddress member);
+  PollResult poll_members();
+  [[nodiscard]] bool is_majority(size_t member_count) const;
+  [[nodiscard]] uint64_t find_majority_value(uint64_t (MemberState::*get_value)() const) const;
+  Result<Step> choose_step(const PollResult& poll);
+  Error accept_cluster_token(const PollResult& poll);
 
   const MemberOptions& options_;
-  pb::GetLogPosition::Reply own_reply_;
+  // The latest state of each member by name, this one included. Accessed in `runtime_`.
+  std::map<std::string, MemberState> states_;
+  uint64_t cluster_token_ = 0;
+  LocalTime new_since_;
   RealRuntime runtime_{1};
   std::unique_ptr<rpc::Network> network_;
   rpc::Dispatcher dispatcher_;

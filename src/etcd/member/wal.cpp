@@ -38,7 +38,7 @@ void update_position(const pb::WalRecord& record, pb::LogPosition& position) {
 
 }  // namespace
 
-Result<pb::LogPosition> read_log_position(const std::filesystem::path& data_directory) {
+Result<LogSummary> read_log_summary(const std::filesystem::path& data_directory) {
   const std::filesystem::path directory = data_directory / "member" / "wal";
   std::set<std::filesystem::path> paths;  // Their names begin with a sequence number.
   if (exists(directory)) {
@@ -46,7 +46,7 @@ Result<pb::LogPosition> read_log_position(const std::filesystem::path& data_dire
       if (entry.path().extension() == ".wal") paths.insert(entry.path());
     }
   }
-  pb::LogPosition position;
+  LogSummary summary;
   for (const std::filesystem::path& path : paths) {
     ASSIGN_OR_RETURN(const std::string content, system::read_file(path));
     std::string_view bytes = content;
@@ -55,11 +55,15 @@ Result<pb::LogPosition> read_log_position(const std::filesystem::path& data_dire
       checksum = record.type() == pb::WalRecord::CHECKSUM ? record.checksum()
                                                           : compute_crc32c(record.data(), checksum);
       if (checksum != record.checksum()) break;
-      update_position(record, position);
+      update_position(record, summary.position);
+      if (pb::WalMetadata metadata;
+          record.type() == pb::WalRecord::METADATA && metadata.ParseFromString(record.data())) {
+        summary.cluster_id = metadata.cluster_id();
+      }
     }
   }
-  position.DiscardUnknownFields();
-  return position;
+  summary.position.DiscardUnknownFields();
+  return summary;
 }
 
 }  // namespace leasefs::etcd

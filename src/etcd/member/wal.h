@@ -8,7 +8,14 @@
 
 namespace leasefs::etcd {
 
-// Returns the last intact entry, or zeros if there is no log.
-Result<pb::LogPosition> read_log_position(const std::filesystem::path& data_directory);
+// All zeros if there is no log.
+struct LogSummary {
+  pb::LogPosition position;  // The last intact entry.
+  uint64_t cluster_id = 0;
+
+  [[nodiscard]] bool is_empty() const { return position.index() == 0; }
+};
+
+Result<LogSummary> read_log_summary(const std::filesystem::path& data_directory);
 
 }  // namespace leasefs::etcd

@@ -1,6 +1,7 @@
 #include "etcd/store/client.h"
 
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 
@@ -36,15 +37,24 @@ EtcdClient::~EtcdClient() {
   runtime_.run_locked([this] { scope_.cancel_all(); });
 }
 
+void EtcdClient::avoid_last_member() {
+  avoided_index_ = last_replying_index_;
+  spdlog::warn("etcd at {} may have a damaged database; reading from the other members",
+               addresses_[last_replying_index_]);
+}
+
 // A slow member is asked again in its turn, because Raft drops proposals when its leader changes.
 Task<Result<std::string>> EtcdClient::call_any_member(const char* method, std::string request) {
   auto attempts = std::make_shared<Attempts>(Attempts{Condition(runtime_)});
   LocalTime deadline = runtime_.get_time() + kCallTimeout;
   auto has_failed_everywhere = [&] { return attempts->errors.size() == addresses_.size(); };
   size_t index = preferred_index_;
+  size_t attempt_count = 0;
   for (; !attempts->reply && !has_failed_everywhere() && runtime_.get_time() < deadline;
        index = (index + 1) % addresses_.size()) {
     if (attempts->errors.contains(addresses_[index])) continue;
+    if (index == avoided_index_ && attempt_count + 1 < addresses_.size()) continue;
+    ++attempt_count;
     transport_.start_call(
         index, method, request, deadline - runtime_.get_time(),
         [attempts, index, address = addresses_[index]](Result<std::string> reply) {
@@ -59,7 +69,7 @@ Task<Result<std::string>> EtcdClient::call_any_member(const char* method, std::s
     co_await attempts->completed.wait(kHedgeDelay);
   }
   if (attempts->reply) {
-    preferred_index_ = attempts->replying_index;
+    preferred_index_ = last_replying_index_ = attempts->replying_index;
     co_return std::move(*attempts->reply);
   }
   std::string causes = absl::StrJoin(attempts->errors, "; ", absl::PairFormatter(": "));

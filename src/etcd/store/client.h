@@ -19,6 +19,8 @@ inline constexpr const char* kMethodPath<api::Defragment> = "/etcdserverpb.Maint
 template <>
 inline constexpr const char* kMethodPath<api::Alarm> = "/etcdserverpb.Maintenance/Alarm";
 template <>
+inline constexpr const char* kMethodPath<api::HashKeys> = "/etcdserverpb.Maintenance/HashKV";
+template <>
 inline constexpr const char* kMethodPath<api::Compact> = "/etcdserverpb.KV/Compact";
 template <>
 inline constexpr const char* kMethodPath<api::GetStatus> = "/etcdserverpb.Maintenance/Status";
@@ -62,6 +64,9 @@ class EtcdClient {
     return promise.get_future();
   }
 
+  // From now on, call() asks the member that gave the latest reply only after the others.
+  void avoid_last_member();
+
   [[nodiscard]] RealRuntime& get_runtime() const { return runtime_; }
   [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
   [[nodiscard]] const TlsCredentials& get_credentials() const { return credentials_; }
@@ -82,6 +87,8 @@ class EtcdClient {
   std::vector<std::string> addresses_;
   TlsCredentials credentials_;
   size_t preferred_index_ = 0;
+  size_t last_replying_index_ = 0;
+  std::optional<size_t> avoided_index_;
   Transport transport_;
   TaskScope scope_;
 };

@@ -20,6 +20,7 @@ class Store final : public journal::Store {
   Future<Status> save_snapshot(journal::Snapshot snapshot) override;
   Future<Result<journal::Snapshot>> load_snapshot() override;
   Task<Result<journal::SnapshotInfo>> describe_snapshot() override;
+  void avoid_last_replica() override { client_.avoid_last_member(); }
   [[nodiscard]] journal::StoreUsage get_usage() const override {
     return quota_monitor_.get_usage();
   }

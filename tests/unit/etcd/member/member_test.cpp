@@ -184,13 +184,13 @@ TEST_F(MemberTest, CopyOfADirectoryIsNotCurrent) {
 TEST_F(MemberTest, LogPositionCountsEntriesAcrossFilesAndOmitsATornRecord) {
   const fs::path data = get_node(0).get_data_path();
   constexpr uint64_t kEntryCount = 70;  // Each file has 64 MB.
-  const uint64_t first_index = read_log_position(data).value().index();
+  const uint64_t first_index = read_log_summary(data).value().position.index();
   for (uint64_t index = 1; index <= kEntryCount; ++index) {
     ASSERT_TRUE(append_entry(index, std::string(1'000'000, 'x') + std::to_string(index)));
   }
   wait_until_voting(0);
   members[0].reset();
-  const pb::LogPosition position = read_log_position(data).value();
+  const pb::LogPosition position = read_log_summary(data).value().position;
   EXPECT_GE(position.index(), first_index + kEntryCount);
   EXPECT_GT(position.term(), 1);
 
@@ -201,7 +201,7 @@ TEST_F(MemberTest, LogPositionCountsEntriesAcrossFilesAndOmitsATornRecord) {
       ASSERT_TRUE(system::overwrite_file(file, content));
     }
   }
-  const uint64_t torn_index = read_log_position(data).value().index();
+  const uint64_t torn_index = read_log_summary(data).value().position.index();
   EXPECT_LT(torn_index, position.index());
   EXPECT_GE(torn_index, first_index + kEntryCount - 1);
 }

@@ -1,0 +1,214 @@
+"""etcd members with an empty, old, foreign or damaged directory."""
+
+import json
+import os
+import re
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster.workloads import ExpectedFiles
+from support.cluster import Cluster
+from support.processes import wait_until
+
+# Two members that start together have a leader in a quarter of this time.
+QUORUM_OBSERVATION_SECONDS = 8
+MARKER = "name-in-a-journal-entry"
+
+
+def initialize_member(cluster: Cluster, node: str) -> subprocess.CompletedProcess[str]:
+    return cluster.run_command("etcd", "init", "--config", cluster.directory / node / "config.toml",
+                               check=False)
+
+
+def get_client_address(cluster: Cluster, node: str) -> tuple[str, int]:
+    members = dict(member.split("=") for member in cluster.read_node_config(node)["members"])
+    host, port, _ = members[node].split(":")
+    return host, int(port)
+
+
+def get_member_header(cluster: Cluster, node: str) -> dict[str, int]:
+    """Returns an empty header if the member does not answer."""
+    endpoint = ":".join(map(str, get_client_address(cluster, node)))
+    statuses = json.loads(cluster.run_etcdctl("endpoint", "status", "-w", "json").stdout or "[]")
+    return next((status["Status"]["header"] for status in statuses or []
+                 if status["Endpoint"].endswith(endpoint)), {})
+
+
+def wait_until_started(cluster: Cluster, *nodes: str) -> None:
+    for node in nodes:
+        wait_until(lambda: Path(f"/proc/{cluster.get_pid(node)}/comm").read_text() == "etcd\n",
+                   f"{node} has finished its start")
+
+
+def assert_no_quorum(cluster: Cluster) -> None:
+    time.sleep(QUORUM_OBSERVATION_SECONDS)
+    assert cluster.run_etcdctl("get", "any").returncode != 0
+
+
+def write_files_without_etcd2(cluster: Cluster) -> ExpectedFiles:
+    """Leaves the metadata servers and all members stopped."""
+    cluster.kill_nodes("etcd2")
+    files = ExpectedFiles(cluster).write_files(count=2)
+    cluster.kill_nodes("etcd0", "etcd1", *cluster.list_nodes("mds"))
+    return files
+
+
+def verify_with_all_nodes(cluster: Cluster, files: ExpectedFiles) -> None:
+    cluster.start_all_nodes()
+    files.verify_files()
+    wait_until_started(cluster, *cluster.list_nodes("etcd"))
+    cluster.wait_until_etcd_is_healthy()
+
+
+@pytest.mark.parametrize("start_order", [("etcd1", "etcd2"), ("etcd2", "etcd1")])
+def test_initialized_empty_member_forms_no_quorum_with_a_lagging_one(cluster, start_order):
+    files = write_files_without_etcd2(cluster)
+    cluster.wipe_disk("etcd1")
+    if start_order[0] == "etcd1":
+        initialize_member(cluster, "etcd1")
+    for node in start_order:
+        cluster.start_node(node)
+    for node in start_order:
+        initialize_member(cluster, node)
+    assert_no_quorum(cluster)
+    verify_with_all_nodes(cluster, files)
+
+
+def test_initialization_of_a_waiting_copy_is_refused(cluster):
+    cluster.copy_disk("etcd1")
+    cluster.start_node("etcd1")
+    wait_until_started(cluster, "etcd1")
+    files = write_files_without_etcd2(cluster)
+    cluster.restore_disk("etcd1")
+    cluster.start_nodes(["etcd1", "etcd2"])
+    assert "is a copy" in initialize_member(cluster, "etcd1").stderr
+    assert initialize_member(cluster, "etcd2").returncode == 0
+    assert_no_quorum(cluster)
+    verify_with_all_nodes(cluster, files)
+
+
+def test_rollback_does_not_bring_an_exemption_back(cluster):
+    cluster.kill_nodes("etcd1")
+    assert initialize_member(cluster, "etcd1").returncode == 0
+    cluster.copy_disk("etcd1")
+    cluster.start_node("etcd1")
+    wait_until_started(cluster, "etcd1")
+    files = write_files_without_etcd2(cluster)
+    for name in ("wal", "snap"):
+        subprocess.run(["rm", "-r", cluster.get_disk_path("etcd1") / "member" / name], check=True)
+    cluster.roll_back_disk("etcd1")
+    cluster.start_nodes(["etcd1", "etcd2"])
+    assert initialize_member(cluster, "etcd2").returncode == 0
+    assert_no_quorum(cluster)
+    verify_with_all_nodes(cluster, files)
+
+
+def test_two_initialized_empty_members_do_not_replace_an_intact_one(cluster):
+    cluster.kill_nodes(*cluster.list_nodes("mds"), *cluster.list_nodes("etcd"))
+    cluster.start_node("etcd2")
+    for node in ("etcd0", "etcd1"):
+        cluster.wipe_disk(node)
+        initialize_member(cluster, node)
+    cluster.start_nodes(["etcd0", "etcd1"])
+    assert_no_quorum(cluster)
+    wait_until(lambda: "that of etcd2 is not" in cluster.read_log("etcd0"), "etcd0 names the cause")
+
+
+def test_port_in_use_does_not_cost_an_intact_directory(cluster):
+    files = ExpectedFiles(cluster).write_files(count=1)
+    member_id = get_member_header(cluster, "etcd0")["member_id"]
+    cluster.kill_nodes("etcd0")
+    with socket.create_server(get_client_address(cluster, "etcd0")):
+        process = cluster.start_command("etcd", "run", "--config",
+                                        cluster.directory / "etcd0/config.toml")
+        wait_until(lambda: process.poll() is not None, "the start fails", timeout=30)
+    assert "cannot listen on" in cluster.get_client_log_path("etcd").read_text()
+    cluster.wipe_disk("etcd1")
+    verify_with_all_nodes(cluster, files)
+    assert get_member_header(cluster, "etcd0")["member_id"] == member_id
+
+
+def test_one_failed_trial_run_does_not_cost_an_intact_directory(cluster, work_directory):
+    member_id = get_member_header(cluster, "etcd0")["member_id"]
+    program = work_directory / "etcd-failing-once"
+    program.write_text('#!/bin/sh\n[ "$1" != --version ] && mkdir "$0.failed" && exit 1\n'
+                       'exec etcd "$@"\n')
+    program.chmod(0o755)
+    cluster.reconfigure_node("etcd0", program=str(program))
+    wait_until_started(cluster, "etcd0")
+    cluster.wait_until_etcd_is_healthy()
+    assert "etcd exited on the data" in cluster.read_log("etcd0")
+    assert get_member_header(cluster, "etcd0")["member_id"] == member_id
+
+
+@pytest.mark.parametrize("arrival", ["beside_quorum", "in_cold_start"])
+def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_directory, arrival):
+    files = ExpectedFiles(cluster).write_files(count=1)
+    for _ in range(2):  # Raises the Raft term of the old log.
+        cluster.kill_nodes(*cluster.list_nodes())
+        cluster.start_all_nodes()
+    wait_until_started(cluster, *cluster.list_nodes("etcd"))
+    arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
+    cluster.run_command("metadata", "backup", *arguments)
+    cluster.kill_nodes(*cluster.list_nodes())
+    for node in ("etcd0", "etcd1"):
+        cluster.wipe_disk(node)
+        initialize_member(cluster, node)
+    cluster.start_nodes(["etcd0", "etcd1"])
+    cluster.run_command("metadata", "restore", *arguments)
+    cluster.start_nodes([*cluster.list_nodes("mds"), *cluster.list_nodes("ds")])
+    files.write_range("/after_restore", 0, 100)
+
+    if arrival == "in_cold_start":
+        cluster.kill_nodes(*cluster.list_nodes())
+    verify_with_all_nodes(cluster, files)
+    assert list(cluster.get_disk_path("etcd2").glob("member.cluster-*/wal/*.wal"))
+    cluster.kill_nodes("etcd0")
+    files.write_range("/late", 0, 100)
+    files.verify_files()
+
+
+def damage_database(cluster: Cluster, node: str) -> bool:
+    """Changes one bit of each occurrence of MARKER; returns false if there is none yet."""
+    with open(cluster.get_disk_path(node) / "member/snap/db", "r+b") as file:
+        offsets = [match.start() for match in re.finditer(MARKER.encode(), file.read())]
+        for offset in offsets:
+            os.pwrite(file.fileno(), b"o", offset)
+    return bool(offsets)
+
+
+def test_damaged_entry_on_the_etcd_leader_is_read_from_another_member(cluster, work_directory):
+    files = ExpectedFiles(cluster)
+    files.write_range(f"/{MARKER}", 0, 100)
+    wait_until(lambda: damage_database(cluster, "etcd0"), "the entry is in the database")
+    member_id = get_member_header(cluster, "etcd0")["member_id"]
+    assert cluster.run_etcdctl("move-leader", f"{member_id:x}").returncode == 0
+    cluster.run_command("metadata", "backup", "--config", cluster.directory / "mds0/config.toml",
+                        work_directory / "backup")
+    cluster.kill_nodes(*cluster.list_nodes("mds"))
+    cluster.start_nodes(cluster.list_nodes("mds"))
+    files.verify_files()
+
+
+def test_member_with_a_damaged_database_rejoins_at_its_start(cluster):
+    ExpectedFiles(cluster).write_range(f"/{MARKER}", 0, 100)
+    wait_until(lambda: damage_database(cluster, "etcd0"), "the entry is in the database")
+    cluster.kill_nodes("etcd0")
+    cluster.start_node("etcd0")
+    wait_until_started(cluster, "etcd0")
+    assert b"o" + MARKER[1:].encode() not in (
+        cluster.get_disk_path("etcd0") / "member/snap/db").read_bytes()
+    assert not (cluster.get_disk_path("etcd0") / "member.replaced").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a restarted member cannot tell that its disk was not rolled back")
+def test_member_restarts_while_another_one_is_dead(cluster):
+    cluster.kill_nodes("etcd1", "etcd2")
+    cluster.start_node("etcd1")
+    wait_until(lambda: cluster.run_etcdctl("get", "any").returncode == 0, "etcd has a quorum",
+               timeout=QUORUM_OBSERVATION_SECONDS)
