@@ -29,11 +29,13 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
   std::optional<Layout::ViewHold> hold;
   while (true) {
     const uint64_t change_count = view.get_change_count();
+    const uint64_t epoch = layout.get_epoch();
     const LocalTime start_time = runtime.get_time();
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read());
     hold.reset();
+    // A truncate changes the epoch. A READ after it finds zeros where the earlier view has data.
     if ((view.get_change_count() == change_count && !view.has_observed_later_version()) ||
-        is_single_full_read(layout, pieces, byte_count)) {
+        (layout.get_epoch() == epoch && is_single_full_read(layout, pieces, byte_count))) {
       co_return byte_count;
     }
     const LocalTime now = runtime.get_time();
