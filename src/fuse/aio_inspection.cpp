@@ -4,8 +4,10 @@
 #include <linux/aio_abi.h>
 #include <sys/uio.h>
 
+#include <fstream>
 #include <map>
 #include <span>
+#include <sstream>
 #include <utility>
 
 #include "common/combining_lock.h"
@@ -58,6 +60,20 @@ std::optional<std::vector<uint64_t>> list_aio_write_flags(pid_t thread_id, const
     if (match->second) flags.push_back(block.aio_rw_flags);
   }
   return flags.empty() ? std::nullopt : std::optional(std::move(flags));
+}
+
+bool may_write_asynchronously(pid_t thread_id) {
+  constexpr int kFlagsField = 9;
+  constexpr uint64_t kIoWorkerFlag = 0x10;  // PF_IO_WORKER.
+  announce_blocking();
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));  // It ends the second field.
+  for (int number = 3; number < kFlagsField; ++number) fields >> text;
+  if (uint64_t flags = 0; !(fields >> flags) || (flags & kIoWorkerFlag) != 0) return true;
+  text.clear();
+  std::getline(std::ifstream(fmt::format("/proc/{}/maps", thread_id)), text, '\0');
+  return text.empty() || text.find("/[aio]") != std::string::npos;
 }
 
 }  // namespace leasefs::fuse

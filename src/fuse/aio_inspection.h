@@ -16,4 +16,8 @@ namespace leasefs::fuse {
 std::optional<std::vector<uint64_t>> list_aio_write_flags(pid_t thread_id, const SystemCall& call,
                                                           uint64_t inode_number);
 
+// False if /proc shows that the thread is no worker of io_uring and has no context for native aio.
+// It needs no permission to trace the thread. May block.
+bool may_write_asynchronously(pid_t thread_id);
+
 }  // namespace leasefs::fuse

@@ -55,9 +55,4 @@ void AppendTracker::end_call() {
   sequence_.reset();
 }
 
-bool AppendTracker::may_continue_call() {
-  const MutexLock lock(mutex_);
-  return sequence_ != nullptr;
-}
-
 }  // namespace leasefs::fuse

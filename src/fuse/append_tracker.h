@@ -23,7 +23,6 @@ class AppendTracker {
   void finish_request(uint64_t end);
   // Call it for each other request that holds the inode lock.
   void end_call();
-  [[nodiscard]] bool may_continue_call();
 
  private:
   // Requests that may belong to one call.

@@ -7,6 +7,8 @@
 
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
+#include "fuse/size_update.h"
+#include "fuse/write_flags.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::fuse {
@@ -15,29 +17,52 @@ namespace {
 // The number of inodes has no fixed limit, but statfs must report one.
 constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 31;
 
-// The kernel also sends GETATTR to check the permissions of an open().
-bool is_opening(const Request& request) {
+enum class AttributeUse {
+  kStat,
+  kOpen,     // Its permission check.
+  kUnknown,  // Possibly the permission check of a call that holds the inode lock, as setxattr().
+};
+
+AttributeUse read_attribute_use(const Request& request) {
   const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
-  return call && call->number == SYS_openat;
+  switch (call ? call->number : kNoSystemCall) {
+    case SYS_openat:
+      return AttributeUse::kOpen;
+#ifdef SYS_stat  // Newer architectures lack these two.
+    case SYS_lstat:
+    case SYS_stat:
+#endif
+    case SYS_fstat:
+    case SYS_newfstatat:
+    case SYS_statx:
+      return AttributeUse::kStat;
+    default:
+      return AttributeUse::kUnknown;
+  }
+}
+
+// Leaves out the writes that begin during the request.
+Result<pb::Attributes> fetch_committed_attributes(const Request& request, fuse_ino_t inode) {
+  pb::Stat::Request message;
+  *message.mutable_location() = make_location(inode);
+  request.authorize_message(message);
+  ASSIGN_OR_RETURN(
+      auto reply,
+      request.run_task(request.get_file_system().session.stat_committed(std::move(message))));
+  return std::move(*reply.mutable_attributes());
 }
 
 // A size or time that a program has seen must not change without a write or truncate, so this
 // commits the mount's writes first. `seeking_handle` is null except for SEEK_END.
 Result<pb::Attributes> fetch_durable_attributes(const Request& request, FileId file_id,
                                                 const FuseHandle* seeking_handle) {
-  FileSystem& file_system = request.get_file_system();
-  auto handles = file_system.open_files.list_handles(file_id);
+  auto handles = request.get_file_system().open_files.list_handles(file_id);
   // A descriptor learns of the loss of its own writes from their error.
   std::erase_if(handles, [&](const auto& handle) { return handle.get() == seeking_handle; });
   flush_handles(request, handles);
   // SEEK_END holds the inode lock, so no write has begun since.
-  if (seeking_handle != nullptr) return fetch_attributes(request, make_location(file_id));
-  pb::Stat::Request message;
-  *message.mutable_location() = make_location(file_id);
-  request.authorize_message(message);
-  ASSIGN_OR_RETURN(auto reply,
-                   request.run_task(file_system.session.stat_committed(std::move(message))));
-  return std::move(*reply.mutable_attributes());
+  return seeking_handle != nullptr ? fetch_attributes(request, make_location(file_id))
+                                   : fetch_committed_attributes(request, file_id);
 }
 
 // The GETATTR of a directory may be the first step of a path.
@@ -49,21 +74,21 @@ Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse
     auto attributes = file_system.path_prefetcher.get_directory(request, get_file_id(inode));
     if (attributes) return std::move(*attributes);
   }
-  return fetch_attributes(request, make_location(inode));
+  return fetch_committed_attributes(request, inode);
 }
 
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
                                             const FuseHandle* seeking_handle = nullptr) {
+  if (const pb::Attributes* cached = request.find_preceding_lookup(get_file_id(inode))) {
+    request.get_file_system().path_prefetcher.keep_path(request);
+    return *cached;
+  }
   const auto open_inode = request.get_file_system().open_files.find_inode(inode);
-  if (!open_inode || !open_inode->may_be_modified) {
-    // The kernel takes this reply for newer than a write that has ended since the lookup.
-    const std::optional<pb::Attributes>& cached = request.get_preceding_lookup();
-    if (cached && cached->file_id() == get_file_id(inode)) {
-      request.get_file_system().path_prefetcher.keep_path(request);
-      return *cached;
-    }
-  } else if (seeking_handle != nullptr || !is_opening(request)) {
-    return mark_missing_as_stale(fetch_durable_attributes(request, inode, seeking_handle));
+  if (open_inode && open_inode->may_be_modified) {
+    return mark_missing_as_stale(seeking_handle == nullptr &&
+                                         read_attribute_use(request) == AttributeUse::kOpen
+                                     ? fetch_attributes(request, make_location(inode))
+                                     : fetch_durable_attributes(request, inode, seeking_handle));
   }
   NodeTable& nodes = request.get_file_system().nodes;
   Result<pb::Attributes> attributes = prefetch_or_fetch_attributes(request, inode);
@@ -77,37 +102,53 @@ Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t i
   return std::move(*last_attributes);
 }
 
-Status reply_attributes(const Request& request, const pb::Attributes& attributes) {
-  request.get_file_system().open_files.record_reported_size(attributes);
-  const fuse_entry_param entry = make_entry(attributes);
+Status reply_attributes(const Request& request, const fuse_entry_param& entry) {
   fuse_reply_attr(request.get_raw(), &entry.attr, entry.attr_timeout);
   return {};
 }
 
-// Makes the kernel cache the current size if it could otherwise hide it; see resize_tracker.h.
-void update_size_of_resized_file(const Request& request, const pb::Attributes& attributes) {
+// For a file that is not open, whose cached size matters only during a resize; see
+// resize_tracker.h.
+void update_size_of_resized_file(const Request& request, FileId file_id) {
   FileSystem& file_system = request.get_file_system();
-  const FileId file_id = attributes.file_id();
-  if (!file_system.resize_tracker.may_be_resizing(file_id)) return;
-  const auto inode = file_system.open_files.find_inode(file_id);
-  if ((inode && !inode->kernel_size.may_be_below(attributes.size())) || is_opening(request)) return;
   announce_blocking();
-  // Without a running resize, the caller itself may hold the inode lock, as setxattr() does.
-  const std::future<void> barrier = file_system.inode_barrier.start_barrier(file_id);
+  // Without a running resize, the caller itself may hold the inode lock.
+  const auto barrier = file_system.inode_barrier.start_barrier(file_id);
   while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout &&
          file_system.resize_tracker.is_resizing(file_id)) {
   }
 }
 
+Status update_size_for_stat(const Request& request, FileId file_id, uint64_t size) {
+  FileSystem& file_system = request.get_file_system();
+  const auto inode = file_system.open_files.find_inode(file_id);
+  if (inode ? inode->kernel_size.get_exact_size() == size
+            : !file_system.resize_tracker.may_be_resizing(file_id)) {
+    return {};
+  }
+  const AttributeUse use = read_attribute_use(request);
+  if (use == AttributeUse::kOpen) return {};  // The OPEN request follows.
+  if (!inode) update_size_of_resized_file(request, file_id);
+  return update_kernel_size(request, file_id, size,
+                            use == AttributeUse::kStat ? InodeLock::kFree : InodeLock::kUnknown);
+}
+
 Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  const FuseHandle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
+  if (inode == kPrivateDirectoryId)
+    return reply_attributes(request, make_private_directory_entry());
+  FileSystem& file_system = request.get_file_system();
+  FuseHandle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
+  if (seeking_handle != nullptr) seeking_handle->confirm_open();
   ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode, seeking_handle));
   if (S_ISREG(attributes.mode())) {
     // This request follows the last lookup of a system call, for the permission check.
-    request.get_file_system().stale_retries.end_resolution(request.get_thread_id());
-    if (seeking_handle == nullptr) update_size_of_resized_file(request, attributes);
+    file_system.stale_retries.end_resolution(request.get_thread_id());
+    file_system.open_files.record_reported_size(attributes, request.get_fetch_time());
+    RETURN_IF_ERROR(seeking_handle == nullptr
+                        ? update_size_for_stat(request, inode, attributes.size())
+                        : update_kernel_size(request, inode, attributes.size(), InodeLock::kHeld));
   }
-  return reply_attributes(request, attributes);
+  return reply_attributes(request, make_entry(attributes));
 }
 
 Status read_symlink(const Request& request, fuse_ino_t inode) {
@@ -144,36 +185,59 @@ pb::SetAttributes::Request encode_changes(fuse_ino_t inode, const struct stat& v
   return message;
 }
 
+// Both meanings agree if the file has that size. Otherwise the request fails with kInterrupted,
+// until the kernel's cached size is current.
+Status check_ambiguous_truncate(const Request& request, FuseHandle& handle, uint64_t size) {
+  // An empty append finds the end of the writes of all clients.
+  ASSIGN_OR_RETURN(const uint64_t end, request.run_task(handle.file->append({})));
+  if (end == size) return {};
+  const InodeBarrier& barrier = request.get_file_system().inode_barrier;
+  barrier.start_barrier(handle.file_id);
+  return make_error(barrier.is_available() ? ErrorCode::kInterrupted : ErrorCode::kIo,
+                    "the truncate of file {} from {} to {} bytes may be the kernel's rollback of a "
+                    "failed asynchronous write",
+                    handle.file_id, end, size);
+}
+
 Result<pb::Attributes> truncate_handle(const Request& request, FuseHandle& handle, uint64_t size) {
-  // After a failed asynchronous write the kernel truncates to the size that it has cached, which
-  // would remove what other clients have written. That request looks like any ftruncate().
-  if (handle.has_failed_write.exchange(false)) {
-    return make_error(ErrorCode::kIo, "truncate to {} bytes follows a failed write", size);
-  }
+  handle.confirm_open();
   RETURN_IF_ERROR(check_stores(handle));
-  RETURN_IF_ERROR(request.run_task(handle.file->truncate(size, /*grow_only=*/false)));
+  const TruncateKind kind = classify_truncate(request, handle, size);
+  if (kind == TruncateKind::kAmbiguous) {
+    RETURN_IF_ERROR(check_ambiguous_truncate(request, handle, size));
+  } else if (kind == TruncateKind::kExplicit) {
+    RETURN_IF_ERROR(truncate_pages(request, handle.file_id, size, [&] {
+      return request.run_task(handle.file->truncate(size, /*grow_only=*/false));
+    }));
+  }
   return fetch_attributes(request, make_location(handle.file_id));
 }
 
 Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inode,
                                          const struct stat& values, int fields,
                                          fuse_file_info* info) {
+  const bool is_resize = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  RETURN_IF_ERROR(begin_size_overwrite(request, get_file_id(inode), is_resize));
   if (ActiveRequest::get_current().is_barrier) {
     return fetch_attributes(request, make_location(inode));
   }
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
-  const bool is_resize = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (is_resize) resize_tracker.begin_resize(inode);
   const absl::Cleanup finish_resize = [&] {
     if (is_resize) resize_tracker.finish_resize(inode);
   };
   commit_local_writes(request, inode);
-  if (is_resize) {
-    prepare_page_truncate(request, inode, values.st_size);
-    if (info != nullptr) return truncate_handle(request, get_handle(info), values.st_size);
-  }
-  ASSIGN_OR_RETURN(auto reply, request.call(encode_changes(inode, values, fields)));
-  return std::move(*reply.mutable_attributes());
+  if (is_resize && info != nullptr)
+    return truncate_handle(request, get_handle(info), values.st_size);
+  pb::Attributes attributes;
+  const auto send_changes = [&]() -> Status {
+    ASSIGN_OR_RETURN(auto reply, request.call(encode_changes(inode, values, fields)));
+    attributes = std::move(*reply.mutable_attributes());
+    return {};
+  };
+  RETURN_IF_ERROR(is_resize ? truncate_pages(request, inode, values.st_size, send_changes)
+                            : send_changes());
+  return attributes;
 }
 
 Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* values, int fields,
@@ -183,8 +247,9 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
   ASSIGN_OR_RETURN(const auto attributes,
                    mark_missing_as_stale(change_attributes(request, inode, *values, fields, info)));
   request.get_file_system().nodes.update_attributes(inode, attributes);
-  if (open_inode) open_inode->kernel_size.set_exact_size(attributes.size());
-  return reply_attributes(request, attributes);
+  if (!finish_size_overwrite(request, attributes)) return {};
+  if (open_inode) open_inode->reported_change_count = attributes.change_count();
+  return reply_attributes(request, make_entry(attributes));
 }
 
 // The kernel and `ls` ask for security labels and ACLs all the time; refusing them needs no
@@ -276,6 +341,13 @@ Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Locati
   *message.mutable_location() = location;
   ASSIGN_OR_RETURN(auto reply, request.call(std::move(message)));
   return std::move(*reply.mutable_attributes());
+}
+
+uint64_t get_known_size(const Request& request, const FuseHandle& handle) {
+  uint64_t size = 0;
+  request.get_file_system().context.get_runtime().run_locked(
+      [&] { size = handle.file->get_attributes().size(); });
+  return size;
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

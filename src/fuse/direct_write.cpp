@@ -11,13 +11,6 @@
 namespace leasefs::fuse {
 namespace {
 
-// Writes unless the file could end elsewhere than at the offset of `write`, and says if it did.
-Task<Result<bool>> write_at_end(client::File& file, DirectWrite& write) {
-  if (!file.is_only_writer() || file.get_attributes().size() != write.piece.offset) co_return false;
-  CO_RETURN_IF_ERROR(co_await file.write({&write.piece, 1}, &write.reply_time));
-  co_return true;
-}
-
 client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
                                    const DirectWrite& write) {
   const client::WritePiece& piece = write.piece;
@@ -98,17 +91,6 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
 Status place_write(const Request& request, FuseHandle& handle, DirectWrite& write) {
   if (!write.may_append) return write_in_place(request, handle, write);
   const bool is_at_kernel_size = handle.inode->kernel_size.may_equal(write.piece.offset);
-  // For the only writer, a short write at the end and an append are the same.
-  if (is_at_kernel_size && (write.flags & O_APPEND) == 0 && handle.inode->writer_count == 1 &&
-      write.piece.bytes.size() < kMinFullRequestSize &&
-      !handle.inode->append_tracker.may_continue_call()) {
-    ASSIGN_OR_RETURN(const bool is_written, request.run_task(write_at_end(*handle.file, write)));
-    if (is_written) {
-      handle.inode->unchecked_write_size = write.piece.bytes.size();
-      handle.inode->unchecked_write_end = write.piece.offset + write.piece.bytes.size();
-      return {};
-    }
-  }
   ASSIGN_OR_RETURN(const WriteKind kind, classify_write(request, handle, write, is_at_kernel_size));
   if (kind == WriteKind::kAmbiguous) return write_ambiguous_request(request, handle, write);
   return kind == WriteKind::kAppend ? append_bytes(request, handle, write)
@@ -118,18 +100,17 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
 }  // namespace
 
 Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
-  // The kernel's truncate after a failed write precedes any other write.
-  handle.has_failed_write = false;
+  handle.confirm_open();
   RETURN_IF_ERROR(check_stores(handle));
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
+  inode.extend_local_end(range.end);
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   RETURN_IF_ERROR(place_write(request, handle, write));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (write.flags & O_DSYNC) != 0;
   if (must_commit) RETURN_IF_ERROR(request.run_task(handle.file->flush()));
-  inode.kernel_size.extend_to(range.end);
   return {};
 }
 

@@ -2,14 +2,20 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <thread>
 
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
 #include "fuse/process_inspection.h"
+#include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
+
+// How long the RELEASE of a program that has exited may take to arrive.
+constexpr Duration kExitTimeout = 2s;
+constexpr Duration kExitPollInterval = 10ms;
 
 pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
   pb::Open::Request message;
@@ -42,32 +48,63 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   }
   ASSIGN_OR_RETURN(auto file, request.run_task(open_with_attributes(file_system.session, message,
                                                                     options, attributes)));
-  if (message.create()) file_system.open_files.record_reported_size(attributes);
-  FuseHandle& handle =
-      file_system.open_files.add_handle(std::move(file), attributes.file_id(), message.write());
+  // With O_TRUNC, OPEN gives the kernel a size of 0, and CREATE the one in its reply.
+  std::optional<uint64_t> size;
+  if (message.truncate()) size = 0;
+  if (message.create()) size = attributes.size();
+  FuseHandle& handle = file_system.open_files.add_handle(std::move(file), attributes.file_id(),
+                                                         message.write(), size);
+  file_system.inode_barrier.cache_private_directory();
   handle.change_count = attributes.change_count();
   handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   handle.allows_stores = message.read() && message.write();
   if (handle.allows_stores) handle.inode->needs_page_digests = true;
-  if (message.truncate()) handle.inode->kernel_size.add_candidate(0);
+  handle.is_truncating = message.truncate() && !message.create();
+  if (message.truncate()) handle.inode->local_end = 0;
+  if (handle.is_truncating) handle.inode->kernel_size.begin_truncating_open();
   handle.executed_change_count = attributes.change_count();
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
   if (handle.is_writable) handle.opening_process_id = get_process_id(request.get_thread_id());
   file_system.crash_watchdog.add_writer(handle.opening_process_id);
-  if (const Status status = check_reading_open(request, message, attributes); !status) {
+  Status status = check_reading_open(request, message, attributes);
+  if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
+  if (!status) {
     close_handle(file_system, handle);
     return tl::unexpected(status.error());
   }
+  if (handle.is_writable) handle.inode->kernel_size.allow_writes();
   info.fh = reinterpret_cast<uintptr_t>(&handle);
   info.direct_io = 1;
   return attributes;
 }
 
+// For O_RDONLY with O_TRUNC, the kernel makes this check only after the OPEN has truncated.
+Status check_not_executing(const Request& request, FileId file_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
+  while (std::ranges::any_of(request.get_file_system().open_files.list_handles(file_id),
+                             [](const auto& handle) { return handle->is_executing.load(); })) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kTextBusy, "file {} is a running program", file_id);
+    }
+    announce_blocking();
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  return {};
+}
+
+// For a CREATE whose name has appeared since the lookup. The kernel then resolves the path again.
+Status reply_stale_name(const Request& request) {
+  request.get_file_system().stale_retries.begin_retry(request.get_thread_id());
+  fuse_reply_err(request.get_raw(), ESTALE);
+  return {};
+}
+
 Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
+  if (message.truncate() && !message.write()) RETURN_IF_ERROR(check_not_executing(request, inode));
   if (message.truncate()) commit_local_writes(request, inode);
   RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
   const OpenInode& open_inode = *get_handle(info).inode;
@@ -89,10 +126,22 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   message.set_create(true);
   message.set_must_create((info->flags & O_EXCL) != 0);
   message.set_mode(mode & ALLPERMS);
-  ASSIGN_OR_RETURN(const auto attributes, open_handle(request, message, *info));
+  const Result<pb::Attributes> opened = open_handle(request, message, *info);
+  // The name is a symbolic link or a special file, which only the kernel can open.
+  if (has_error(opened, ErrorCode::kSymlinkLoop) ||
+      (has_error(opened, ErrorCode::kInvalidArgument) && !message.must_create())) {
+    return reply_stale_name(request);
+  }
+  ASSIGN_OR_RETURN(const auto attributes, opened);
+  // The kernel would cache this size even after a newer one, which the other handles may need.
+  if (get_handle(info).inode->handle_count > 1 && !message.must_create() &&
+      !request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
+    close_handle(request.get_file_system(), get_handle(info));
+    return reply_stale_name(request);
+  }
   request.get_file_system().path_prefetcher.record_change(get_file_id(parent), name);
   // A permission check of the file follows, as after a lookup.
-  request.get_file_system().lookup_cache.store_value(request.get_thread_id(), attributes);
+  request.store_lookup(attributes);
   const fuse_entry_param entry = make_entry(attributes);
   extend_next_open_reply();
   request.get_file_system().access_proofs.add_reference(attributes);
@@ -105,6 +154,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
+  handle.confirm_open();
   if (handle.is_writable)
     handle.is_unfinished = get_signal_state(request.get_thread_id()) == SignalState::kKilled;
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);

@@ -1,7 +1,9 @@
 #include "fuse/inode_barrier.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -10,43 +12,70 @@
 #include "common/combining_lock.h"
 
 namespace leasefs::fuse {
+namespace {
+
+constexpr std::string_view kProbeSuffix = ".probe";
+
+int change_nothing(const char* path, PrivateCallResult& /*result*/) {
+  return lchown(path, -1, -1);
+}
+
+int query_cached_size(const char* path, PrivateCallResult& result) {
+  struct statx status{};
+  const int code = statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_SIZE, &status);
+  result.cached_size = status.stx_size;
+  return code;
+}
+
+}  // namespace
 
 InodeBarrier::InodeBarrier(const std::filesystem::path& mount_point)
     : state_(std::make_shared<State>()) {
   std::random_device random;
-  state_->mount_point = mount_point;
-  state_->name_prefix =
-      fmt::format(".leasefs-{:08x}{:08x}{:08x}{:08x}-", random(), random(), random(), random());
+  state_->directory = mount_point / fmt::format(".leasefs-{:08x}{:08x}{:08x}{:08x}", random(),
+                                                random(), random(), random());
 }
 
-std::future<void> InodeBarrier::start_barrier(FileId file_id) const {
-  const auto completion = std::make_shared<std::promise<void>>();
-  auto send_barrier = [state = state_, file_id, completion] {
-    const auto path = state->mount_point / fmt::format("{}{}", state->name_prefix, file_id);
+std::future<PrivateCallResult> InodeBarrier::start_barrier(FileId file_id) const {
+  return start_call(std::to_string(file_id), change_nothing);
+}
+
+std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id) const {
+  return start_call(fmt::format("{}{}", file_id, kProbeSuffix), query_cached_size);
+}
+
+void InodeBarrier::cache_private_directory() const {
+  if (!state_->is_directory_cached.exchange(true)) start_call("", query_cached_size);
+}
+
+std::future<PrivateCallResult> InodeBarrier::start_call(const std::string& name,
+                                                        SystemCallFunction function) const {
+  const auto completion = std::make_shared<std::promise<PrivateCallResult>>();
+  auto run_call = [state = state_, path = state_->directory / name, function, completion] {
+    PrivateCallResult result{.thread_id = gettid()};
     // The kernel aborts requests when /dev/fuse is closed. If this thread shared the descriptor,
     // a killed daemon would wait for its own reply forever.
-    const bool is_sent = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 &&
-                         (lchown(path.c_str(), -1, -1) == 0 ||
-                          (errno != ENOENT && errno != EACCES && errno != ENOTDIR));
-    if (!is_sent) state->is_available = false;
-    completion->set_value();
+    const bool is_unshared = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+    if (!is_unshared || function(path.c_str(), result) != 0) result.error_number = errno;
+    result.has_reached_mount = is_unshared && result.error_number != ENOENT &&
+                               result.error_number != EACCES && result.error_number != ENOTDIR;
+    state->is_available = result.has_reached_mount;
+    completion->set_value(result);
   };
   try {
-    start_background_thread("leasefs-barrier", std::move(send_barrier)).detach();
+    start_background_thread("leasefs-barrier", std::move(run_call)).detach();
   } catch (const std::system_error& error) {
-    spdlog::warn("cannot start a thread for a barrier on file {}: {}", file_id, error.what());
+    spdlog::warn("cannot start a thread for a call on private name \"{}\": {}", name, error.what());
     state_->is_available = false;
-    completion->set_value();
+    completion->set_value({.error_number = error.code().value(), .has_reached_mount = true});
   }
   return completion->get_future();
 }
 
-std::optional<FileId> InodeBarrier::parse_private_name(std::string_view name) const {
-  if (!name.starts_with(state_->name_prefix)) return std::nullopt;
-  name.remove_prefix(state_->name_prefix.size());
-  FileId file_id = 0;
-  const auto result = std::from_chars(name.data(), name.data() + name.size(), file_id);
-  return result.ec == std::errc() ? std::optional(file_id) : std::nullopt;
+std::optional<InodeBarrier::PrivateName> InodeBarrier::parse_private_name(std::string_view name) {
+  PrivateName parsed{.is_probe = name.ends_with(kProbeSuffix)};
+  const auto result = std::from_chars(name.data(), name.data() + name.size(), parsed.file_id);
+  return result.ec == std::errc() ? std::optional(parsed) : std::nullopt;
 }
 
 }  // namespace leasefs::fuse

@@ -1,7 +1,11 @@
-// Lets the daemon take the kernel's lock of an inode, which no FUSE notification can. The daemon
-// calls chown(path, -1, -1) on a private name in its own mount. The kernel sends that SETATTR
-// request, the *barrier*, while no write call on the inode is running, and always caches the size
-// in the reply. See journal/fuse-kernel-size.md.
+// System calls of the daemon on its own mount, which do what no FUSE notification can. They name a
+// file by its id in a private directory. Unlike the root, that directory is never locked by a call
+// that waits for the file's inode lock. See journal/fuse-kernel-size.md.
+//
+// A *barrier* is chown(path, -1, -1). The kernel sends that SETATTR request while no write call on
+// the inode is running, and always caches the size in the reply.
+// A *probe* is a lookup and a query of the cached size. It needs neither the inode lock nor a
+// writable mount, but the kernel may discard its reply.
 #pragma once
 
 #include <atomic>
@@ -18,26 +22,52 @@ namespace leasefs::fuse {
 
 // How long a request waits for a barrier that its own caller might be blocking.
 inline constexpr Duration kBarrierTimeout = 1s;
+// The highest node id without an alias number, which no file reaches.
+inline constexpr uint64_t kPrivateDirectoryId = (uint64_t{1} << 56) - 1;
+
+struct PrivateCallResult {
+  int error_number = 0;
+  bool has_reached_mount = false;
+  pid_t thread_id = 0;
+  uint64_t cached_size = 0;  // Of a probe.
+};
 
 // Thread-safe. Copies share their state.
 class InodeBarrier {
  public:
+  struct PrivateName {
+    FileId file_id = 0;
+    bool is_probe = false;
+  };
+
   explicit InodeBarrier(const std::filesystem::path& mount_point);
 
-  // Sends a barrier from a new thread. The result is ready once the kernel has processed the reply.
-  std::future<void> start_barrier(FileId file_id) const;
-  // False once the daemon could not reach its mount point, for example because it was moved.
+  // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
+  std::future<PrivateCallResult> start_barrier(FileId file_id) const;
+  [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id) const;
+  // Makes the kernel cache the private directory, whose lookup needs the lock of the root. Only the
+  // first call has an effect.
+  void cache_private_directory() const;
+  // False if the latest call could not reach the mount point, for example because it was moved.
   [[nodiscard]] bool is_available() const { return state_->is_available; }
 
-  // Returns the file that `name` in the root directory stands for, if it is a private name.
-  [[nodiscard]] std::optional<FileId> parse_private_name(std::string_view name) const;
+  [[nodiscard]] bool is_private_directory(std::string_view name) const {
+    return name == state_->directory.filename().native();
+  }
+  // For a name in the private directory.
+  static std::optional<PrivateName> parse_private_name(std::string_view name);
 
  private:
   struct State {
-    std::filesystem::path mount_point;
-    std::string name_prefix;  // Random, because a private name bypasses the file's directories.
+    std::filesystem::path directory;  // Random, because it bypasses the files' own directories.
     std::atomic<bool> is_available = true;
+    std::atomic<bool> is_directory_cached = false;
   };
+  // Returns -1 and sets errno after a failure.
+  using SystemCallFunction = int (*)(const char* path, PrivateCallResult& result);
+
+  std::future<PrivateCallResult> start_call(const std::string& name,
+                                            SystemCallFunction function) const;
 
   std::shared_ptr<State> state_;
 };

@@ -8,6 +8,7 @@
 
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
+#include "fuse/size_update.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -66,20 +67,6 @@ void sync_mapped_pages(const Request& request, const FuseHandle& handle) {
   fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
 }
 
-// Lets the calls that use the kernel's cached size see the commits of earlier lock holders.
-void update_kernel_size(const Request& request, const FuseHandle& handle) {
-  FileSystem& file_system = request.get_file_system();
-  uint64_t size = 0;
-  file_system.context.get_runtime().run_locked(
-      [&] { size = handle.file->get_attributes().size(); });
-  if (handle.inode->kernel_size.is_exactly(size)) return;
-  announce_blocking();
-  const std::future<void> barrier = file_system.inode_barrier.start_barrier(handle.file_id);
-  while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout &&
-         fuse_session_exited(file_system.kernel_session) == 0) {
-  }
-}
-
 Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
                    bool wait) {
   // The request may release or downgrade a lock.
@@ -103,7 +90,7 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
   sync_mapped_pages(request, handle);
   // Not for the bounded locks of data sieving, each of which would pay a round trip.
   if (decode_range(lock.range()).end == kMaxFileSize || handle.inode->has_cached_pages) {
-    update_kernel_size(request, handle);
+    update_size_for_lock(request, handle);
   }
   return {};
 }

@@ -1,17 +1,20 @@
 // Requests that resolve, create and remove names.
+#include <unistd.h>
+
 #include <cstdio>
 
 #include "fuse/operations.h"
+#include "fuse/size_update.h"
 
 namespace leasefs::fuse {
 namespace {
 
 // A private name never changes its meaning, and each lookup costs a round trip.
-constexpr double kPrivateNameTimeoutSeconds = 3600;
+constexpr double kPrivateNameTimeoutSeconds = 1e9;
 
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
                    const pb::Attributes& attributes, double name_timeout_seconds = 0) {
-  request.get_file_system().open_files.record_reported_size(attributes);
+  request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time());
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
@@ -55,15 +58,30 @@ Result<pb::Attributes> resolve_name(const Request& request, fuse_ino_t parent, c
   return prefetched ? std::move(*prefetched) : fetch_attributes(request, location);
 }
 
+// See inode_barrier.h.
+Status look_up_private_name(const Request& request, const char* name) {
+  const auto parsed = InodeBarrier::parse_private_name(name);
+  if (!parsed) return make_error(ErrorCode::kNotFound, "\"{}\" is not a private name", name);
+  const auto attributes = fetch_attributes(request, make_location(parsed->file_id));
+  // ENOENT would mean that the mount point cannot be reached.
+  if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kStaleFile)) {
+    return make_error(ErrorCode::kIo, "{}", attributes.error().message);
+  }
+  RETURN_IF_ERROR(attributes);
+  return reply_entry(request, kPrivateDirectoryId, name, *attributes,
+                     parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds);
+}
+
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
-  if (const auto file_id = request.get_file_system().inode_barrier.parse_private_name(name)) {
-    const auto attributes = fetch_attributes(request, make_location(*file_id));
-    // ENOENT and EACCES would mean that the mount point cannot be reached.
-    if (!attributes) return make_error(ErrorCode::kStaleFile, "{}", attributes.error().message);
-    return reply_entry(request, parent, name, *attributes, kPrivateNameTimeoutSeconds);
+  if (parent == kPrivateDirectoryId) return look_up_private_name(request, name);
+  if (parent == FUSE_ROOT_ID &&
+      request.get_file_system().inode_barrier.is_private_directory(name)) {
+    const fuse_entry_param entry = make_private_directory_entry();
+    fuse_reply_entry(request.get_raw(), &entry);
+    return {};
   }
   ASSIGN_OR_RETURN(const auto attributes, resolve_name(request, parent, name));
-  request.get_file_system().lookup_cache.store_value(request.get_thread_id(), attributes);
+  request.store_lookup(attributes);
   return reply_entry(request, parent, name, attributes);
 }
 
@@ -98,8 +116,11 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   pb::Link::Request message;
   *message.mutable_source() = make_location(inode);
   *message.mutable_target() = make_location(parent, name);
+  RETURN_IF_ERROR(mark_missing_as_stale(
+      begin_size_overwrite(request, get_file_id(inode), /*is_resize=*/false)));
   ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
   record_entry_change(request, parent, name);
+  if (!finish_size_overwrite(request, reply.attributes())) return {};
   return reply_entry(request, parent, name, reply.attributes());
 }
 
@@ -132,6 +153,18 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
 }
 
 }  // namespace
+
+fuse_entry_param make_private_directory_entry() {
+  pb::Attributes attributes;
+  attributes.set_file_id(kPrivateDirectoryId);
+  attributes.set_mode(S_IFDIR | S_IXUSR);
+  attributes.set_link_count(2);
+  attributes.set_user_id(geteuid());
+  attributes.set_group_id(getegid());
+  fuse_entry_param entry = make_entry(attributes);
+  entry.attr_timeout = entry.entry_timeout = kPrivateNameTimeoutSeconds;
+  return entry;
+}
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = dispatch_request<look_up_name>;

@@ -7,14 +7,20 @@
 namespace leasefs::fuse {
 
 FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
-                                  bool is_writable) {
+                                  bool is_writable, std::optional<uint64_t> size) {
   const auto handle = std::make_shared<FuseHandle>();
   handle->file_id = file_id;
   handle->file = std::move(file);
   handle->is_writable = is_writable;
   const MutexLock lock(mutex_);
   Entry& entry = entries_[file_id];
-  if (entry.handles.empty()) recall_reported_sizes(file_id, entry.inode->kernel_size);
+  if (size) {
+    log_event({.file_id = file_id, .size = size});
+    entry.inode->kernel_size.add_candidate(*size);
+  } else if (entry.handles.empty()) {
+    size_log_.restore_kernel_size(file_id, ActiveRequest::get_current().thread_id,
+                                  entry.inode->kernel_size);
+  }
   entry.handles.insert(handle);
   ++entry.inode->handle_count;
   handle->inode = entry.inode;
@@ -24,33 +30,19 @@ FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId fil
 
 void OpenFiles::remove_handle(FuseHandle& handle) {
   const auto owner = handle.shared_from_this();  // The entry may hold the only other reference.
+  handle.confirm_open();
   --handle.inode->handle_count;
   if (handle.is_writable) --handle.inode->writer_count;
   const MutexLock lock(mutex_);
   const auto position = entries_.find(handle.file_id);
   position->second.handles.erase(owner);
   if (!position->second.handles.empty()) return;
-  for (SizeReport& report : reported_sizes_) {
-    if (report.file_id == handle.file_id && !handle.inode->kernel_size.may_equal(report.size))
-      report = {};
-  }
+  KernelSize& kernel_size = handle.inode->kernel_size;
+  kernel_size.end_any_call();
+  log_event({.kind = SizeEvent::Kind::kLastClose,
+             .file_id = handle.file_id,
+             .size = kernel_size.get_exact_size()});
   entries_.erase(position);
-}
-
-// The kernel discards a reply only for another one that it has applied since the request. So after
-// two replies to the opening thread, it caches no size that was reported before the first.
-void OpenFiles::recall_reported_sizes(FileId file_id, KernelSize& kernel_size) {
-  const pid_t thread_id = ActiveRequest::get_current().thread_id;
-  bool is_reported = false;
-  size_t own_report_count = 0;
-  for (size_t age = 1; age <= reported_sizes_.size() && own_report_count < 2; ++age) {
-    const SizeReport& report = reported_sizes_[(report_count_ - age) % reported_sizes_.size()];
-    if (report.file_id != file_id) continue;
-    kernel_size.add_candidate(report.size);
-    is_reported = true;
-    if (thread_id != 0 && report.thread_id == thread_id) ++own_report_count;
-  }
-  if (!is_reported) kernel_size.mark_size_unknown();
 }
 
 std::shared_ptr<OpenInode> OpenFiles::find_inode(FileId file_id) {
@@ -75,16 +67,50 @@ std::vector<std::shared_ptr<FuseHandle>> OpenFiles::list_all_handles() {
   return handles;
 }
 
-void OpenFiles::record_reported_size(const pb::Attributes& attributes) {
+OpenInode* OpenFiles::log_event(const SizeEvent& event) {
+  size_log_.add_event(event);
+  const auto position = entries_.find(event.file_id);
+  return position == entries_.end() ? nullptr : position->second.inode.get();
+}
+
+void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time) {
   if (!S_ISREG(attributes.mode())) return;
   const MutexLock lock(mutex_);
-  reported_sizes_[report_count_++ % reported_sizes_.size()] = {
-      attributes.file_id(), attributes.size(), ActiveRequest::get_current().thread_id};
-  const auto position = entries_.find(attributes.file_id());
-  if (position == entries_.end()) return;
-  position->second.inode->kernel_size.add_candidate(attributes.size());
+  OpenInode* inode = log_event({.file_id = attributes.file_id(),
+                                .size = attributes.size(),
+                                .thread_id = ActiveRequest::get_current().thread_id,
+                                .fetch_time = fetch_time});
+  if (inode == nullptr) return;
+  inode->kernel_size.add_candidate(attributes.size(), fetch_time);
   // The caller may go on to read up to the size that it is told.
-  position->second.inode->reported_change_count = attributes.change_count();
+  inode->reported_change_count = attributes.change_count();
+}
+
+void OpenFiles::record_candidate(FileId file_id, uint64_t size) {
+  const MutexLock lock(mutex_);
+  OpenInode* inode = log_event({.file_id = file_id, .size = size});
+  if (inode != nullptr) inode->kernel_size.add_candidate(size);
+}
+
+void OpenFiles::record_overwrite(FileId file_id, std::optional<uint64_t> size) {
+  const pid_t thread_id = ActiveRequest::get_current().thread_id;
+  const MutexLock lock(mutex_);
+  OpenInode* inode = log_event({SizeEvent::Kind::kOverwrite, file_id, size, thread_id});
+  if (inode == nullptr) return;
+  if (size) {
+    inode->kernel_size.set_exact_size(*size, thread_id);
+  } else {
+    inode->kernel_size.begin_overwrite(thread_id);
+  }
+}
+
+bool OpenFiles::may_reuse_attributes(const pb::Attributes& attributes, LocalTime fetch_time) {
+  if (!S_ISREG(attributes.mode())) return true;
+  const MutexLock lock(mutex_);
+  // The log learns of writes only at the last close.
+  const auto position = entries_.find(attributes.file_id());
+  return (position == entries_.end() || !position->second.inode->may_be_modified) &&
+         size_log_.is_newest_size(attributes.file_id(), attributes.size(), fetch_time);
 }
 
 }  // namespace leasefs::fuse

@@ -3,16 +3,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <atomic>
 #include <map>
 #include <set>
+#include <shared_mutex>
 
 #include "client/session/session.h"
 #include "common/mutex.h"
 #include "fuse/append_tracker.h"
 #include "fuse/kernel_size.h"
 #include "fuse/page_digests.h"
+#include "fuse/size_log.h"
 
 namespace leasefs::fuse {
 
@@ -21,11 +22,12 @@ struct OpenInode {
   std::atomic<size_t> handle_count = 0;
   std::atomic<size_t> writer_count = 0;  // Of writable handles.
   AppendTracker append_tracker;
-  // The latest write at the end of the file whose flags the mount has not looked at.
-  std::atomic<uint64_t> unchecked_write_end = 0;
-  std::atomic<uint64_t> unchecked_write_size = 0;
   KernelSize kernel_size;
   PageDigests page_digests;
+  // Keeps the reads for the page cache from overlapping a truncate of this machine.
+  std::shared_mutex page_read_mutex;
+  // Up to this offset, calls of this machine have set or are setting the size.
+  std::atomic<uint64_t> local_end = 0;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
@@ -35,6 +37,14 @@ struct OpenInode {
   std::atomic<bool> may_be_modified = false;
   // Of the attributes that the kernel received last.
   std::atomic<uint64_t> reported_change_count = 0;
+
+  void extend_local_end(uint64_t end) {
+    for (uint64_t known = local_end; known < end && !local_end.compare_exchange_weak(known, end);) {
+    }
+  }
+  [[nodiscard]] bool may_have_stores() const {
+    return has_cached_pages && needs_page_digests && writer_count > 0;
+  }
 };
 
 struct LockOwner {
@@ -64,8 +74,11 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;
-  std::atomic<bool> has_failed_write = false;
-  std::atomic<pid_t> rank_thread_id = 0;  // A writing thread that is known to be an MPI rank's.
+  // From its open() with O_TRUNC until a request shows that this call has returned.
+  std::atomic<bool> is_truncating = false;
+  // Writing threads that are known to be an MPI rank's, and not to be one's.
+  std::atomic<pid_t> rank_thread_id = 0;
+  std::atomic<pid_t> other_thread_id = 0;
   // The server clears set-user-ID and set-group-ID bits at a commit, so the next write commits.
   std::atomic<bool> has_set_id_bits = false;
   // The OpenInode::reported_change_count that the view of a read-only handle is known to include.
@@ -80,20 +93,33 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::atomic<bool> precedes_lock_loss = false;  // It was open when its file lost locks.
   Mutex lock_mutex;
   std::map<LockOwner, LockOwnerState> lock_owners ABSL_GUARDED_BY(lock_mutex);
+
+  // Call it for a request that shows that open() has returned.
+  void confirm_open() {
+    if (is_truncating && is_truncating.exchange(false)) inode->kernel_size.finish_truncating_open();
+  }
 };
 
 // Thread-safe.
 class OpenFiles {
  public:
   // The handle is valid until remove_handle().
-  FuseHandle& add_handle(std::shared_ptr<client::File> file, FileId file_id, bool is_writable);
+  // `size` is set if the open itself gives the kernel a size, as CREATE and O_TRUNC do.
+  FuseHandle& add_handle(std::shared_ptr<client::File> file, FileId file_id, bool is_writable,
+                         std::optional<uint64_t> size);
   void remove_handle(FuseHandle& handle);
   // Returns null if the file is not open.
   std::shared_ptr<OpenInode> find_inode(FileId file_id);
   std::vector<std::shared_ptr<FuseHandle>> list_handles(FileId file_id);
   std::vector<std::shared_ptr<FuseHandle>> list_all_handles();
-  // Call it before each reply from which the kernel may cache the size of a file.
-  void record_reported_size(const pb::Attributes& attributes);
+  // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
+  void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time);
+  // For any other reply from which the kernel may cache `size`.
+  void record_candidate(FileId file_id, uint64_t size);
+  // See KernelSize. Call it without a `size` before that is fetched, and again before the reply.
+  void record_overwrite(FileId file_id, std::optional<uint64_t> size);
+  // True if a request may be answered with `attributes` that were fetched before it.
+  bool may_reuse_attributes(const pb::Attributes& attributes, LocalTime fetch_time);
 
  private:
   struct Entry {
@@ -101,21 +127,12 @@ class OpenFiles {
     std::set<std::shared_ptr<FuseHandle>> handles;
   };
 
-  struct SizeReport {
-    FileId file_id = 0;
-    uint64_t size = 0;
-    pid_t thread_id = 0;
-  };
-
-  void recall_reported_sizes(FileId file_id, KernelSize& kernel_size)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns null if the file is not open.
+  OpenInode* log_event(const SizeEvent& event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
   absl::flat_hash_map<FileId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
-  // A ring buffer of recently reported sizes. The first handle of a file learns from it which sizes
-  // the kernel may have cached during the open.
-  std::array<SizeReport, 256> reported_sizes_ ABSL_GUARDED_BY(mutex_){};
-  size_t report_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  SizeLog size_log_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::fuse

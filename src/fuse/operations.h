@@ -1,6 +1,8 @@
 // The groups of request handlers, and the steps that one group needs from another.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "fuse/request.h"
 
 namespace leasefs::fuse {
@@ -13,8 +15,13 @@ void add_transfer_operations(fuse_lowlevel_ops& operations);
 void add_seek_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
+// See inode_barrier.h.
+fuse_entry_param make_private_directory_entry();
+
 // Returns current attributes, whose size includes the uncommitted writes of this mount.
 Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location);
+// Returns the size that `handle` knows, which includes them too. Sends no request.
+uint64_t get_known_size(const Request& request, const FuseHandle& handle);
 
 // Commits this mount's writes to the file, so that they cannot undo a
 // later change of the size or times. A failure is reported by the handle that made the writes.
@@ -32,8 +39,10 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages);
 // Fails if stores that may have come from `handle` were not saved.
 Status check_stores(const FuseHandle& handle);
-// Call it before a truncate to `size`, after which the kernel writes back a partial page.
-void prepare_page_truncate(const Request& request, FileId file_id, uint64_t size);
+// Runs `truncate`, which sets the file's size to `size`. The kernel may then write back a part of
+// the page that holds this offset.
+Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
+                      absl::FunctionRef<Status()> truncate);
 
 // Commits and releases `handle`, with its locks. Errors are logged.
 void close_handle(FileSystem& file_system, FuseHandle& handle);

@@ -57,27 +57,102 @@ Status check_possible_origins(const Request& request, const HandleList& mappable
   return {};
 }
 
-// Narrows `changes` to the bytes of `pages` that differ from the file, once it knows them.
+// Keeps stores from taking effect after a truncate that has followed their comparison with the
+// file. The write then needs a new layout, which brings a new view.
+class StoreCheck final : public Precondition {
+ public:
+  StoreCheck(const Request& request, FuseHandle& handle)
+      : caller_check_(request.get_caller_check()), handle_(handle) {}
+
+  // As read_padded().
+  Task<Result<uint64_t>> read_content(uint64_t offset, std::span<char> content) {
+    CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read_padded(handle_, offset, content));
+    change_count_ = handle_.file->get_attributes().change_count();
+    end_ = offset + byte_count;
+    is_outdated_ = false;
+    ++read_count_;
+    co_return byte_count;
+  }
+  Status check_attempt(bool is_resend) override {
+    const pb::Attributes attributes = handle_.file->get_attributes();
+    // Continuous commits to other ranges must not starve the write-back.
+    is_outdated_ = attributes.size() < end_ ||
+                   (attributes.change_count() != change_count_ && read_count_ < kMaxReadCount);
+    if (is_outdated_) return make_error(ErrorCode::kWouldBlock, "the file has changed");
+    return caller_check_.check_attempt(is_resend);
+  }
+  // True if the write was refused, and the file must be read again.
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
+
+ private:
+  static constexpr int kMaxReadCount = 8;
+
+  Precondition& caller_check_;
+  FuseHandle& handle_;
+  uint64_t change_count_ = 0;
+  uint64_t end_ = 0;
+  int read_count_ = 0;
+  bool is_outdated_ = false;
+};
+
+// Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
+// room for the whole pages of `pages`.
 Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
-                     client::WritePiece pages, std::vector<client::WritePiece>& changes) {
-  const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
-  const std::span<char> content(buffer.data(), buffer.size());
+                     client::WritePiece pages, std::span<char> content, StoreCheck& check,
+                     std::vector<client::WritePiece>& changes) {
   ASSIGN_OR_RETURN(const uint64_t byte_count,
-                   request.run_task(read_padded(handle, pages.offset, content)));
+                   request.run_task(check.read_content(pages.offset, content)));
   // Another machine's truncate has discarded the stores past the end of the file.
   const client::WritePiece remaining{pages.offset, pages.bytes.substr(0, byte_count)};
   PageDigests& digests = handle.inode->page_digests;
   const Status page_status = digests.check_unchanged(remaining, content);
   changes = find_differences(remaining, content);
+  // The kernel ends a write-back at its cached size, and discards the stores past it. None is valid
+  // there if a call of this machine is still extending the file.
+  const ByteRange cropped{pages.offset + remaining.bytes.size(), pages.offset + byte_count};
+  const bool may_lack_stores = !cropped.is_empty() && cropped.end > handle.inode->local_end;
+  const client::WritePiece tail{
+      cropped.offset, {content.data() + remaining.bytes.size(), cropped.end - cropped.offset}};
+  const size_t store_count = changes.size();
+  if (may_lack_stores) changes.push_back(tail);
   RETURN_IF_ERROR(page_status);
-  if (!changes.empty()) {
+  if (store_count > 0) {
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
-    RETURN_IF_ERROR(request.run_task(handle.file->write(changes)));
+    RETURN_IF_ERROR(request.get_file_system().context.run_task(
+        handle.file->write(std::span(changes).first(store_count)), &check));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
   }
   std::ranges::copy(pages.bytes, content.begin());
-  digests.store_digests(pages.offset, buffer.get_view());
-  return {};
+  digests.store_digests(pages.offset, {content.data(), content.size()});
+  if (!cropped.is_empty()) digests.record_cropped_range(cropped);
+  if (!may_lack_stores) return {};
+  changes = {tail};
+  return make_error(ErrorCode::kDataLost,
+                    "another machine has extended file {} within a mapped page that has stores, "
+                    "and the kernel has discarded any between offsets {} and {}",
+                    handle.file_id, cropped.offset, cropped.end);
+}
+
+// Locks `mutex`, whose holder may be waiting for a server.
+template <typename Lock>
+Lock lock_page_reads(std::shared_mutex& mutex) {
+  Lock lock(mutex, std::try_to_lock);
+  if (!lock) {
+    announce_blocking();
+    lock.lock();
+  }
+  return lock;
+}
+
+// Returns nothing unless the kernel may have stores in the page at `offset`.
+std::optional<std::string> read_mapped_page(const Request& request, FileId file_id,
+                                            uint64_t offset) {
+  for (const auto& handle : list_mappable_handles(request, file_id)) {
+    if (!handle->inode->page_digests.has_page(offset)) break;
+    std::string content(get_page_size(), '\0');
+    if (request.run_task(read_padded(*handle, offset, content))) return content;
+  }
+  return std::nullopt;
 }
 
 Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores) {
@@ -92,19 +167,28 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
                             std::span<char> pages) {
   OpenInode& inode = *handle.inode;
   inode.has_cached_pages = true;
+  const auto lock = lock_page_reads<std::shared_lock<std::shared_mutex>>(inode.page_read_mutex);
   const bool needs_digests = inode.needs_page_digests;
   if (needs_digests) inode.page_digests.begin_read({offset, offset + pages.size()});
   ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(read_padded(handle, offset, pages)));
   RETURN_IF_ERROR(check_executable(request, handle));
   if (needs_digests) inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
-  if (byte_count < pages.size()) inode.kernel_size.add_candidate(offset + byte_count);
+  if (byte_count < pages.size()) {
+    request.get_file_system().open_files.record_candidate(handle.file_id, offset + byte_count);
+  }
   return byte_count;
 }
 
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages) {
   const HandleList handles = list_mappable_handles(request, handle.file_id);
   std::vector<client::WritePiece> changes = {pages};
-  Status status = commit_stores(request, handle, handles, pages, changes);
+  const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
+  StoreCheck check(request, handle);
+  Status status;
+  do {
+    status = commit_stores(request, handle, handles, pages, {buffer.data(), buffer.size()}, check,
+                           changes);
+  } while (has_error(status, ErrorCode::kWouldBlock) && check.is_outdated());
   if (status || request.must_restart()) return status;
   // The kernel reports the error to only one close(), and munmap() reports none.
   for (const auto& other_handle : handles) other_handle->has_lost_stores = true;
@@ -121,17 +205,18 @@ Status check_stores(const FuseHandle& handle) {
                     handle.file_id);
 }
 
-void prepare_page_truncate(const Request& request, FileId file_id, uint64_t size) {
+Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
+                      absl::FunctionRef<Status()> truncate) {
+  const auto inode = request.get_file_system().open_files.find_inode(file_id);
+  if (!inode) return truncate();
+  const auto lock = lock_page_reads<std::unique_lock<std::shared_mutex>>(inode->page_read_mutex);
   const uint64_t page_offset = size - size % get_page_size();
-  if (page_offset == size) return;
-  for (const auto& handle : list_mappable_handles(request, file_id)) {
-    PageDigests& digests = handle->inode->page_digests;
-    if (!digests.has_page(page_offset)) return;
-    std::string content(get_page_size(), '\0');
-    if (!request.run_task(read_padded(*handle, page_offset, content))) continue;
-    digests.record_truncate(size, std::move(content));
-    return;
-  }
+  std::optional<std::string> content;
+  if (page_offset < size) content = read_mapped_page(request, file_id, page_offset);
+  RETURN_IF_ERROR(truncate());
+  inode->local_end = size;
+  if (content) inode->page_digests.record_truncate(size, std::move(*content));
+  return {};
 }
 
 }  // namespace leasefs::fuse

@@ -68,6 +68,12 @@ void PageDigests::record_truncate(uint64_t size, std::string content) {
   page.digest = compute_digest(content);
 }
 
+void PageDigests::record_cropped_range(ByteRange range) {
+  record_direct_write(range);
+  const MutexLock lock(mutex_);
+  pages_[range.offset - range.offset % get_page_size()].may_have_zeroed_writes = true;
+}
+
 Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> content) {
   for (size_t start = 0; start < pages.bytes.size(); start += get_page_size()) {
     const client::WritePiece cached{pages.offset + start,
@@ -87,6 +93,10 @@ Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> co
                           "writer after it was read",
                           cached.offset);
       }
+    }
+    if (!page.may_have_zeroed_writes) continue;
+    for (size_t index = page.written_offset; index < page.written_end; ++index) {
+      if (index >= cached.bytes.size() || cached.bytes[index] == '\0') current[index] = '\0';
     }
   }
   return {};

@@ -29,8 +29,12 @@ class PageDigests {
   // Call it before and after a write() of this machine. The kernel drops the pages of `range` only
   // when that call ends, and until then may write them back with the older bytes.
   void record_direct_write(ByteRange range);
-  // Call it before this machine truncates the file to `size`, with the page that holds that offset.
+  // Call it after this machine has truncated the file to `size`, with the earlier content of the
+  // page that holds that offset.
   void record_truncate(uint64_t size, std::string content);
+  // Call it after a write-back that the kernel has ended at `range.offset`, while a call of this
+  // machine was extending the page to `range.end`. The kernel may have zeroed that range.
+  void record_cropped_range(ByteRange range);
 
   // Fails if another machine has changed one of `pages`, of which the last may be partial.
   // Otherwise they then differ from `content` only in their stores.
@@ -43,6 +47,7 @@ class PageDigests {
     // The hull of the direct writes since the page was read, relative to its start.
     uint32_t written_offset = 0;
     uint32_t written_end = 0;
+    bool may_have_zeroed_writes = false;
   };
 
   Mutex mutex_;

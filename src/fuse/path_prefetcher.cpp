@@ -99,9 +99,8 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
     if (!path->reply.is_missing()) return std::nullopt;
     return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
   }
-  // The kernel takes the reply for newer than the writes that have ended since the prefetch.
-  const auto inode = request.get_file_system().open_files.find_inode(step->file_id());
-  if (inode && inode->may_be_modified) return std::nullopt;
+  OpenFiles& open_files = request.get_file_system().open_files;
+  if (!open_files.may_reuse_attributes(*step, path->fetch_time)) return std::nullopt;
   return *step;
 }
 
@@ -134,6 +133,7 @@ std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& reques
   names.erase(parent_name, names.end());
   if (names.empty()) return nullptr;
   const uint64_t change_count = change_count_;
+  const LocalTime fetch_time = std::chrono::steady_clock::now();
   pb::StatPath::Request message;
   *message.mutable_location() = make_location(directory_id, absl::StrJoin(names, "/"));
   message.set_opens_last_step(call.opens_for_reading && !has_parent_name);
@@ -141,8 +141,8 @@ std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& reques
   message.set_needs_leases(is_whole_path && !has_parent_name && !call.changes_entry);
   auto reply = request.call(std::move(message));
   if (!reply || reply->steps().empty()) return nullptr;
-  return std::make_shared<PrefetchedPath>(
-      PrefetchedPath{std::move(call), std::move(names), std::move(*reply), change_count});
+  return std::make_shared<PrefetchedPath>(PrefetchedPath{
+      std::move(call), std::move(names), std::move(*reply), change_count, fetch_time});
 }
 
 void PathPrefetcher::store_path(const Request& request, std::shared_ptr<PrefetchedPath> path) {

@@ -23,6 +23,7 @@ struct PrefetchedPath {
   std::vector<std::string> names;
   pb::StatPath::Reply reply;  // names[i] leads from step `i` to step `i + 1`.
   uint64_t change_count = 0;  // Of this mount's entries, before the request.
+  LocalTime fetch_time;       // Before the request.
   size_t lookup_count = 0;    // The names that the kernel has looked up.
   bool has_repeated_parent = false;
 };

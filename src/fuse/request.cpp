@@ -49,6 +49,24 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
       preceding_lookup_(file_system_.lookup_cache.take_value(get_thread_id())),
       prefetched_path_(file_system_.path_prefetcher.take_path(get_thread_id())) {
   file_system_.nodes.observe_request(get_thread_id(), ActiveRequest::get_current().node_id);
+  if (preceding_lookup_) fetch_time_ = std::min(fetch_time_, preceding_lookup_->fetch_time);
+  if (prefetched_path_) fetch_time_ = std::min(fetch_time_, prefetched_path_->fetch_time);
+}
+
+// A call such as readlink() or open(O_PATH) ends with a lookup, which must not answer the next one.
+void Request::store_lookup(const pb::Attributes& attributes) const {
+  const std::optional<SystemCall> call = read_system_call(get_thread_id());
+  if (!call || call->number == kNoSystemCall || ActiveRequest::get_current().is_abandoned()) return;
+  file_system_.lookup_cache.store_value(get_thread_id(), {attributes, fetch_time_, *call});
+}
+
+const pb::Attributes* Request::find_preceding_lookup(FileId file_id) const {
+  if (!preceding_lookup_) return nullptr;
+  const auto& [attributes, fetch_time, call] = *preceding_lookup_;
+  const bool is_usable = attributes.file_id() == file_id &&
+                         file_system_.open_files.may_reuse_attributes(attributes, fetch_time) &&
+                         read_system_call(get_thread_id()) == call;
+  return is_usable ? &attributes : nullptr;
 }
 
 void Request::fill_credentials(pb::RequestContext& context) const {

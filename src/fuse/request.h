@@ -25,6 +25,13 @@
 
 namespace leasefs::fuse {
 
+// The reply to a lookup, for the later requests of its system call.
+struct CachedLookup {
+  pb::Attributes attributes;
+  LocalTime fetch_time;
+  SystemCall call;
+};
+
 struct FileSystem {
   client::Context& context;
   client::Session& session;
@@ -38,9 +45,8 @@ struct FileSystem {
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;
   // The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
-  // GETATTR. The lifetime bounds the age after the rare call that ends with a lookup, such as
-  // open(O_PATH).
-  NextRequestCache<pb::Attributes> lookup_cache{2ms};
+  // GETATTR.
+  NextRequestCache<CachedLookup> lookup_cache{2ms};
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
@@ -76,10 +82,13 @@ class Request {
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(raw_)->pid; }
   // True if the handler runs again after the error that it is about to return.
   [[nodiscard]] bool must_restart() const { return caller_check_.must_restart(); }
-  // The result of the lookup that directly preceded this request in the same thread, if any.
-  [[nodiscard]] const std::optional<pb::Attributes>& get_preceding_lookup() const {
-    return preceding_lookup_;
-  }
+  // No attributes in the reply are older, even if an earlier request has fetched them.
+  [[nodiscard]] LocalTime get_fetch_time() const { return fetch_time_; }
+  // Keeps the result of this lookup for the thread's next request.
+  void store_lookup(const pb::Attributes& attributes) const;
+  // Returns the result of the thread's preceding request if that has looked up `file_id` during the
+  // same system call, and may answer this one. Otherwise returns null.
+  [[nodiscard]] const pb::Attributes* find_preceding_lookup(FileId file_id) const;
   // Null unless the preceding request of the same thread has left one.
   [[nodiscard]] const std::shared_ptr<PrefetchedPath>& get_prefetched_path() const {
     return prefetched_path_;
@@ -89,6 +98,7 @@ class Request {
   T run_task(Task<T> task) const {
     return file_system_.context.run_task(std::move(task), &caller_check_);
   }
+  [[nodiscard]] Precondition& get_caller_check() const { return caller_check_; }
   // Sends `message` to the metadata server with the caller's credentials.
   template <typename Message>
   auto call(Message message) const {
@@ -122,8 +132,9 @@ class Request {
   fuse_req_t raw_;
   FileSystem& file_system_;
   CallerCheck& caller_check_;
-  std::optional<pb::Attributes> preceding_lookup_;
+  std::optional<CachedLookup> preceding_lookup_;
   std::shared_ptr<PrefetchedPath> prefetched_path_;
+  LocalTime fetch_time_ = std::chrono::steady_clock::now();
 };
 
 // The libfuse callback for `handler`.

@@ -9,9 +9,7 @@ namespace {
 Result<std::optional<uint64_t>> find_offset(const Request& request, FuseHandle& handle,
                                             uint64_t offset, client::SeekTarget target) {
   // A read() writes back the stores into a mapping first, but an lseek() does not.
-  const OpenInode& inode = *handle.inode;
-  const bool may_have_stores =
-      inode.has_cached_pages && inode.needs_page_digests && inode.writer_count > 0;
+  const bool may_have_stores = handle.inode->may_have_stores();
   // grep asks for the first hole of every large file, so a dense one needs no data server.
   if (may_have_stores || (offset == 0 && !handle.is_writable)) {
     ASSIGN_OR_RETURN(const auto attributes,

@@ -5,6 +5,7 @@
 
 #include "fuse/direct_write.h"
 #include "fuse/operations.h"
+#include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
@@ -42,6 +43,11 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
                        : request.run_task(handle.file->read({&piece, 1}));
   if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
   if (!byte_count) return tl::unexpected(byte_count.error());
+  // The program may go on to store into the bytes that it has read.
+  if (!fills_page_cache && *byte_count > 0 && handle.inode->may_have_stores() &&
+      handle.inode->kernel_size.may_be_below(piece.offset + *byte_count)) {
+    RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
+  }
   fuse_reply_buf(request.get_raw(), buffer.data(), *byte_count);
   return {};
 }
@@ -54,14 +60,31 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
                     .caller = absl::HashOf(request.get_thread_id(), info->lock_owner),
                     .may_append = true};
   if (size >= kMinParallelTransferSize) announce_blocking();
-  Status status = info->writepage != 0 ? write_back_pages(request, handle, write.piece)
-                                       : write_directly(request, handle, write);
-  if ((!status && !request.must_restart()) || ActiveRequest::get_current().is_abandoned()) {
-    handle.has_failed_write = true;
+  if (info->writepage != 0) {
+    RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
+  } else {
+    RETURN_IF_ERROR(write_directly(request, handle, write));
+    if (!record_size_extension(request, handle, offset + size)) return {};
   }
-  RETURN_IF_ERROR(status);
   request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, write.reply_time);
   return {};
+}
+
+// After a copy the kernel discards the target's cached pages, with any stores into the parts that
+// the copy has not written. This error makes it copy with write requests instead.
+Status check_copy_target(const Request& request, const FuseHandle& source, const FuseHandle& target,
+                         ByteRange range) {
+  if (!target.inode->needs_page_digests ||
+      (range.offset % get_page_size() == 0 && range.end % get_page_size() == 0)) {
+    return {};
+  }
+  // Some kernels then read the source through the page cache.
+  if (source.inode->has_cached_pages) {
+    fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, source.file_id, 0,
+                                     0);
+  }
+  return make_error(ErrorCode::kNotSupported, "bytes {} to {} of file {} may share a mapped page",
+                    range.offset, range.end, target.file_id);
 }
 
 // Without this handler the kernel copies through the page cache, 64 KiB per request.
@@ -73,6 +96,9 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   FuseHandle& target = get_handle(target_info);
   RETURN_IF_ERROR(refresh_stale_view(request, source));
   length = std::min(length, kMaxCopySize);
+  const auto target_start = static_cast<uint64_t>(target_offset);
+  RETURN_IF_ERROR(
+      check_copy_target(request, source, target, {target_start, target_start + length}));
   const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
   DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
   const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
@@ -92,6 +118,12 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
     if (byte_count.value_or(0) == 0) break;
     copied_count += *byte_count;
   }
+  if (copied_count > 0) {
+    // The copy may have been short, and the target may have been mapped meanwhile.
+    const ByteRange range{target_start, target_start + copied_count};
+    RETURN_IF_ERROR(check_copy_target(request, source, target, range));
+    if (!record_size_extension(request, target, range.end)) return {};
+  }
   request.get_file_system().request_loop->reply_write_at(request.get_raw(), copied_count,
                                                          write.reply_time);
   return {};
@@ -104,13 +136,15 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
   handle.inode->may_be_modified = true;
+  handle.confirm_open();
   handle.inode->append_tracker.end_call();
+  handle.inode->extend_local_end(offset + length);
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
   resize_tracker.begin_resize(handle.file_id);
   const Status status =
       request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true));
   resize_tracker.finish_resize(handle.file_id);
-  if (status) handle.inode->kernel_size.extend_to(offset + length);
+  if (status && !record_size_extension(request, handle, offset + length)) return {};
   return request.reply_status(status);
 }
 

@@ -38,25 +38,15 @@ std::optional<FlagList> list_call_flags(pid_t thread_id, const SystemCall& call,
   }
 }
 
-// A request ends after 256 pages, and each buffer of a vectored call can add two partial ones.
-bool may_continue_unchecked_write(const OpenInode& inode, const SystemCall& call, uint64_t offset) {
-  constexpr uint64_t kMaxPageCount = 256;
-  const uint64_t size = inode.unchecked_write_size;
-  const uint64_t buffer_count = call.number == SYS_pwritev2    ? call.arguments[2]
-                                : call.number == SYS_io_submit ? UIO_MAXIOV
-                                                               : 0;
-  return offset == inode.unchecked_write_end && size >= kMaxPageCount && buffer_count > 1 &&
-         size / (4 * kKiB) + 2 * buffer_count >= kMaxPageCount;
-}
-
 // No MPI library passes RWF_APPEND, and Open MPI would ignore the refusal of an ambiguous write.
 bool is_rank_writing(pid_t thread_id, FuseHandle& handle) {
   if (thread_id == 0) return false;
   if (handle.rank_thread_id == thread_id) return true;
+  if (handle.other_thread_id == thread_id) return false;
   announce_blocking();
-  if (!is_mpi_rank(thread_id)) return false;
-  handle.rank_thread_id = thread_id;
-  return true;
+  const bool is_rank = is_mpi_rank(thread_id);
+  (is_rank ? handle.rank_thread_id : handle.other_thread_id) = thread_id;
+  return is_rank;
 }
 
 }  // namespace
@@ -80,17 +70,22 @@ Result<WriteKind> classify_write(const Request& request, FuseHandle& handle,
   const size_t append_count = std::ranges::count_if(*call_flags, [&](uint64_t flags) {
     return (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0);
   });
-  if (append_count == call_flags->size()) {
-    return !has_append_flag &&
-                   may_continue_unchecked_write(*handle.inode, *call, write.piece.offset)
-               ? WriteKind::kAmbiguous
-               : WriteKind::kAppend;
-  }
+  if (append_count == call_flags->size()) return WriteKind::kAppend;
   if (append_count == 0 || !is_at_kernel_size) return WriteKind::kPositional;
   return make_error(ErrorCode::kNotSupported,
                     "one io_submit() has appends and other writes to file {}, and the request for "
                     "offset {} may be either",
                     handle.file_id, write.piece.offset);
+}
+
+TruncateKind classify_truncate(const Request& request, const FuseHandle& handle, uint64_t size) {
+  const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
+  if (call && call->number == SYS_ftruncate) return TruncateKind::kExplicit;
+  if (call && call->number == SYS_io_submit) return TruncateKind::kRollback;
+  return handle.inode->kernel_size.may_equal(size) &&
+                 may_write_asynchronously(request.get_thread_id())
+             ? TruncateKind::kAmbiguous
+             : TruncateKind::kExplicit;
 }
 
 }  // namespace leasefs::fuse

@@ -1,5 +1,6 @@
-// Decides whether a write request belongs to an append. The kernel places an append at its cached
-// size, and a request carries O_APPEND but not the RWF_* flags of its call, which override it. See
+// Decides what a request at the kernel's cached size means. The kernel places an append there, and
+// a request carries O_APPEND but not the RWF_* flags of its call, which override it. After a failed
+// asynchronous write it truncates the file to that size, with the request of an ftruncate(). See
 // journal/fuse-appends.md.
 #pragma once
 
@@ -11,11 +12,15 @@ enum class WriteKind {
   kPositional,
   kAppend,
   // The request is at the kernel's cached size, and may belong there or at the end of the file: the
-  // flags of its call are hidden, or the mount cannot tell whether it starts an append.
+  // flags of its call are hidden.
   kAmbiguous,
 };
 
 Result<WriteKind> classify_write(const Request& request, FuseHandle& handle,
                                  const DirectWrite& write, bool is_at_kernel_size);
+
+enum class TruncateKind { kExplicit, kRollback, kAmbiguous };
+
+TruncateKind classify_truncate(const Request& request, const FuseHandle& handle, uint64_t size);
 
 }  // namespace leasefs::fuse

@@ -31,11 +31,15 @@ def expect_error(*error_numbers):
 
 
 def submit_aio_writes(descriptor, writes):
-    """Passes (data, offset, RWF flags) tuples to one io_submit(), and returns their results."""
+    """Passes (data, offset, RWF flags) tuples to one io_submit(), and returns their results.
+
+    `data` is bytes or a ctypes array.
+    """
     setup, destroy, submit, get_events = {
         "x86_64": (206, 207, 209, 208), "aarch64": (0, 1, 2, 4)}[platform.machine()]
     libc, context, count = ctypes.CDLL(None), ctypes.c_ulong(), ctypes.c_long(len(writes))
-    buffers = [ctypes.create_string_buffer(data) for data, _, _ in writes]
+    buffers = [ctypes.create_string_buffer(data) if isinstance(data, bytes) else data
+               for data, _, _ in writes]
     write_opcode = 1
     blocks = [ctypes.create_string_buffer(struct.pack(
         "QIIHhIQQq16x", 0, 0, flags, write_opcode, 0, descriptor, ctypes.addressof(buffer),

@@ -44,11 +44,7 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
-    if (const pb::Attributes* attributes = state_.find_leased_file(request.location())) {
-      pb::Stat::Reply reply;
-      *reply.mutable_attributes() = *attributes;
-      co_return reply;
-    }
+    if (auto reply = find_leased_reply(request)) co_return std::move(*reply);
     for (bool has_waited = false;;) {
       CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::Stat>(request));
       const auto file = state_.find_file(reply.attributes().file_id());
@@ -61,7 +57,8 @@ class ConnectedSession final : public Session {
     }
   }
   Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
-    return state_.call<pb::Stat>(std::move(request));
+    if (auto reply = find_leased_reply(request)) co_return std::move(*reply);
+    co_return co_await state_.call<pb::Stat>(std::move(request));
   }
   Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) override {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.stat_path(std::move(request)));
@@ -121,6 +118,15 @@ class ConnectedSession final : public Session {
   }
 
  private:
+  [[nodiscard]] std::optional<pb::Stat::Reply> find_leased_reply(
+      const pb::Stat::Request& request) const {
+    const pb::Attributes* attributes = state_.find_leased_file(request.location());
+    if (attributes == nullptr) return std::nullopt;
+    pb::Stat::Reply reply;
+    *reply.mutable_attributes() = *attributes;
+    return reply;
+  }
+
   template <typename M>
   Task<Result<typename M::Reply>> call_for_attributes(typename M::Request request) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));

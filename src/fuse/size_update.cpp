@@ -1,0 +1,154 @@
+#include "fuse/size_update.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "common/combining_lock.h"
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using ProbeResult = KernelSize::ProbeResult;
+
+constexpr Duration kMinProbeInterval = 1ms;
+constexpr Duration kMaxProbeInterval = 100ms;
+
+Status check_caller_waits(const Request& request, FileId file_id, LocalTime deadline) {
+  if (ActiveRequest::get_current().is_abandoned() ||
+      fuse_session_exited(request.get_file_system().kernel_session) != 0) {
+    return make_error(ErrorCode::kTimeout, "the call on file {} has ended", file_id);
+  }
+  if (Clock::now() < deadline) return {};
+  return make_error(ErrorCode::kTimeout, "the kernel has not accepted the size of file {}",
+                    file_id);
+}
+
+Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, LocalTime deadline) {
+  auto call = request.get_file_system().inode_barrier.start_probe(file_id);
+  while (call.wait_for(kMaxProbeInterval) == std::future_status::timeout) {
+    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+  }
+  const PrivateCallResult result = call.get();
+  if (result.error_number == 0 || !result.has_reached_mount) return result;
+  return make_error(ErrorCode::kIo, "cannot update the kernel's size of file {}: {}", file_id,
+                    std::system_category().message(result.error_number));
+}
+
+// A probe succeeds unless the file's other callers keep changing the kernel's state. They need the
+// inode lock for that, so a barrier then cannot be waiting for this request's own caller.
+Status probe_until_current(const Request& request, FileId file_id, KernelSize& kernel_size,
+                           uint64_t size, InodeLock lock) {
+  FileSystem& file_system = request.get_file_system();
+  const LocalTime start_time = Clock::now();
+  const LocalTime deadline =
+      start_time + file_system.context.get_config().session.operation_timeout;
+  std::future<PrivateCallResult> barrier;
+  bool has_barrier_failed = false;
+  for (Duration interval = kMinProbeInterval;;
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    const KernelSize::Probe probe = kernel_size.begin_probe(size);
+    const Result<PrivateCallResult> call = run_probe(request, file_id, deadline);
+    const bool has_size = call && call->has_reached_mount;
+    const ProbeResult result =
+        kernel_size.finish_probe(probe, has_size ? std::optional(call->cached_size) : std::nullopt,
+                                 lock == InodeLock::kHeld);
+    RETURN_IF_ERROR(call);
+    if (!has_size) {
+      spdlog::debug("cannot reach the mount point to update the size of file {}", file_id);
+      return {};
+    }
+    // An overwrite whose barrier is blocked by this request's caller has ended long ago.
+    const bool may_block_barrier =
+        lock == InodeLock::kUnknown && Clock::now() - start_time > kBarrierTimeout;
+    if (result == ProbeResult::kCurrent ||
+        (result == ProbeResult::kMayBeOverwritten && (has_barrier_failed || may_block_barrier))) {
+      return {};
+    }
+    if (lock != InodeLock::kHeld && !barrier.valid() && !has_barrier_failed) {
+      barrier = file_system.inode_barrier.start_barrier(file_id);
+    }
+    if (!barrier.valid()) {
+      std::this_thread::sleep_for(interval);
+    } else if (barrier.wait_for(interval) == std::future_status::ready) {
+      const PrivateCallResult outcome = barrier.get();
+      kernel_size.end_call_of_thread(outcome.thread_id);
+      if (outcome.error_number == 0) return {};
+      has_barrier_failed = true;
+    }
+    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+  }
+}
+
+bool begin_reply(const Request& request) {
+  if (ActiveRequest::get_current().begin_reply()) return true;
+  fuse_reply_none(request.get_raw());  // It could overtake the error of the interrupt monitor.
+  return false;
+}
+
+}  // namespace
+
+Status update_kernel_size(const Request& request, FileId file_id, uint64_t size, InodeLock lock) {
+  const auto inode = request.get_file_system().open_files.find_inode(file_id);
+  if (!inode) return {};
+  KernelSize& kernel_size = inode->kernel_size;
+  if (lock == InodeLock::kHeld) kernel_size.end_any_call();
+  kernel_size.end_call_of_thread(request.get_thread_id());
+  if (kernel_size.get_exact_size() == size) return {};
+  announce_blocking();
+  return probe_until_current(request, file_id, kernel_size, size, lock);
+}
+
+Status update_kernel_size(const Request& request, const FuseHandle& handle, InodeLock lock) {
+  return update_kernel_size(request, handle.file_id, get_known_size(request, handle), lock);
+}
+
+void update_size_for_lock(const Request& request, const FuseHandle& handle) {
+  FileSystem& file_system = request.get_file_system();
+  KernelSize& kernel_size = handle.inode->kernel_size;
+  const uint64_t size = get_known_size(request, handle);
+  // Only a barrier narrows the candidates.
+  if (handle.inode->writer_count > 0 && kernel_size.has_other_candidate(size)) {
+    announce_blocking();
+    auto barrier = file_system.inode_barrier.start_barrier(handle.file_id);
+    while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout) {
+      if (fuse_session_exited(file_system.kernel_session) != 0) return;
+    }
+    const PrivateCallResult result = barrier.get();
+    kernel_size.end_call_of_thread(result.thread_id);
+    if (result.error_number == 0) return;
+  }
+  if (const Status status = update_kernel_size(request, handle.file_id, size, InodeLock::kFree);
+      !status) {
+    spdlog::warn("lock of file {}: {}", handle.file_id, status.error().message);
+  }
+}
+
+Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
+  OpenFiles& open_files = request.get_file_system().open_files;
+  // If an overwrite raises the size, newer kernels erase the stores between the two sizes. After a
+  // probe they write them back. During a resize the kernel would discard the probe's reply.
+  if (const auto inode = open_files.find_inode(file_id);
+      !is_resize && inode && inode->may_have_stores()) {
+    ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
+    RETURN_IF_ERROR(update_kernel_size(request, file_id, attributes.size(), InodeLock::kHeld));
+  }
+  open_files.record_overwrite(file_id, std::nullopt);
+  return {};
+}
+
+bool finish_size_overwrite(const Request& request, const pb::Attributes& attributes) {
+  if (!begin_reply(request)) return false;
+  request.get_file_system().open_files.record_overwrite(attributes.file_id(), attributes.size());
+  return true;
+}
+
+bool record_size_extension(const Request& request, const FuseHandle& handle, uint64_t end) {
+  if (!begin_reply(request)) return false;
+  handle.inode->kernel_size.extend_to(end, request.get_thread_id());
+  return true;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,131 @@
+"""A store into a shared mapping is saved or reported, whatever else changes the file."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from applications.contention import repeat_for, repeat_in_children
+from applications.marks import needs_shared_mappings
+from applications.scenarios.mappings import expect_lost_stores
+from applications.system_calls import open_descriptor
+from support.cluster import Cluster
+
+pytestmark = needs_shared_mappings
+
+
+@pytest.fixture
+def paths(cluster: Cluster) -> list[Path]:
+    return [cluster.mount().path / "file" for _ in range(2)]
+
+
+def store_past_length(mapping: mmap.mmap, offset: int, data: bytes) -> None:
+    """Python maps no more than the file's size, although the kernel maps the whole page."""
+    ctypes.memmove(ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + offset, data, len(data))
+
+
+@pytest.mark.parametrize("offset,size", [(64, 16 << 20), (0, (16 << 20) + 100)])
+def test_copy_keeps_the_stores_beside_its_range(paths: list[Path], offset: int, size: int) -> None:
+    path, other_path = paths
+    body, store_offset = os.urandom(size), 0 if offset > 0 else size
+    path.with_name("source").write_bytes(body)
+
+    def copy_body() -> None:
+        copied = 0
+        while copied < size:
+            copied += os.copy_file_range(source, target, size - copied, copied, offset + copied)
+
+    for index in range(5):
+        with (open_descriptor(path.with_name("source")) as source,
+              open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC) as target):
+            os.ftruncate(target, size + 64)
+            with mmap.mmap(target, 0) as mapping:
+                copy = threading.Thread(target=copy_body)
+                copy.start()
+                time.sleep(0.002 * (index + 1))
+                mapping[store_offset:store_offset + 64] = b"s" * 64
+                copy.join()
+                mapping.flush()
+        content = other_path.read_bytes()
+        assert content[store_offset:store_offset + 64] == b"s" * 64
+        is_copied = content[offset:offset + size] == body
+        assert is_copied
+
+
+@contextlib.contextmanager
+def map_and_extend(paths: list[Path]) -> Iterator[tuple[int, mmap.mmap]]:
+    """Another machine extends the file from 100 to 200 bytes after its page was read."""
+    paths[0].write_bytes(b"a" * 100)
+    descriptor = os.open(paths[0], os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 0)
+    assert mapping[:1] == b"a"
+    os.truncate(paths[1], 200)
+    yield descriptor, mapping
+
+
+@pytest.mark.parametrize("call", ["read", "chmod"])
+def test_store_past_the_former_size_is_saved(paths: list[Path], call: str) -> None:
+    with map_and_extend(paths) as (descriptor, mapping):
+        if call == "read":
+            assert len(os.pread(descriptor, 1000, 0)) == 200
+        store_past_length(mapping, 150, b"stored")
+        if call == "chmod":
+            os.chmod(descriptor, 0o600)
+        mapping.flush()
+        mapping.close()
+        os.close(descriptor)
+    assert paths[1].read_bytes() == b"a" * 100 + bytes(50) + b"stored" + bytes(44)
+
+
+def test_store_past_the_cached_size_is_reported(paths: list[Path]) -> None:
+    with map_and_extend(paths) as (descriptor, mapping):
+        store_past_length(mapping, 150, b"stored")
+        expect_lost_stores(descriptor, mapping)
+    assert os.getxattr(paths[1], "user.leasefs.incomplete") == b"100-200"
+
+
+@pytest.mark.parametrize("truncates", [True, False])
+def test_stores_beside_local_changes_of_the_size(paths: list[Path], truncates: bool) -> None:
+    paths[0].write_bytes(bytes(8))
+    with open_descriptor(paths[0]) as descriptor, mmap.mmap(descriptor, 8) as mapping:
+        def change_size() -> None:
+            if truncates:
+                os.pwrite(descriptor, b"record", 8)
+                os.ftruncate(descriptor, 8)
+            else:
+                os.pwritev(descriptor, [b"r"], 0, os.RWF_APPEND)
+
+        with repeat_in_children(change_size):
+            for counter in repeat_for(5):
+                mapping[:] = struct.pack("Q", counter)
+                if not truncates and counter % 100 == 0:
+                    mapping.flush()
+        mapping.flush()
+    content = paths[1].read_bytes()
+    assert struct.unpack_from("Q", content)[0] == counter
+    assert 0 not in content[8:]
+
+
+def test_write_back_does_not_undo_a_truncate(paths: list[Path]) -> None:
+    size = 4 << 20
+    for index in range(20):
+        path, other_path = [path.with_name(str(index)) for path in paths]
+        path.write_bytes(b"a" * size)
+        descriptor = os.open(path, os.O_RDWR)
+        with mmap.mmap(descriptor, size) as mapping:
+            mapping[:] = b"b" * size
+            truncate = threading.Timer(0.002 * index, os.truncate, (other_path, 0))
+            truncate.start()
+            # Unlike flush(), it releases the interpreter's lock.
+            ctypes.CDLL(None).fsync(descriptor)
+            truncate.join()
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+        assert other_path.stat().st_size == 0
