@@ -18,10 +18,10 @@ TEST_F(RewriteTest, ReadOfTheTruncatedStripeIsRepeatedAlthoughTheSizeHasReturned
   file.view.set_change_count(file.view.change_count() + 1);
   metadata.advance_epoch(false);
 
-  // The first READ is fenced. The second has the new ticket, and finds a hole.
+  // The READ is fenced. With the new ticket it finds a hole, and that reply is slow.
   ASSERT_TRUE(simulator.run_until([&] { return reader->get_attributes().size() == 0; }));
-  const size_t fenced_count = count_data_requests<pb::Read>();
-  ASSERT_TRUE(simulator.run_until([&] { return count_data_requests<pb::Read>() > fenced_count; }));
+  for (ScriptedDataServer& server : data_servers) server.reply_delays[pb::Read::ID] = 200ms;
+  simulator.run_for(100ms);
   file.committed_transactions = transactions;
   file.view.set_size(bytes.size());
   file.view.set_change_count(file.view.change_count() + 1);
