@@ -1,6 +1,7 @@
 // Blocking wrappers of client::Session and client::File, for tools with one thread per client.
 #pragma once
 
+#include "admin/cluster_path.h"
 #include "client/session/context.h"
 
 namespace leasefs::admin {
@@ -12,6 +13,12 @@ Result<T> add_error_subject(std::string_view subject, Result<T> result) {
     result.error().message = fmt::format("{}: {}", subject, result.error().message);
   }
   return result;
+}
+
+// True if `result` says that a name, or an inode that was given by its id, does not exist.
+template <typename T>
+bool is_file_gone(const Result<T>& result) {
+  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kStaleFile);
 }
 
 // Errors name the path. Destroying it without close() aborts its writes. Thread-safe.
@@ -59,20 +66,21 @@ class BlockingSession {
   void connect_to_data_servers() { context_.run_task(session_->connect_to_data_servers()); }
 
   // Sets the location of `request` to `path`.
-  Result<std::unique_ptr<BlockingFile>> open_file(const std::string& path,
+  Result<std::unique_ptr<BlockingFile>> open_file(const ClusterPath& path,
                                                   pb::Open::Request request,
                                                   client::OpenOptions options = {});
-  Result<pb::Attributes> get_attributes(const std::string& path, bool follow_symlink = true);
+  Result<pb::Attributes> get_attributes(const ClusterPath& path);
   // Returns all entries, in name order.
-  Result<std::vector<pb::DirectoryEntry>> list_directory(const std::string& path);
-  Status make_directory(const std::string& path, uint32_t mode,
+  Result<std::vector<pb::DirectoryEntry>> list_directory(const ClusterPath& path);
+  Status make_directory(const ClusterPath& path, uint32_t mode,
                         const pb::StripingOptions& striping = {});
-  Status remove_entry(const std::string& path, bool is_directory);
-  Status rename_entry(const std::string& source, const std::string& target,
+  Status remove_entry(const ClusterPath& path, bool is_directory);
+  Status rename_entry(const ClusterPath& source, const ClusterPath& target,
                       bool no_replace = false);
-  // These two follow a final symbolic link.
-  Result<std::string> get_extended_attribute(const std::string& path, const std::string& name);
-  Status set_extended_attribute(const std::string& path, const std::string& name,
+  // Sets the location of `request` to `path`.
+  Status set_attributes(const ClusterPath& path, pb::SetAttributes::Request request);
+  Result<std::string> get_extended_attribute(const ClusterPath& path, const std::string& name);
+  Status set_extended_attribute(const ClusterPath& path, const std::string& name,
                                 const std::string& value);
 
  private:
@@ -84,13 +92,5 @@ class BlockingSession {
   client::Context& context_;
   std::unique_ptr<client::Session> session_;
 };
-
-// Returns "`directory`/`name`" with a single slash between them.
-std::string join_path(std::string_view directory, std::string_view name);
-
-using TreeVisitor = std::function<Status(const std::string& path, const pb::Attributes&)>;
-// Visits `path` and everything below it, each directory after its entries. Does not follow symbolic
-// links, and skips directories that are removed meanwhile.
-Status walk_tree(BlockingSession& session, const std::string& path, const TreeVisitor& visit);
 
 }  // namespace leasefs::admin

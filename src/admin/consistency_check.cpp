@@ -6,7 +6,10 @@
 #include <set>
 #include <thread>
 
+#include "admin/trash_connection.h"
+#include "admin/tree_walk.h"
 #include "protocol/placement.h"
+#include "protocol/system_attributes.h"
 
 namespace leasefs::admin {
 namespace {
@@ -16,11 +19,6 @@ constexpr Duration kRecheckDelay = 500ms;
 // The requests of a batch are sent together.
 constexpr size_t kFilesPerBatch = 256;
 constexpr size_t kReplicasPerBatch = 2048;
-
-template <typename T>
-bool is_file_gone(const Result<T>& result) {
-  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kStaleFile);
-}
 
 using Inspection = Result<rpc::Response<pb::InspectReplica>>;
 
@@ -116,16 +114,15 @@ class ConsistencyChecker {
   ConsistencyChecker(AdminClient& admin_client, const ConsistencyProgress& report_progress)
       : admin_client_(admin_client), report_progress_(report_progress) {}
 
-  Result<ConsistencyReport> check_tree(BlockingSession& session, const std::string& root) {
+  Result<ConsistencyReport> check_tree(BlockingSession& session, const ClusterPath& root) {
     RETURN_IF_ERROR(refresh_servers());
-    RETURN_IF_ERROR(
-        walk_tree(session, root, std::bind_front(&ConsistencyChecker::add_inode, this)));
-    RETURN_IF_ERROR(check_batch());
-    report_.replica_count = replica_count_;
+    RETURN_IF_ERROR(add_tree(session, root));
     Orphans orphans;
     if (has_visited_root_) {
       ASSIGN_OR_RETURN(orphans, find_orphans());
     }
+    RETURN_IF_ERROR(check_batch());
+    report_.replica_count = replica_count_;
     for (int attempt = 0; attempt < kRecheckCount; ++attempt) {
       if (rechecks_.empty() && orphans.empty()) break;
       std::this_thread::sleep_for(kRecheckDelay);
@@ -165,11 +162,44 @@ class ConsistencyChecker {
     return {};
   }
 
-  Status add_inode(const std::string& path, const pb::Attributes& attributes) {
+  // A file that moves to the trash during the walk is found there, because the trash comes last.
+  Status add_tree(BlockingSession& session, const ClusterPath& root) {
+    bool is_directory = false;
+    const auto visit = [&](const ClusterPath& path, const pb::Attributes& attributes,
+                           size_t depth) {
+      is_directory = depth == 0 && S_ISDIR(attributes.mode());
+      return add_inode(path.text, attributes);
+    };
+    const auto report_listing_error = [&](const std::string& path, const Error& error) -> Status {
+      if (error.code != ErrorCode::kAccessDenied) return tl::unexpected(error);
+      report_.problems.push_back({path, "the directory cannot be listed: permission denied"});
+      return {};
+    };
+    RETURN_IF_ERROR(walk_tree(session, root, visit, report_listing_error));
+    if (!is_directory) return {};
+    const auto path = session.get_extended_attribute(root, kPathAttribute);
+    // The trash has no path that starts with a longer one, and version 0.1.0 has no trash.
+    if (has_error(path, ErrorCode::kNameTooLong) || has_error(path, ErrorCode::kNotSupported)) {
+      return {};
+    }
+    RETURN_IF_ERROR(path);
+    ASSIGN_OR_RETURN(const auto trash, connect_to_trash(session, admin_client_)
+                                           ->list_entries(*path, /*excludes_descendants=*/false));
+    for (const pb::TrashEntry& entry : trash.entries()) {
+      RETURN_IF_ERROR(add_inode(fmt::format("{} (trash entry {})", entry.path(), entry.entry_id()),
+                                entry.attributes(), /*has_name=*/false));
+    }
+    return {};
+  }
+
+  // Nobody can accept the loss of a file without a name, so only its replicas are checked.
+  Status add_inode(const std::string& path, const pb::Attributes& attributes,
+                   bool has_name = true) {
     if (++inode_count_ % kFilesPerBatch == 0) report_progress_(inode_count_);
     has_visited_root_ |= attributes.file_id() == kRootId;
     if (!S_ISREG(attributes.mode()) || !existing_ids_.insert(attributes.file_id()).second)
       return {};
+    if (!has_name) return add_to_batch(attributes.file_id(), path);
     ++report_.file_count;
     if (attributes.lost_transaction_count() > 0)
       report_.paths_with_lost_transactions.push_back(path);
@@ -239,7 +269,9 @@ class ConsistencyChecker {
           if (is_file_gone(layouts[index])) {
             orphans.emplace(server.name(), batch[index]);
           } else {
+            // It is open without a name, or a rename has hidden it from the walk.
             existing_ids_.insert(batch[index]);
+            RETURN_IF_ERROR(add_to_batch(batch[index], fmt::format("inode {}", batch[index])));
           }
         }
       }
@@ -263,7 +295,7 @@ class ConsistencyChecker {
 }  // namespace
 
 Result<ConsistencyReport> check_consistency(BlockingSession& session, AdminClient& admin_client,
-                                            const std::string& path,
+                                            const ClusterPath& path,
                                             const ConsistencyProgress& report_progress) {
   return ConsistencyChecker(admin_client, report_progress).check_tree(session, path);
 }

@@ -23,11 +23,11 @@ struct ConsistencyReport {
 // Receives the number of inodes that have been visited.
 using ConsistencyProgress = std::function<void(uint64_t inode_count)>;
 
-// Checks the files below `path`, and for the root directory that no data server keeps a file that
-// does not exist. Safe on a cluster in use: a difference counts only if it persists for a few
-// seconds.
+// Checks the files below `path` and in its trash. For the root directory, also checks the files
+// without a name, and that no data server keeps a file that does not exist. Safe on a cluster in
+// use: a difference counts only if it persists for a few seconds.
 Result<ConsistencyReport> check_consistency(BlockingSession& session, AdminClient& admin_client,
-                                            const std::string& path,
+                                            const ClusterPath& path,
                                             const ConsistencyProgress& report_progress);
 
 }  // namespace leasefs::admin

@@ -7,29 +7,20 @@
 
 #include <deque>
 #include <future>
-#include <random>
 
-#include "system/files.h"
+#include "admin/local_destination.h"
+#include "admin/permissions.h"
+#include "admin/remote_destination.h"
 
 namespace leasefs::admin {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr uint64_t kChunkSize = 8 * kMiB;
 constexpr size_t kPipelineDepth = 6;
-constexpr std::string_view kStandardStream = "-";
 
-std::string make_temporary_path(const fs::path& destination) {
-  std::random_device random;
-  return destination.parent_path() / fmt::format(".leasefs-{:08x}{:08x}.tmp", random(), random());
-}
-
-Result<system::FileDescriptor> open_local_file(const std::string& path, int flags,
-                                               mode_t mode = 0) {
-  const int standard_descriptor = flags == O_RDONLY ? STDIN_FILENO : STDOUT_FILENO;
-  const int descriptor = path == kStandardStream ? ::dup(standard_descriptor)
-                                                 : ::open(path.c_str(), flags | O_CLOEXEC, mode);
+Result<system::FileDescriptor> open_local_source(const std::string& path) {
+  const int descriptor =
+      path == kStandardStream ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return make_system_error(errno, "open " + path);
   return system::FileDescriptor(descriptor);
 }
@@ -150,29 +141,47 @@ Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes, int d
   return make_system_error(errno, "resize " + path);
 }
 
+Status inherit_permissions(BlockingSession& session, const ClusterPath& temporary_path,
+                           const ClusterPath& destination) {
+  ASSIGN_OR_RETURN(const auto replaced, find_attributes(session, destination));
+  if (!replaced || !S_ISREG(replaced->mode())) return {};
+  const ClusterPath path{"keep the permissions of " + destination.text, temporary_path.location};
+  const auto set_owner = [&](std::optional<uid_t> user_id, gid_t group_id) {
+    pb::SetAttributes::Request request;
+    if (user_id) request.set_user_id(*user_id);
+    request.set_group_id(group_id);
+    return session.set_attributes(path, request);
+  };
+  ASSIGN_OR_RETURN(
+      const mode_t mode,
+      inherit_owner({replaced->user_id(), replaced->group_id(), replaced->mode()}, set_owner));
+  pb::SetAttributes::Request request;
+  request.set_mode(mode);
+  return session.set_attributes(path, request);
+}
+
 }  // namespace
 
 Result<TransferResult> upload_file(BlockingSession& session, const std::string& local_path,
-                                   std::string remote_path, pb::StripingOptions striping,
+                                   const ClusterPath& remote_path, pb::StripingOptions striping,
                                    const TransferObserver& observe) {
-  ASSIGN_OR_RETURN(const auto source, open_local_file(local_path, O_RDONLY));
+  ASSIGN_OR_RETURN(const auto source, open_local_source(local_path));
   struct stat attributes{};
   if (::fstat(source.get_number(), &attributes) != 0) return make_system_error(errno, local_path);
   if (S_ISDIR(attributes.st_mode)) return make_system_error(EISDIR, local_path);
   const bool is_regular = S_ISREG(attributes.st_mode);
   striping.set_size_hint(is_regular ? attributes.st_size : 0);
-  if (local_path != kStandardStream) {
-    remote_path = resolve_destination(session, local_path, remote_path);
-  }
+  ASSIGN_OR_RETURN(const auto destination, resolve_file_destination(session, remote_path));
 
   pb::Open::Request request;
   request.set_write(true);
   request.set_create(true);
   request.set_must_create(true);
-  request.set_mode(is_regular ? attributes.st_mode & ACCESSPERMS : 0644);
+  request.set_mode(destination.exists ? S_IRUSR | S_IWUSR
+                                      : apply_umask(is_regular ? attributes.st_mode : DEFFILEMODE));
   *request.mutable_striping() = striping;
-  const std::string temporary_path = make_temporary_path(remote_path);
-  ASSIGN_OR_RETURN(const auto file, add_error_subject("create " + remote_path,
+  const ClusterPath temporary_path = make_sibling_path(destination, make_temporary_name());
+  ASSIGN_OR_RETURN(const auto file, add_error_subject("create " + remote_path.text,
                                                       session.open_file(temporary_path, request)));
   absl::Cleanup remove_temporary_file = [&] {
     std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false);
@@ -183,13 +192,17 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
                    send_chunks(source.get_number(), local_path, striping.size_hint(), skips_holes,
                                *file, observe));
   RETURN_IF_ERROR(file->close());
-  RETURN_IF_ERROR(session.rename_entry(temporary_path, remote_path));
+  RETURN_IF_ERROR(inherit_permissions(session, temporary_path, destination.path));
+  // The signal that cancels the transfer may also have ended the input.
+  RETURN_IF_ERROR(observe(byte_count, striping.size_hint()));
+  RETURN_IF_ERROR(session.rename_entry(temporary_path, destination.path));
   std::move(remove_temporary_file).Cancel();
-  return TransferResult{remote_path, byte_count};
+  return TransferResult{destination.path.text, byte_count};
 }
 
-Result<TransferResult> download_file(BlockingSession& session, const std::string& remote_path,
-                                     std::string local_path, const TransferObserver& observe) {
+Result<TransferResult> download_file(BlockingSession& session, const ClusterPath& remote_path,
+                                     const std::string& local_path,
+                                     const TransferObserver& observe) {
   pb::Open::Request request;
   request.set_read(true);
   ASSIGN_OR_RETURN(const auto file, session.open_file(remote_path, request));
@@ -198,38 +211,17 @@ Result<TransferResult> download_file(BlockingSession& session, const std::string
     return make_error(ErrorCode::kDataLost,
                       "{} is incomplete, because writes to it were lost; to copy what remains, run "
                       "`leasefs accept-loss` first",
-                      remote_path);
+                      remote_path.text);
   }
-  if (fs::is_directory(local_path)) local_path = local_path / fs::path(remote_path).filename();
-
-  const bool is_stream =
-      local_path == kStandardStream || (fs::exists(local_path) && !fs::is_regular_file(local_path));
-  const std::string final_path = is_stream ? local_path : fs::weakly_canonical(local_path).string();
-  const std::string written_path = is_stream ? local_path : make_temporary_path(final_path);
-  ASSIGN_OR_RETURN(
-      const auto destination,
-      add_error_subject(
-          "create " + local_path,
-          open_local_file(written_path, is_stream ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL,
-                          attributes.mode() & ACCESSPERMS)));
-  const absl::Cleanup remove_temporary_file = [&] {
-    if (!is_stream) ::unlink(written_path.c_str());
-  };
+  ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, attributes.mode()));
   RETURN_IF_ERROR(receive_chunks(*file, attributes.size(),
-                                 !is_stream && attributes.hole_bytes() > 0,
-                                 destination.get_number(), local_path, observe));
+                                 !destination->is_stream() && attributes.hole_bytes() > 0,
+                                 destination->get_descriptor(), local_path, observe));
   RETURN_IF_ERROR(file->close());
-  if (!is_stream) fs::rename(written_path, final_path);
+  RETURN_IF_ERROR(destination->save_content());
+  RETURN_IF_ERROR(observe(attributes.size(), attributes.size()));
+  RETURN_IF_ERROR(destination->commit());
   return TransferResult{local_path, attributes.size()};
-}
-
-std::string resolve_destination(BlockingSession& session, const std::string& source,
-                                const std::string& destination) {
-  const auto attributes = session.get_attributes(destination);
-  if (!attributes || !S_ISDIR(attributes->mode())) return destination;
-  const fs::path source_path(source);
-  const fs::path entry = source_path.has_filename() ? source_path : source_path.parent_path();
-  return join_path(destination, entry.filename().string());
 }
 
 }  // namespace leasefs::admin

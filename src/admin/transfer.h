@@ -5,7 +5,8 @@
 
 namespace leasefs::admin {
 
-// Called after each chunk. `total_bytes` is 0 for a stream. An error cancels the transfer.
+// Called after each chunk, and once more before the destination is replaced. `total_bytes` is 0 for
+// a stream. An error cancels the transfer.
 using TransferObserver = std::function<Status(uint64_t copied_bytes, uint64_t total_bytes)>;
 
 struct TransferResult {
@@ -13,17 +14,13 @@ struct TransferResult {
   uint64_t byte_count = 0;
 };
 
-// In both directions, a destination that is a directory receives a file with the source's name, and
-// the local path "-" is the standard stream. A regular file gets its name only when it is complete.
+// In both directions the local path "-" is the standard stream. A regular file gets its name only
+// when it is complete and saved, and takes over the permissions of the file that it replaces.
 Result<TransferResult> upload_file(BlockingSession& session, const std::string& local_path,
-                                   std::string remote_path, pb::StripingOptions striping,
+                                   const ClusterPath& remote_path, pb::StripingOptions striping,
                                    const TransferObserver& observe);
-Result<TransferResult> download_file(BlockingSession& session, const std::string& remote_path,
-                                     std::string local_path, const TransferObserver& observe);
-
-// Returns the entry with the name of `source` in `destination` if that is a directory of the
-// cluster, and otherwise `destination`.
-std::string resolve_destination(BlockingSession& session, const std::string& source,
-                                const std::string& destination);
+Result<TransferResult> download_file(BlockingSession& session, const ClusterPath& remote_path,
+                                     const std::string& local_path,
+                                     const TransferObserver& observe);
 
 }  // namespace leasefs::admin

@@ -38,10 +38,11 @@ class KeyTrashConnection final : public TrashConnection {
     return {};
   }
   bool is_missing(const std::string& path) override {
-    return has_error(session_.get_attributes(path, /*follow_symlink=*/false), ErrorCode::kNotFound);
+    return has_error(session_.get_attributes(make_cluster_path(path, /*follow_symlink=*/false)),
+                     ErrorCode::kNotFound);
   }
   Status make_directory(const std::string& path, uint32_t mode) override {
-    return session_.make_directory(path, mode);
+    return session_.make_directory(make_cluster_path(path), mode);
   }
 
  private:

@@ -33,24 +33,27 @@ class LibraryClient final : public FileClient {
     request.set_create(mode == OpenMode::kCreate);
     request.set_truncate(mode == OpenMode::kCreate);
     request.set_mode(0644);
-    ASSIGN_OR_RETURN(auto file, session_->open_file(path, std::move(request), options_));
+    ASSIGN_OR_RETURN(auto file, session_->open_file(admin::make_cluster_path(path),
+                                                    std::move(request), options_));
     return std::make_unique<LibraryHandle>(std::move(file));
   }
   Result<FileStatus> get_file_status(const std::string& path) override {
-    ASSIGN_OR_RETURN(const auto attributes, session_->get_attributes(path));
+    ASSIGN_OR_RETURN(const auto attributes,
+                     session_->get_attributes(admin::make_cluster_path(path)));
     return FileStatus{attributes.file_id(), attributes.size()};
   }
   Status rename_file(const std::string& source, const std::string& target) override {
-    return session_->rename_entry(source, target);
+    return session_->rename_entry(admin::make_cluster_path(source),
+                                  admin::make_cluster_path(target));
   }
   Status remove_file(const std::string& path) override {
-    return session_->remove_entry(path, /*is_directory=*/false);
+    return session_->remove_entry(admin::make_cluster_path(path), /*is_directory=*/false);
   }
   Status make_directory(const std::string& path) override {
-    return session_->make_directory(path, 0755);
+    return session_->make_directory(admin::make_cluster_path(path), 0755);
   }
   Status remove_directory(const std::string& path) override {
-    return session_->remove_entry(path, /*is_directory=*/true);
+    return session_->remove_entry(admin::make_cluster_path(path), /*is_directory=*/true);
   }
 
  private:

@@ -86,9 +86,9 @@ bench::RankRange select_local_ranks(const BenchFlags& flags) {
 
 // Without --mount, --directory may be a path on a mount.
 Status resolve_directory(bench::JobOptions& job) {
-  if (!job.target.mount_directories.empty()) return {};
+  if (!job.target.mount_directories.empty() || job.directory.empty()) return {};
   ClusterConnection cluster(job.target.config_path, /*is_json=*/false);
-  ASSIGN_OR_RETURN(job.directory, cluster.resolve_path(job.directory, FinalSymlink::kFollow));
+  ASSIGN_OR_RETURN(job.directory, cluster.resolve_path_text(job.directory, FinalSymlink::kFollow));
   job.target.config_path = cluster.get_config_path();
   return {};
 }

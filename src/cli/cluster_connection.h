@@ -17,14 +17,19 @@ class ClusterConnection {
   ClusterConnection(std::string config_path, bool is_json)
       : config_path_(std::move(config_path)), is_json_(is_json) {}
 
-  // Returns the path from the root of the file system for a path that may be on a mount. Without a
-  // configuration file, the connection then uses that of the mount.
-  Result<std::string> resolve_path(const std::string& path, FinalSymlink final_symlink);
+  // Resolves a path argument, which may be on a mount. Without a configuration file, the connection
+  // then uses that of the mount.
+  Result<admin::ClusterPath> resolve_path(const std::string& path, FinalSymlink final_symlink);
+  // The same, for the methods that take only a path from the root of the file system.
+  Result<std::string> resolve_path_text(const std::string& path, FinalSymlink final_symlink);
   // Returns nothing unless `path` is on a mount and no key is available, as for an ordinary user.
   Result<std::optional<admin::MountedPath>> find_keyless_path(const std::string& path,
                                                               FinalSymlink final_symlink);
   [[nodiscard]] const std::string& get_config_path() const { return config_path_; }
 
+  // Makes all requests as user 0 if the key is an operator key. Must precede any other use.
+  void act_as_superuser() { acts_as_superuser_ = true; }
+  Result<const client::ClientConfig*> get_config();
   Result<admin::BlockingSession*> get_session();
   Result<admin::AdminClient*> get_admin_client();
 
@@ -37,45 +42,29 @@ class ClusterConnection {
 
  private:
   Result<client::Context*> get_context();
+  // Like admin::find_mounted_path(), but also checks the mount against the configuration.
+  Result<std::optional<admin::MountedPath>> find_checked_path(const std::string& path,
+                                                              FinalSymlink final_symlink);
 
   std::string config_path_;
   std::optional<client::Context> context_;
   bool is_json_;
+  bool acts_as_superuser_ = false;
   std::unique_ptr<admin::BlockingSession> session_;
   std::unique_ptr<admin::AdminClient> admin_client_;
 };
 
 using ClusterAction = std::function<Status(ClusterConnection&)>;
 
-// Runs the steps in `preparations` before `action`.
-void set_cluster_action(CLI::App& command, ClusterAction action,
-                        std::shared_ptr<std::vector<ClusterAction>> preparations);
+void set_cluster_action(CLI::App& command, ClusterAction action);
 
-Status resolve_paths(ClusterConnection& cluster, std::span<std::string> paths,
-                     FinalSymlink final_symlink);
+// Returns `path` if it was given, else "." if the working directory is on a mount, else "/".
+Result<std::string> select_default_path(const std::optional<std::string>& path);
 
 template <typename Options>
 struct ClientCommand {
   CLI::App& command;
   Options& options;  // Lives as long as the command.
-  std::vector<ClusterAction>& preparations;
-
-  // Adds an option for a path in the file system, or a vector of them. Before the command runs,
-  // `target` gets the result of ClusterConnection::resolve_path().
-  template <typename Target>
-  CLI::Option* add_path(const std::string& name, Target& target, const std::string& description,
-                        FinalSymlink final_symlink = FinalSymlink::kFollow) {
-    CLI::Option* option = command.add_option(name, target, description);
-    preparations.emplace_back([option, &target, final_symlink](ClusterConnection& cluster) {
-      if (option->empty()) return Status();
-      if constexpr (std::is_same_v<Target, std::string>) {
-        return resolve_paths(cluster, {&target, 1}, final_symlink);
-      } else {
-        return resolve_paths(cluster, target, final_symlink);
-      }
-    });
-    return option;
-  }
 };
 
 // Adds a subcommand with --config and --json. The caller binds further options to the result.
@@ -85,11 +74,9 @@ ClientCommand<Options> add_client_command(CLI::App& app, const std::string& name
                                           Status (*run)(ClusterConnection&, const Options&)) {
   CLI::App& command = *app.add_subcommand(name, description);
   auto options = std::make_shared<Options>();
-  auto preparations = std::make_shared<std::vector<ClusterAction>>();
-  set_cluster_action(
-      command, [run, options](ClusterConnection& cluster) { return run(cluster, *options); },
-      preparations);
-  return {command, *options, *preparations};
+  set_cluster_action(command,
+                     [run, options](ClusterConnection& cluster) { return run(cluster, *options); });
+  return {command, *options};
 }
 
 }  // namespace leasefs::cli

@@ -1,5 +1,7 @@
 #include "cli/commands.h"
 
+#include "cli/output.h"
+
 namespace leasefs::cli {
 namespace {
 
@@ -26,7 +28,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
       status = make_error(ErrorCode::kIo, "{}", error.what());
     }
     if (status) return;
-    fmt::print(stderr, "leasefs: {}\n", status.error().message);
+    fmt::print(stderr, "leasefs: {}\n", escape_text(status.error().message));
     throw CLI::RuntimeError(EXIT_FAILURE);
   });
 }

@@ -6,8 +6,12 @@
 #include <csignal>
 #include <set>
 
+#include "admin/local_destination.h"
+#include "admin/permissions.h"
+#include "admin/remote_destination.h"
 #include "admin/stored_size.h"
 #include "admin/transfer.h"
+#include "admin/tree_walk.h"
 #include "cli/cluster_connection.h"
 #include "protocol/file_usage.h"
 
@@ -22,7 +26,8 @@ struct StripingFlags {
 };
 
 struct FileOptions {
-  std::string path = "/";
+  std::string path;
+  std::optional<std::string> listed_path;
   std::string destination;
   std::vector<std::string> paths;
   StripingFlags striping;
@@ -32,11 +37,6 @@ struct FileOptions {
   bool no_replace = false;
   bool shows_stored_bytes = false;
 };
-
-std::string strip_trailing_slashes(std::string path) {
-  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  return path;
-}
 
 void add_striping_options(CLI::App& command, StripingFlags& flags) {
   add_size_option(command, "--stripe-unit", flags.stripe_unit, "Bytes per stripe unit");
@@ -73,6 +73,8 @@ admin::TransferObserver create_transfer_observer(ProgressBar& progress_bar, std:
   action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
   action.sa_flags = SA_RESETHAND;
   for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) ::sigaction(SIGHUP, &action, nullptr);  // For nohup.
+  std::signal(SIGXFSZ, SIG_IGN);
   return [&progress_bar, label = std::move(label)](uint64_t copied, uint64_t total) -> Status {
     if (is_interrupted) return make_error(ErrorCode::kInterrupted, "{} was interrupted", label);
     progress_bar.show_progress(label, copied, total);
@@ -84,12 +86,31 @@ Json describe_transfer(const admin::TransferResult& transfer) {
   return {{"path", transfer.destination}, {"size", transfer.byte_count}};
 }
 
+// The name that an entry gets in a destination that is a directory.
+std::string get_source_name(const std::string& path) {
+  return admin::get_last_component(admin::strip_cluster_prefix(path));
+}
+
+Result<admin::ClusterPath> resolve_put_destination(ClusterConnection& cluster,
+                                                   const FileOptions& options) {
+  ASSIGN_OR_RETURN(auto path, cluster.resolve_path(options.destination, FinalSymlink::kFollow));
+  if (options.path == admin::kStandardStream) return path;
+  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+  ASSIGN_OR_RETURN(const auto attributes, admin::find_attributes(*session, path));
+  if (!attributes || !S_ISDIR(attributes->mode())) return path;
+  // The entry in the directory can be a symbolic link too.
+  return cluster.resolve_path(
+      admin::join_path(options.destination, admin::get_last_component(options.path)),
+      FinalSymlink::kFollow);
+}
+
 Status put_file(ClusterConnection& cluster, const FileOptions& options) {
   ASSIGN_OR_RETURN(const auto striping, make_striping(options.striping));
+  ASSIGN_OR_RETURN(const auto destination, resolve_put_destination(cluster, options));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ProgressBar progress_bar;
   ASSIGN_OR_RETURN(const auto transfer,
-                   admin::upload_file(*session, options.path, options.destination, striping,
+                   admin::upload_file(*session, options.path, destination, striping,
                                       create_transfer_observer(progress_bar, "put")));
   progress_bar.clear_line();
   cluster.print_json_result(describe_transfer(transfer));
@@ -100,10 +121,16 @@ Status get_file(ClusterConnection& cluster, const FileOptions& options) {
   if (cluster.is_json() && options.destination == "-") {
     return make_error(ErrorCode::kInvalidArgument, "--json and the file cannot share the output");
   }
+  ASSIGN_OR_RETURN(const auto source, cluster.resolve_path(options.path, FinalSymlink::kFollow));
+  std::string destination = options.destination;
+  if (std::error_code error;
+      destination != admin::kStandardStream && std::filesystem::is_directory(destination, error)) {
+    destination = admin::join_path(destination, get_source_name(options.path));
+  }
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ProgressBar progress_bar;
   ASSIGN_OR_RETURN(const auto transfer,
-                   admin::download_file(*session, options.path, options.destination,
+                   admin::download_file(*session, source, destination,
                                         create_transfer_observer(progress_bar, "get")));
   progress_bar.clear_line();
   cluster.print_json_result(describe_transfer(transfer));
@@ -122,16 +149,18 @@ Json describe_entry(const pb::Attributes& attributes, std::string_view name_key,
 }
 
 Status list_path(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(const auto argument, select_default_path(options.listed_path));
+  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(argument, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  ASSIGN_OR_RETURN(const auto attributes, session->get_attributes(options.path));
+  ASSIGN_OR_RETURN(const auto attributes, session->get_attributes(path));
   Json rows = Json::array();
   if (S_ISDIR(attributes.mode())) {
-    ASSIGN_OR_RETURN(const auto entries, session->list_directory(options.path));
+    ASSIGN_OR_RETURN(const auto entries, session->list_directory(path));
     for (const auto& entry : entries) {
       rows.push_back(describe_entry(entry.attributes(), "name", entry.name()));
     }
   } else {
-    rows.push_back(describe_entry(attributes, "name", options.path));
+    rows.push_back(describe_entry(attributes, "name", path.text));
   }
   cluster.print_result({{"entries", rows}});
   return {};
@@ -152,11 +181,11 @@ Result<std::optional<admin::StoredSizeReader>> create_stored_size_reader(
 }
 
 Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kKeep));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  ASSIGN_OR_RETURN(const auto attributes,
-                   session->get_attributes(options.path, /*follow_symlink=*/false));
-  Json result{{"path", options.path}, {"file_id", attributes.file_id()}};
-  result.update(describe_entry(attributes, "path", options.path));
+  ASSIGN_OR_RETURN(const auto attributes, session->get_attributes(path));
+  Json result{{"path", path.text}, {"file_id", attributes.file_id()}};
+  result.update(describe_entry(attributes, "path", path.text));
   result["change_time"] = format_time(attributes.change_time_ns());
   result["link_count"] = attributes.link_count();
   if (S_ISLNK(attributes.mode())) result["symlink_target"] = attributes.symlink_target();
@@ -171,24 +200,23 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   if (reader && S_ISREG(attributes.mode())) {
     ASSIGN_OR_RETURN(
         result["stored_bytes"],
-        admin::add_error_subject(options.path, reader->read_stored_bytes(attributes.file_id())));
+        admin::add_error_subject(path.text, reader->read_stored_bytes(attributes.file_id())));
   }
   cluster.print_result(result);
   return {};
 }
 
 Status accept_loss(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(
-      const auto reply,
-      admin::add_error_subject(options.path,
-                               admin_client->accept_loss(client::make_location(options.path))));
+  ASSIGN_OR_RETURN(const auto reply,
+                   admin::add_error_subject(path.text, admin_client->accept_loss(path.location)));
   Json ranges = Json::array();
   for (const pb::Range& range : reply.lost_ranges()) {
     ranges.push_back({{"offset", range.offset()}, {"end", range.end()}});
   }
   cluster.print_result(
-      {{"path", options.path}, {"was_incomplete", !ranges.empty()}, {"lost_ranges", ranges}});
+      {{"path", path.text}, {"was_incomplete", !ranges.empty()}, {"lost_ranges", ranges}});
   return {};
 }
 
@@ -200,6 +228,9 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     uint64_t allocated_bytes = 0;
     uint64_t stored_bytes = 0;
   };
+  ASSIGN_OR_RETURN(const auto argument, select_default_path(options.listed_path));
+  ASSIGN_OR_RETURN(auto root, cluster.resolve_path(argument, FinalSymlink::kFollow));
+  root.text = admin::strip_trailing_slashes(root.text);
   ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
   const auto describe_usage = [](const Usage& usage) {
     Json row{{"size_bytes", usage.byte_count}};
@@ -209,13 +240,12 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     return row;
   };
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  const std::string root = strip_trailing_slashes(options.path);
   std::vector<Usage> totals(1);  // By depth, of the entries that were visited and not yet summed.
   std::set<FileId> linked_files;
   Json rows = Json::array();
-  const auto add_entry = [&](const std::string& path, const pb::Attributes& entry) -> Status {
-    const size_t depth =
-        path == root ? 0 : 1 + std::count(path.begin() + root.size() + 1, path.end(), '/');
+  const auto add_entry = [&](const admin::ClusterPath& entry_path, const pb::Attributes& entry,
+                             size_t depth) -> Status {
+    const std::string& path = entry_path.text;
     totals.resize(depth + 2);
     Usage usage = std::exchange(totals[depth + 1], {});
     if (S_ISREG(entry.mode()) &&
@@ -246,56 +276,101 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
   return {};
 }
 
-Status remove_paths(ClusterConnection& cluster, const FileOptions& options) {
+// Adds the number of removed entries to `removed_count`.
+Status remove_path(ClusterConnection& cluster, const FileOptions& options,
+                   const std::string& argument, uint64_t& removed_count) {
+  ASSIGN_OR_RETURN(auto path, cluster.resolve_path(argument, FinalSymlink::kKeep));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  uint64_t removed_count = 0;
-  const auto remove_entry = [&](const std::string& path, const pb::Attributes& attributes) {
-    return session->remove_entry(path, S_ISDIR(attributes.mode())).map([&] { ++removed_count; });
+  const std::string name = admin::get_last_component(path.location.path());
+  if (name.empty() || name == "." || name == "..") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: the root, a mount point, '.', '..' and a symbolic link with a trailing "
+                      "slash cannot be removed",
+                      argument);
+  }
+  // With the slash, the server would follow a symbolic link.
+  const bool needs_directory = path.location.path().ends_with('/');
+  path.location.set_path(admin::strip_trailing_slashes(path.location.path()));
+  const auto lookup = session->get_attributes(path);
+  if (options.is_forced && admin::is_file_gone(lookup)) return {};
+  RETURN_IF_ERROR(lookup);
+  if (needs_directory && !S_ISDIR(lookup->mode())) return make_system_error(ENOTDIR, argument);
+  const auto remove_entry = [&](const admin::ClusterPath& entry, const pb::Attributes& attributes,
+                                size_t /*depth*/) {
+    const Status status = session->remove_entry(entry, S_ISDIR(attributes.mode()));
+    removed_count += status ? 1 : 0;
+    return options.is_forced && admin::is_file_gone(status) ? Status() : status;
   };
-  for (const std::string& path : options.paths) {
-    auto lookup = session->get_attributes(path, /*follow_symlink=*/false);
-    if (options.is_forced && has_error(lookup, ErrorCode::kNotFound)) continue;
-    ASSIGN_OR_RETURN(const auto attributes, std::move(lookup));
-    const auto name = std::filesystem::path(strip_trailing_slashes(path)).filename();
-    if (attributes.file_id() == kRootId || name == "." || name == "..") {
-      return make_error(ErrorCode::kInvalidArgument, "{}: the root, '.' and '..' cannot be removed",
-                        path);
-    }
-    RETURN_IF_ERROR(options.is_recursive ? admin::walk_tree(*session, path, remove_entry)
-                                         : remove_entry(path, attributes));
+  const Status status = options.is_recursive ? admin::walk_tree(*session, path, remove_entry)
+                                             : remove_entry(path, *lookup, 0);
+  return options.is_forced && admin::is_file_gone(status) ? Status() : status;
+}
+
+Status remove_paths(ClusterConnection& cluster, const FileOptions& options) {
+  uint64_t removed_count = 0;
+  for (const std::string& argument : options.paths) {
+    RETURN_IF_ERROR(remove_path(cluster, options, argument, removed_count));
   }
   cluster.print_json_result({{"removed_count", removed_count}});
   return {};
 }
 
-Status make_directory(ClusterConnection& cluster, const FileOptions& options) {
-  constexpr uint32_t kMode = 0755;
-  ASSIGN_OR_RETURN(const auto striping, make_striping(options.striping));
-  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  const std::filesystem::path path = strip_trailing_slashes(options.path);
-  std::filesystem::path ancestor = "/";
-  for (const auto& name : path.parent_path().relative_path()) {
-    if (!options.is_recursive) break;
-    const Status status = session->make_directory(ancestor /= name, kMode);
+Status make_parent_directories(admin::BlockingSession& session, admin::ClusterPath path) {
+  const std::filesystem::path names = admin::strip_trailing_slashes(path.location.path());
+  std::filesystem::path ancestor;
+  for (const auto& name : names.parent_path().relative_path()) {
+    path.location.set_path((ancestor /= name).native());
+    const Status status =
+        session.make_directory(path, admin::apply_umask(ACCESSPERMS) | S_IWUSR | S_IXUSR);
     if (!has_error(status, ErrorCode::kExists)) RETURN_IF_ERROR(status);
   }
-  const Status status = session->make_directory(options.path, kMode, striping);
-  // An existing directory would not get the requested striping.
-  const bool may_exist = options.is_recursive && striping.ByteSizeLong() == 0;
-  if (!may_exist || !has_error(status, ErrorCode::kExists) ||
-      !S_ISDIR(session->get_attributes(options.path).value_or(pb::Attributes()).mode())) {
-    RETURN_IF_ERROR(status);
-  }
-  cluster.print_json_result({{"path", options.path}});
   return {};
 }
 
-Status move_path(ClusterConnection& cluster, const FileOptions& options) {
+Status make_directory(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(const auto striping, make_striping(options.striping));
+  ASSIGN_OR_RETURN(const auto path,
+                   cluster.resolve_path(options.path, FinalSymlink::kFollowToDirectory));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  const std::string target =
-      admin::resolve_destination(*session, options.path, options.destination);
-  RETURN_IF_ERROR(session->rename_entry(options.path, target, options.no_replace));
-  cluster.print_json_result({{"path", target}});
+  if (options.is_recursive) RETURN_IF_ERROR(make_parent_directories(*session, path));
+  const Status status = session->make_directory(path, admin::apply_umask(ACCESSPERMS), striping);
+  // An existing directory would not get the requested striping.
+  const bool may_exist = options.is_recursive && striping.ByteSizeLong() == 0;
+  if (!may_exist || !has_error(status, ErrorCode::kExists) ||
+      !S_ISDIR(session->get_attributes(path).value_or(pb::Attributes()).mode())) {
+    RETURN_IF_ERROR(status);
+  }
+  cluster.print_json_result({{"path", path.text}});
+  return {};
+}
+
+// A rename would do nothing for two names of one file, and replace a file by a link to itself.
+Status check_different_files(ClusterConnection& cluster, const FileOptions& options,
+                             const admin::ClusterPath& source, const admin::ClusterPath& target) {
+  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+  ASSIGN_OR_RETURN(const auto replaced, admin::find_attributes(*session, target));
+  if (!replaced) return {};
+  ASSIGN_OR_RETURN(auto moved, session->get_attributes(source));
+  if (S_ISLNK(moved.mode()) && !S_ISLNK(replaced->mode())) {
+    moved = cluster.resolve_path(options.path, FinalSymlink::kFollow)
+                .and_then([&](const auto& path) { return session->get_attributes(path); })
+                .value_or(moved);
+  }
+  if (moved.file_id() != replaced->file_id()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} and {} are the same file", source.text,
+                    target.text);
+}
+
+Status move_path(ClusterConnection& cluster, const FileOptions& options) {
+  ASSIGN_OR_RETURN(const auto source, cluster.resolve_path(options.path, FinalSymlink::kKeep));
+  ASSIGN_OR_RETURN(const auto destination,
+                   cluster.resolve_path(options.destination, FinalSymlink::kFollowToDirectory));
+  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
+  ASSIGN_OR_RETURN(const auto target, admin::resolve_move_target(
+                                          *session, get_source_name(options.path), destination));
+  if (!options.no_replace) RETURN_IF_ERROR(check_different_files(cluster, options, source, target));
+  RETURN_IF_ERROR(session->rename_entry(source, target, options.no_replace));
+  cluster.print_json_result({{"path", target.text}});
   return {};
 }
 
@@ -304,51 +379,51 @@ Status move_path(ClusterConnection& cluster, const FileOptions& options) {
 void add_file_commands(CLI::App& app) {
   auto put = add_client_command(app, "put", "Copy a local file into the cluster", put_file);
   put.command.add_option("LOCAL", put.options.path, "File, or - for standard input")->required();
-  put.add_path("REMOTE", put.options.destination, "File or directory", FinalSymlink::kKeep)
-      ->required();
+  put.command.add_option("REMOTE", put.options.destination, "File or directory")->required();
   add_striping_options(put.command, put.options.striping);
 
   auto get = add_client_command(app, "get", "Copy a file out of the cluster", get_file);
-  get.add_path("REMOTE", get.options.path, "File")->required();
+  get.command.add_option("REMOTE", get.options.path, "File")->required();
   get.command
       .add_option("LOCAL", get.options.destination, "File, directory, or - for standard output")
       ->required();
 
   auto ls = add_client_command(app, "ls", "List a directory", list_path);
-  ls.add_path("PATH", ls.options.path, "Directory or file")->capture_default_str();
+  ls.command.add_option("PATH", ls.options.listed_path,
+                        "Directory or file; default: the working directory on a mount, else /");
 
   auto stat = add_client_command(
       app, "stat", "Show attributes, and open and lost write transactions", stat_path);
-  stat.add_path("PATH", stat.options.path, "Any entry", FinalSymlink::kKeep)->required();
+  stat.command.add_option("PATH", stat.options.path, "Any entry")->required();
   add_stored_flag(stat.command, stat.options);
 
   auto accept = add_client_command(
       app, "accept-loss", "Clear the mark of an incomplete file; its lost bytes then read as zeros",
       accept_loss);
-  accept.add_path("PATH", accept.options.path, "File that you own")->required();
+  accept.command.add_option("PATH", accept.options.path, "File that you own")->required();
 
   auto du = add_client_command(app, "du", "Sum the file sizes of each directory", report_usage);
-  du.add_path("PATH", du.options.path, "Directory")->capture_default_str();
+  du.command.add_option("PATH", du.options.listed_path,
+                        "Directory; default: the working directory on a mount, else /");
   add_stored_flag(du.command, du.options);
   du.command.add_option("-d,--depth", du.options.depth, "Levels of subdirectories to list")
       ->capture_default_str();
 
   auto rm = add_client_command(app, "rm", "Remove files and empty directories", remove_paths);
-  rm.add_path("PATH", rm.options.paths, "Entries to remove", FinalSymlink::kKeep)->required();
+  rm.command.add_option("PATH", rm.options.paths, "Entries to remove")->required();
   rm.command.add_flag("-r,--recursive", rm.options.is_recursive, "Also remove directory contents");
   rm.command.add_flag("-f,--force", rm.options.is_forced, "Ignore paths that do not exist");
 
   auto mkdir = add_client_command(
       app, "mkdir", "Create a directory, with the default striping of its files", make_directory);
-  mkdir.add_path("PATH", mkdir.options.path, "New directory", FinalSymlink::kKeep)->required();
+  mkdir.command.add_option("PATH", mkdir.options.path, "New directory")->required();
   mkdir.command.add_flag("-p,--parents", mkdir.options.is_recursive,
                          "Create missing parents, and accept an existing directory");
   add_striping_options(mkdir.command, mkdir.options.striping);
 
   auto mv = add_client_command(app, "mv", "Rename an entry atomically", move_path);
-  mv.add_path("SOURCE", mv.options.path, "Any entry", FinalSymlink::kKeep)->required();
-  mv.add_path("TARGET", mv.options.destination, "New path, or a directory", FinalSymlink::kKeep)
-      ->required();
+  mv.command.add_option("SOURCE", mv.options.path, "Any entry")->required();
+  mv.command.add_option("TARGET", mv.options.destination, "New path, or a directory")->required();
   mv.command.add_flag("-n,--no-replace", mv.options.no_replace, "Fail if the target exists");
 }
 

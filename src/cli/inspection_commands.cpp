@@ -102,16 +102,15 @@ Json describe_holder(const pb::LayoutHolder& holder) {
 }
 
 Status show_layout(ClusterConnection& cluster, const InspectionOptions& options) {
+  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(
-      const auto layout,
-      admin::add_error_subject(options.path,
-                               admin_client->describe_layout(client::make_location(options.path))));
+  ASSIGN_OR_RETURN(const auto layout, admin::add_error_subject(
+                                          path.text, admin_client->describe_layout(path.location)));
   ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
   ASSIGN_OR_RETURN(const auto server_map, admin_client->call<pb::GetServers>({}));
   Json holders = Json::array();
   for (const auto& holder : layout.holders()) holders.push_back(describe_holder(holder));
-  cluster.print_result({{"path", options.path},
+  cluster.print_result({{"path", path.text},
                         {"file_id", layout.attributes().file_id()},
                         {"size", layout.view().size()},
                         {"epoch", placement.epoch},
@@ -126,16 +125,18 @@ Status show_layout(ClusterConnection& cluster, const InspectionOptions& options)
 }
 
 Status check_file_system(ClusterConnection& cluster, const InspectionOptions& options) {
+  cluster.act_as_superuser();
+  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ASSIGN_OR_RETURN(const auto status, admin_client->get_status());
-  const uint64_t total_count = options.path == "/" ? status.inode_count() : 0;
+  const uint64_t total_count = path.text == "/" ? status.inode_count() : 0;
   ProgressBar progress_bar(ProgressBar::Fallback::kPeriodicLines, ProgressBar::Unit::kFiles);
   const auto show_progress = [&](uint64_t count) {
     progress_bar.show_progress("fsck", count, total_count);
   };
   ASSIGN_OR_RETURN(const auto report,
-                   admin::check_consistency(*session, *admin_client, options.path, show_progress));
+                   admin::check_consistency(*session, *admin_client, path, show_progress));
   progress_bar.clear_line();
   Json problems = Json::array();
   for (const auto& [subject, description] : report.problems) {
@@ -161,11 +162,11 @@ void add_inspection_commands(CLI::App& app) {
 
   auto layout =
       add_client_command(app, "layout", "Show a file's placement and layout holders", show_layout);
-  layout.add_path("PATH", layout.options.path, "File")->required();
+  layout.command.add_option("PATH", layout.options.path, "File")->required();
 
   auto fsck = add_client_command(app, "fsck", "Compare the metadata with the stored replicas",
                                  check_file_system);
-  fsck.add_path("PATH", fsck.options.path, "Directory or file")->capture_default_str();
+  fsck.command.add_option("PATH", fsck.options.path, "Directory or file")->capture_default_str();
 }
 
 }  // namespace leasefs::cli

@@ -11,9 +11,14 @@ struct KeyOptions {
   std::string root_squash;
 };
 
-Result<std::string> resolve_key_name(const std::string& key) {
+Result<std::string> resolve_key_name(ClusterConnection& cluster, const std::string& key) {
   if (!key.ends_with(".key") && key.find('/') == std::string::npos) return key;
   ASSIGN_OR_RETURN(const rpc::Key loaded, rpc::load_key(key));
+  ASSIGN_OR_RETURN(const auto* config, cluster.get_config());
+  if (loaded.server_public_key != config->key.server_public_key) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a key of another cluster than that of {}",
+                      key, config->path.native());
+  }
   return rpc::format_key_name(loaded.role, loaded.user_id, loaded.serial);
 }
 
@@ -24,7 +29,7 @@ Json describe_key(const pb::KeyStatus& key) {
 
 Status set_policy(ClusterConnection& cluster, const KeyOptions& options,
                   pb::SetKeyPolicy::Request request) {
-  ASSIGN_OR_RETURN(*request.mutable_name(), resolve_key_name(options.key));
+  ASSIGN_OR_RETURN(*request.mutable_name(), resolve_key_name(cluster, options.key));
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   ASSIGN_OR_RETURN(const auto reply, admin_client->call<pb::SetKeyPolicy>(request));
   Json result = describe_key(reply.key());

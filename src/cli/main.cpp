@@ -1,13 +1,17 @@
 // The entry point of the `leasefs` program.
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
+#include <iostream>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 
 namespace {
 
@@ -17,6 +21,15 @@ void raise_open_file_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A socket would otherwise get the number of a closed stream, and its input or output. The
+// replacement is open in the wrong direction, so using it fails as before.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
 }
 
 // Standard output is reserved for results. SPDLOG_LEVEL overrides the level.
@@ -29,8 +42,11 @@ void configure_logging() {
 // CLI11 reports a misspelled subcommand as a missing one.
 std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
   const std::vector<std::string> unknown_arguments = app->remaining(/*recurse=*/true);
-  if (unknown_arguments.empty()) return CLI::FailureMessage::simple(app, error);
-  return CLI::FailureMessage::simple(app, CLI::ExtrasError(unknown_arguments));
+  const std::string message =
+      unknown_arguments.empty() ? error.what() : CLI::ExtrasError(unknown_arguments).what();
+  // The arguments can be names that the shell has expanded.
+  return CLI::FailureMessage::simple(
+      app, CLI::Error(error.get_name(), leasefs::cli::escape_text(message)));
 }
 
 void add_subcommands(CLI::App& app) {
@@ -56,6 +72,7 @@ void add_subcommands(CLI::App& app) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  reserve_standard_descriptors();
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
   configure_logging();
@@ -71,6 +88,13 @@ int main(int argc, char** argv) {
     add_subcommands(app);
   }
 
-  CLI11_PARSE(app, argc, argv);
-  return 0;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    if (const int exit_status = app.exit(error)) return exit_status;
+  }
+  const leasefs::Status status = leasefs::cli::check_standard_output();
+  if (status) return EXIT_SUCCESS;
+  std::cerr << "leasefs: " << status.error().message << '\n';
+  return EXIT_FAILURE;
 }

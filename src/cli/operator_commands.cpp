@@ -44,15 +44,17 @@ Status recall_layouts(ClusterConnection& cluster, const OperatorOptions& options
   if (options.subject.empty() && options.client.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "recall requires PATH or --client");
   }
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   pb::Recall::Request request;
   if (options.client.empty()) {
-    *request.mutable_location() = client::make_location(options.subject);
+    ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.subject, FinalSymlink::kFollow));
+    *request.mutable_location() = path.location;
     const uint64_t offset = std::min(options.offset, kMaxFileSize);
     const uint64_t length = options.length == 0 ? kMaxFileSize : options.length;
     *request.mutable_range() =
         encode_range({offset, offset + std::min(length, kMaxFileSize - offset)});
-  } else {
+  }
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  if (!options.client.empty()) {
     ASSIGN_OR_RETURN(const ClientId client_id, find_client(*admin_client, options.client));
     request.set_client_id(client_id);
   }
@@ -265,7 +267,7 @@ void add_background_options(const ClientCommand<OperatorOptions>& target,
 void add_operator_commands(CLI::App& app) {
   auto recall = add_client_command(
       app, "recall", "Recall and fence the layouts of a file or client", recall_layouts);
-  CLI::Option* path = recall.add_path("PATH", recall.options.subject, "File");
+  CLI::Option* path = recall.command.add_option("PATH", recall.options.subject, "File");
   add_size_option(recall.command, "--offset", recall.options.offset, "Start of the range")
       ->needs(path);
   add_size_option(recall.command, "--length", recall.options.length, "Length of the range")

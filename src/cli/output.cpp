@@ -2,8 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
+#include <google/protobuf/stubs/common.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,7 +14,21 @@ namespace leasefs::cli {
 namespace {
 
 constexpr std::string_view kBytesSuffix = "_bytes";
+constexpr std::string_view kOutputOperation = "write standard output";
 constexpr size_t kBarWidth = 24;
+
+// DEL and U+0080 to U+009F, which JSON need not escape, with their JSON escapes.
+const auto& get_high_control_escapes() {
+  static const auto kEscapes = [] {
+    std::vector<std::pair<std::string, std::string>> escapes{{"\x7f", "\\u007f"}};
+    for (int code = 0x80; code <= 0x9f; ++code) {
+      escapes.emplace_back(std::string{'\xc2', static_cast<char>(code)},
+                           fmt::format("\\u{:04x}", code));
+    }
+    return escapes;
+  }();
+  return kEscapes;
+}
 
 bool is_table(const Json& value) {
   return value.is_array() && !value.empty() && value.front().is_object();
@@ -22,10 +39,7 @@ std::string format_key(const std::string& key) {
 }
 
 std::string format_value(const std::string& key, const Json& value) {
-  if (value.is_string()) {
-    const auto text = value.get<std::string>();
-    return std::ranges::any_of(text, absl::ascii_iscntrl) ? absl::Utf8SafeCEscape(text) : text;
-  }
+  if (value.is_string()) return escape_text(value.get<std::string>());
   if (value.is_number() && key.ends_with(kBytesSuffix)) return format_size(value.get<uint64_t>());
   if (value.is_number_float()) {
     const auto number = value.get<double>();
@@ -54,6 +68,18 @@ std::string format_table(const Json& rows) {
 
 }  // namespace
 
+std::string escape_text(const std::string& text) {
+  const auto contains_control = [&](const auto& escape) {
+    return absl::StrContains(text, escape.first);
+  };
+  if (std::ranges::all_of(text, absl::ascii_isprint)) return text;
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(text) ||
+      std::ranges::any_of(get_high_control_escapes(), contains_control)) {
+    return absl::CEscape(text);
+  }
+  return std::ranges::any_of(text, absl::ascii_iscntrl) ? absl::Utf8SafeCEscape(text) : text;
+}
+
 std::string format_as_text(const Json& result) {
   if (result.is_array()) return result.empty() ? "" : format_table(result);
   std::vector<std::string> sections(1);
@@ -80,9 +106,23 @@ std::string format_time(int64_t unix_time_ns) {
 }
 
 void print_result(const Json& result, bool is_json) {
-  fmt::print("{}", is_json ? result.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"
-                           : format_as_text(result));
-  std::fflush(stdout);
+  if (!is_json) return print_text(format_as_text(result));
+  print_text(absl::StrReplaceAll(result.dump(-1, ' ', false, Json::error_handler_t::replace),
+                                 get_high_control_escapes()) +
+             "\n");
+}
+
+void print_text(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), std::string(kOutputOperation));
+  }
+}
+
+Status check_standard_output() {
+  if (std::fflush(stdout) != 0 || ::close(::dup(STDOUT_FILENO)) != 0) {
+    return make_system_error(errno, kOutputOperation);
+  }
+  return std::ferror(stdout) == 0 ? Status() : make_system_error(EIO, kOutputOperation);
 }
 
 ProgressBar::ProgressBar(Fallback fallback, Unit unit)

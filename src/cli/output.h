@@ -9,11 +9,21 @@ namespace leasefs::cli {
 
 using Json = nlohmann::ordered_json;
 
+// Returns `text` with C escapes if it has a control character or is not UTF-8, so that a name
+// cannot control a terminal or start a line.
+std::string escape_text(const std::string& text);
+
 // Renders an object as "key: value" lines, and arrays of objects as tables. Fields that end in
 // "_bytes" get a unit; control characters are escaped.
 std::string format_as_text(const Json& result);
 // With `is_json`, prints one line, in which U+FFFD replaces bytes that are not UTF-8.
 void print_result(const Json& result, bool is_json);
+// Writes `text` to standard output at once. Like print_result(), throws std::system_error if it
+// fails.
+void print_text(std::string_view text);
+// Fails if any earlier output was not written, even if the file system reports that only in
+// close().
+Status check_standard_output();
 
 // "file", "directory", "symlink" or "special".
 std::string_view get_type_name(uint32_t mode);

@@ -12,7 +12,7 @@ constexpr uint64_t kUnchangedLimit = UINT64_MAX;
 struct QuotaOptions {
   std::optional<std::string> user;
   std::optional<std::string> group;
-  std::string directory;
+  std::optional<std::string> directory;
   uint64_t max_bytes = 0;
   uint64_t max_file_count = kUnchangedLimit;
 };
@@ -26,11 +26,11 @@ Result<std::optional<pb::QuotaSubject>> parse_subject(ClusterConnection& cluster
     ASSIGN_OR_RETURN(const uint32_t id, options.user ? system::resolve_user(*options.user)
                                                      : system::resolve_group(*options.group));
     subject.set_owner_id(id);
-  } else if (!options.directory.empty()) {
+  } else if (options.directory) {
     subject.set_kind(pb::QUOTA_KIND_DIRECTORY);
     if (resolves_path) {
       ASSIGN_OR_RETURN(*subject.mutable_path(),
-                       cluster.resolve_path(options.directory, FinalSymlink::kFollow));
+                       cluster.resolve_path_text(*options.directory, FinalSymlink::kFollow));
     }
   } else {
     return std::nullopt;
@@ -61,13 +61,14 @@ Json describe_report(const pb::QuotaReport& report, bool is_json) {
 
 template <typename T>
 Result<T> add_directory_subject(const QuotaOptions& options, Result<T> result) {
-  return options.directory.empty() ? result : admin::add_error_subject(options.directory, result);
+  return options.directory ? admin::add_error_subject(*options.directory, result) : result;
 }
 
 Status set_quota(ClusterConnection& cluster, const QuotaOptions& options) {
   pb::SetQuota::Request request;
   ASSIGN_OR_RETURN(const auto subject, parse_subject(cluster, options, /*resolves_path=*/true));
-  if (!subject) return make_error(ErrorCode::kInvalidArgument, "--directory is empty");
+  if (!subject)
+    return make_error(ErrorCode::kInvalidArgument, "set requires --user, --group or --directory");
   *request.mutable_subject() = *subject;
   if (options.max_bytes != kUnchangedLimit) request.set_max_bytes(options.max_bytes);
   if (options.max_file_count != kUnchangedLimit) request.set_max_file_count(options.max_file_count);
@@ -98,7 +99,7 @@ Result<pb::GetQuotas::Reply> read_mounted_quotas(const std::string& directory,
 }
 
 Result<pb::GetQuotas::Reply> fetch_quotas(ClusterConnection& cluster, const QuotaOptions& options) {
-  const std::string directory = options.directory.empty() ? "." : options.directory;
+  const std::string directory = options.directory.value_or(".");
   ASSIGN_OR_RETURN(const auto mounted, cluster.find_keyless_path(directory, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(const auto subject, parse_subject(cluster, options, /*resolves_path=*/!mounted));
   if (mounted) return read_mounted_quotas(directory, subject);

@@ -1,5 +1,6 @@
 // `leasefs striping show` and `set`. For a path on a mount they use its extended attributes, so
 // they need neither a configuration nor a key.
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
@@ -7,6 +8,7 @@
 #include <filesystem>
 #include <map>
 
+#include "admin/tree_walk.h"
 #include "cli/cluster_connection.h"
 #include "metadata/placement/placement_selection.h"
 #include "protocol/system_attributes.h"
@@ -37,7 +39,8 @@ Result<pb::StripingOptions> read_striping(ClusterConnection& cluster, const std:
   } else {
     ASSIGN_OR_RETURN(auto* session, cluster.get_session());
     ASSIGN_OR_RETURN(
-        text, session->get_extended_attribute(admin::strip_cluster_prefix(path), attribute_name));
+        text, session->get_extended_attribute(
+                  admin::make_cluster_path(admin::strip_cluster_prefix(path)), attribute_name));
   }
   return apply_striping_text({}, text);
 }
@@ -66,41 +69,61 @@ Status show_striping(ClusterConnection& cluster, const StripingCommandOptions& o
   return {};
 }
 
-Status set_mounted_directory(const fs::path& path, const std::string& text) {
+// Errors name `subject`.
+Status set_mounted_directory(const fs::path& path, const fs::path& subject,
+                             const std::string& text) {
   if (::setxattr(path.c_str(), kStripingAttribute, text.data(), text.size(), 0) == 0) return {};
-  if (errno != ENOSPC) return make_system_error(errno, path.native());
+  if (errno != ENOSPC) return make_system_error(errno, subject.native());
   return make_error(ErrorCode::kNoSpace, "{}: --mirrors exceeds the number of failure domains",
-                    path.native());
+                    subject.native());
 }
 
-// These two return the number of changed directories.
-Result<uint64_t> set_through_mount(const StripingCommandOptions& options, const std::string& text) {
-  RETURN_IF_ERROR(set_mounted_directory(options.path, text));
+// These three return the number of changed directories. This one reaches each through the
+// descriptor of its parent, so that no new symbolic link leads it out of the tree.
+Result<uint64_t> set_mounted_tree(const fs::path& path, const fs::path& subject, int open_flags,
+                                  const std::string& text) {
+  const system::FileDescriptor directory(
+      ::open(path.c_str(), open_flags | O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (directory.get_number() < 0) return make_system_error(errno, subject.native());
+  RETURN_IF_ERROR(set_mounted_directory(directory.get_proc_path(), subject, text));
+  std::vector<fs::path> subdirectories;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory.get_proc_path(), error); entry != fs::end(entry);
+       entry.increment(error)) {
+    if (!entry->is_symlink() && entry->is_directory()) subdirectories.push_back(entry->path());
+  }
+  if (error) return make_system_error(error.value(), subject.native());
   uint64_t directory_count = 1;
-  if (!options.is_recursive) return directory_count;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options.path)) {
-    if (entry.is_symlink() || !entry.is_directory()) continue;
-    RETURN_IF_ERROR(set_mounted_directory(entry.path(), text));
-    ++directory_count;
+  for (const fs::path& subdirectory : subdirectories) {
+    ASSIGN_OR_RETURN(
+        const uint64_t count,
+        set_mounted_tree(subdirectory, subject / subdirectory.filename(), O_NOFOLLOW, text));
+    directory_count += count;
   }
   return directory_count;
+}
+
+Result<uint64_t> set_through_mount(const StripingCommandOptions& options, const std::string& text) {
+  if (options.is_recursive) return set_mounted_tree(options.path, options.path, 0, text);
+  RETURN_IF_ERROR(set_mounted_directory(options.path, options.path, text));
+  return 1;
 }
 
 Result<uint64_t> set_through_session(ClusterConnection& cluster,
                                      const StripingCommandOptions& options,
                                      const std::string& text) {
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  const std::string root = admin::strip_cluster_prefix(options.path);
+  const auto root = admin::make_cluster_path(admin::strip_cluster_prefix(options.path));
   RETURN_IF_ERROR(session->set_extended_attribute(root, kStripingAttribute, text));
   if (!options.is_recursive) return 1;
   uint64_t directory_count = 0;
-  const auto set_directory = [&](const std::string& path, const pb::Attributes& attributes) {
+  const auto set_directory = [&](const admin::ClusterPath& path, const pb::Attributes& attributes,
+                                 size_t /*depth*/) {
     if (!S_ISDIR(attributes.mode())) return Status();
     ++directory_count;
     return session->set_extended_attribute(path, kStripingAttribute, text);
   };
-  // The final "." makes the walk follow a symbolic link, as the change of `root` has done.
-  RETURN_IF_ERROR(admin::walk_tree(*session, admin::join_path(root, "."), set_directory));
+  RETURN_IF_ERROR(admin::walk_tree(*session, root, set_directory));
   return directory_count;
 }
 

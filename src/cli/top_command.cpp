@@ -133,8 +133,7 @@ Result<Json> fetch_call_activity(admin::AdminClient& admin_client, const std::st
 void draw_screen(const std::string& text, size_t row_count) {
   size_t end = 0;
   for (size_t row = 1; row < row_count && end < text.size(); ++row) end = text.find('\n', end) + 1;
-  fmt::print("\033[H\033[2J{}", text.substr(0, end));
-  std::fflush(stdout);
+  print_text("\033[H\033[2J" + text.substr(0, end));
 }
 
 Status show_samples(ClusterConnection& cluster, const TopOptions& options,

@@ -1,12 +1,14 @@
 // `leasefs trash` and `leasefs undelete`.
 #include "admin/undelete.h"
 #include "cli/cluster_connection.h"
+#include "protocol/system_attributes.h"
 #include "protocol/trash.h"
 
 namespace leasefs::cli {
 namespace {
 
 struct TrashOptions : admin::UndeleteOptions {
+  std::optional<std::string> listed_path;
   Duration retention{};
   bool inherits_retention = false;
 };
@@ -15,29 +17,31 @@ struct TrashOptions : admin::UndeleteOptions {
 Result<std::unique_ptr<admin::TrashConnection>> connect_to_trash(
     ClusterConnection& cluster, TrashOptions& options,
     FinalSymlink final_symlink = FinalSymlink::kKeep) {
-  ASSIGN_OR_RETURN(
-      const auto mounted,
-      cluster.find_keyless_path(options.path.empty() ? "." : options.path, final_symlink));
+  ASSIGN_OR_RETURN(const auto mounted, cluster.find_keyless_path(options.path, final_symlink));
   if (!mounted) {
-    ASSIGN_OR_RETURN(options.path, cluster.resolve_path(options.path, final_symlink));
-    ASSIGN_OR_RETURN(options.target_path, cluster.resolve_path(options.target_path, final_symlink));
+    ASSIGN_OR_RETURN(options.path, cluster.resolve_path_text(options.path, final_symlink));
+    if (!options.target_path.empty()) {
+      ASSIGN_OR_RETURN(options.target_path,
+                       cluster.resolve_path_text(options.target_path, final_symlink));
+    }
     ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
     ASSIGN_OR_RETURN(auto* session, cluster.get_session());
     return admin::connect_to_trash(*session, *admin_client);
   }
-  ASSIGN_OR_RETURN(options.path, admin::get_canonical_path(*mounted));
-  if (!options.target_path.empty()) {
-    ASSIGN_OR_RETURN(const auto target,
-                     admin::find_mounted_path(options.target_path, final_symlink));
-    if (!target || target->mount_point != mounted->mount_point) {
-      return make_error(ErrorCode::kCrossDevice, "--to must be below {}",
-                        mounted->mount_point.native());
+  ASSIGN_OR_RETURN(auto mount_point, admin::find_mount_point(*mounted));
+  ASSIGN_OR_RETURN(auto root_path, admin::read_mounted_attribute(mount_point, kPathAttribute));
+  for (std::string* path : {&options.path, &options.target_path}) {
+    if (path->empty()) continue;
+    ASSIGN_OR_RETURN(const auto target, admin::find_mounted_path(*path, final_symlink));
+    if (target && admin::find_mount_point(*target) == mount_point) {
+      ASSIGN_OR_RETURN(*path, admin::get_canonical_path(*target));
+      // Another machine can move the working directory out of a mounted subdirectory.
+      if (is_within(root_path, *path)) continue;
     }
-    ASSIGN_OR_RETURN(options.target_path, admin::get_canonical_path(*target));
+    return make_error(ErrorCode::kCrossDevice, "{} must be below {}",
+                      path == &options.path ? "PATH" : "--to", mount_point.native());
   }
-  ASSIGN_OR_RETURN(auto root_path,
-                   admin::get_canonical_path({.mount_point = mounted->mount_point}));
-  return admin::connect_to_mounted_trash(mounted->mount_point, std::move(root_path));
+  return admin::connect_to_mounted_trash(std::move(mount_point), std::move(root_path));
 }
 
 Status set_retention(ClusterConnection& cluster, const TrashOptions& arguments) {
@@ -56,6 +60,7 @@ Status set_retention(ClusterConnection& cluster, const TrashOptions& arguments) 
 
 Status list_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
   TrashOptions options = arguments;
+  ASSIGN_OR_RETURN(options.path, select_default_path(options.listed_path));
   ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
   ASSIGN_OR_RETURN(const auto listing,
                    trash->list_entries(options.path, /*excludes_descendants=*/false));
@@ -93,6 +98,10 @@ Status purge_entries(ClusterConnection& cluster, const TrashOptions& arguments) 
     if (request.entry_ids_size() == kMaxTrashItemCount) {
       RETURN_IF_ERROR(trash->purge_entries(std::exchange(request, {})));
     }
+  }
+  if (options.entry_id != 0 && purged_count + refused_count == 0) {
+    return make_error(ErrorCode::kNotFound, "{}: the trash has no entry with id {} at or below it",
+                      listing.canonical_path(), options.entry_id);
   }
   if (!request.entry_ids().empty()) RETURN_IF_ERROR(trash->purge_entries(request));
   cluster.print_result({{"purged_count", purged_count}, {"refused_count", refused_count}});
@@ -141,12 +150,14 @@ void add_trash_commands(CLI::App& app) {
   CLI::App& setting = *set.command.add_option_group("Setting");
   setting.require_option(1);
   add_duration_option(setting, "--retention", set.options.retention, "Such as 7d; 0s for no trash");
-  setting.add_flag("--inherit", set.options.inherits_retention,
-                   "Use the setting of the parent directory");
+  setting
+      .add_flag("--inherit", set.options.inherits_retention,
+                "Use the setting of the parent directory")
+      ->disable_flag_override();
 
   auto list = add_client_command(trash, "list", "List the deleted files that you may restore",
                                  list_entries);
-  list.command.add_option("PATH", list.options.path, "Former path, or a directory above it");
+  list.command.add_option("PATH", list.options.listed_path, "Former path, or a directory above it");
 
   auto purge =
       add_client_command(trash, "purge", "Delete entries of the trash irreversibly", purge_entries);
@@ -161,7 +172,8 @@ void add_trash_commands(CLI::App& app) {
       .add_option("PATH", undelete.options.path, "Former path, or a directory above it")
       ->required()
       ->check(check_nonempty);
-  undelete.command.add_option("--to", undelete.options.target_path, "New path of PATH");
+  undelete.command.add_option("--to", undelete.options.target_path, "New path of PATH")
+      ->check(check_nonempty);
   add_id_option(undelete, "The entry for PATH itself; default: the latest");
   add_duration_option(undelete.command, "--since", undelete.options.max_age,
                       "Only entries that were deleted within this time");

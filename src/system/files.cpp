@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 
 namespace leasefs::system {
 
@@ -19,6 +20,17 @@ Result<FileDescriptor> FileDescriptor::open_file(const fs::path& path, int flags
   int number = open(path.c_str(), flags | O_CLOEXEC, 0600);
   if (number < 0) return make_system_error(errno, path.string());
   return FileDescriptor(number);
+}
+
+fs::path FileDescriptor::get_proc_path() const {
+  return fmt::format("/proc/self/fd/{}", number_);
+}
+
+std::optional<std::string> read_symlink(int directory, const std::string& name) {
+  std::array<char, PATH_MAX> target;
+  const ssize_t length = readlinkat(directory, name.c_str(), target.data(), target.size());
+  if (length < 0) return std::nullopt;
+  return std::string(target.data(), length);
 }
 
 Result<FileLock> FileLock::acquire(const fs::path& path) {

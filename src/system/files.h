@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 #include "common/result.h"
@@ -19,6 +20,10 @@ class FileDescriptor {
   static Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
 
   [[nodiscard]] int get_number() const { return number_; }
+  // Names the file for calls that take no descriptor, or none with O_PATH.
+  [[nodiscard]] std::filesystem::path get_proc_path() const;
+  // The caller closes the result.
+  [[nodiscard]] int release() { return std::exchange(number_, -1); }
 
  private:
   int number_;
@@ -41,6 +46,11 @@ class FileLock {
 };
 
 Result<std::string> read_file(const std::filesystem::path& path);
+
+// The most symbolic links that Linux follows for one path.
+inline constexpr int kMaxSymlinkCount = 40;
+// Returns nothing, and sets errno, unless `name` in the open `directory` is a symbolic link.
+std::optional<std::string> read_symlink(int directory, const std::string& name);
 
 enum class Durability { kSynced, kCached };
 
