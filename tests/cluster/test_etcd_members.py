@@ -205,6 +205,45 @@ def test_member_with_a_damaged_database_rejoins_at_its_start(cluster):
     assert not (cluster.get_disk_path("etcd0") / "member.replaced").exists()
 
 
+def move_etcd2(cluster: Cluster) -> None:
+    """Starts the stopped member with other ports and another directory, and waits for its vote."""
+    members = cluster.read_node_config("etcd2")["members"]
+    members[2] = f"etcd2={get_client_address(cluster, 'etcd2')[0]}:19000:19001"
+    process = cluster.start_process(
+        [cluster.binary, "etcd", "run", "--config", cluster.directory / "etcd2/config.toml",
+         "--members", ",".join(members), "--data-dir", cluster.directory / "moved"], "moved")
+    wait_until(lambda: Path(f"/proc/{process.pid}/comm").read_text() == "etcd\n",
+               "the moved member votes", timeout=60)
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+def test_old_machine_does_not_displace_a_moved_member(cluster, disk):
+    cluster.kill_nodes("etcd2")
+    move_etcd2(cluster)
+    wait_until(lambda: socket.socket().connect_ex(
+        (get_client_address(cluster, "etcd2")[0], 19001)) == 0, "the moved member listens")
+    if disk == "empty":
+        cluster.wipe_disk("etcd2")
+    process = cluster.start_command("etcd", "run", "--config",
+                                    cluster.directory / "etcd2/config.toml")
+    wait_until(lambda: process.poll() is not None, "the old machine is refused", timeout=60)
+    assert "member etcd2 is at" in cluster.get_client_log_path("etcd").read_text()
+    assert ":19001" in cluster.run_etcdctl("member", "list").stdout
+
+
+def test_member_moves_after_an_interrupted_rejoin(cluster, work_directory):
+    cluster.wipe_disk("etcd2")
+    program = work_directory / "etcd-hanging"
+    program.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd "$@"\nexec sleep 600\n')
+    program.chmod(0o755)
+    process = cluster.start_command("etcd", "run", "--program", program, "--config",
+                                    cluster.directory / "etcd2/config.toml")
+    wait_until(lambda: "unstarted" in cluster.run_etcdctl("member", "list").stdout,
+               "the learner is a member")
+    process.kill()
+    move_etcd2(cluster)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a restarted member cannot tell that its disk was not rolled back")
 def test_member_restarts_while_another_one_is_dead(cluster):

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
@@ -34,6 +35,13 @@ constexpr Duration kWaitReportDelay = 5s;
 std::string join_host_and_port(const std::string& host, uint16_t port) {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+bool is_peer_url_live(const std::string& url) {
+  const auto address =
+      parse_member_address("peer=" + std::string(absl::StripPrefix(url, "https://")) + ":1");
+  // The URL's port is in the position of the client port.
+  return address && accepts_connections({.host = address->host, .peer_port = address->client_port});
 }
 
 // Returns the flag that lets a peer connect from an address that its certificate does not list.
@@ -273,14 +281,29 @@ class MemberStarter {
         .has_value();
   }
 
-  // A member that moved to another host is recognized by its name.
+  // A member that moved to another host is recognized by its name, and has an empty directory. A
+  // learner has no name until it has caught up.
+  Result<bool> is_old_identity(const api::Member& member) const {
+    const std::string url = member.peer_urls().empty() ? "" : member.peer_urls(0);
+    if (url == self_.get_peer_url()) return true;
+    if (member.name().empty()) {
+      return member.is_learner() && !is_peer_url_live(url) &&
+             std::ranges::count(options_.members, url, &MemberAddress::get_peer_url) == 0;
+    }
+    if (member.name() != self_.name) return false;
+    if ((log_.is_empty() || !is_directory_current(options_.directory)) && !is_peer_url_live(url)) {
+      return true;
+    }
+    return make_error(ErrorCode::kExists,
+                      "member {} is at {}; to move it here, stop it there and empty {}", self_.name,
+                      url, options_.directory.string());
+  }
+
   Status remove_old_identity() {
     ASSIGN_OR_RETURN(auto list, call_peers<api::ListMembers>({}));
     for (const api::Member& member : list.members()) {
-      const auto& urls = member.peer_urls();
-      if (member.name() != self_.name && std::ranges::count(urls, self_.get_peer_url()) == 0) {
-        continue;
-      }
+      ASSIGN_OR_RETURN(const bool is_old, is_old_identity(member));
+      if (!is_old) continue;
       api::RemoveMember::Request request;
       request.set_id(member.id());
       RETURN_IF_ERROR(call_peers<api::RemoveMember>(request));
@@ -291,8 +314,8 @@ class MemberStarter {
   // Can be interrupted and repeated at any point.
   Status rejoin_as_learner(bool is_foreign) {
     RETURN_IF_ERROR(write_through_peers());
-    spdlog::info("{} rejoins as a learner", self_.name);
     RETURN_IF_ERROR(remove_old_identity());
+    spdlog::info("{} rejoins as a learner", self_.name);
     RETURN_IF_ERROR(is_foreign ? archive_foreign_data(options_.directory, log_.cluster_id)
                                : retire_data(options_.directory));
     api::AddMember::Request addition;

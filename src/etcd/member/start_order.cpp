@@ -28,8 +28,8 @@ Error describe_existing_log(const std::string& name) {
                       name)};
 }
 
-// An etcd that has had no quorum since its start answers no client, so only this shows that it
-// runs.
+}  // namespace
+
 bool accepts_connections(const MemberAddress& member) {
   asio::io_context context;
   std::error_code error;
@@ -43,8 +43,6 @@ bool accepts_connections(const MemberAddress& member) {
   context.run_for(kCallTimeout);
   return is_connected;
 }
-
-}  // namespace
 
 StartOrder::StartOrder(const MemberOptions& options)
     : options_(options), network_(rpc::create_tcp_network(runtime_, options.server_key)) {

@@ -10,6 +10,10 @@
 
 namespace leasefs::etcd {
 
+// Tests the peer port. An etcd that has had no quorum since its start answers no client, so only
+// this shows that it runs.
+bool accepts_connections(const MemberAddress& member);
+
 // Any one member may have lost entries, so the first quorum must consist of the longest logs.
 // A new cluster needs a majority of new members, and gets an id that no earlier cluster has.
 class StartOrder {
