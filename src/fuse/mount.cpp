@@ -52,23 +52,28 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     Duration operation_timeout, const std::function<void()>& on_mounted) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
-  RETURN_IF_ERROR(detach_dead_mounts(options.mount_point));
+  MountAttachment attachment(options.mount_point);
   fuse_session* session = create_kernel_session(file_system, options);
   if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
   file_system.kernel_session = session;
   const absl::Cleanup destroy_session = [&] {
     file_system.crash_watchdog.stop_process();
+    attachment.detach_moved_mount();
     fuse_session_unmount(session);
     fuse_remove_signal_handlers(session);
     fuse_session_destroy(session);
   };
-  if (fuse_set_signal_handlers(session) != 0 ||
-      fuse_session_mount(session, options.mount_point.c_str()) != 0) {
+  const auto mount_at = [&](const std::filesystem::path& directory) -> Status {
+    if (fuse_set_signal_handlers(session) == 0 &&
+        fuse_session_mount(session, directory.c_str()) == 0) {
+      return {};
+    }
     return make_error(ErrorCode::kIo,
                       "cannot mount {}: it needs write access to the directory and to /dev/fuse, "
                       "and without root, fusermount3",
                       options.mount_point.native());
-  }
+  };
+  RETURN_IF_ERROR(attachment.attach_mount(mount_at));
   RETURN_IF_ERROR(install_reply_hook(session));
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
