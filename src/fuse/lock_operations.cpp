@@ -5,6 +5,7 @@
 // the kernel reports that only after close() has returned. So each close() marks them as closing,
 // and the metadata server lets a conflicting request wait for their release.
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
@@ -67,15 +68,50 @@ void sync_mapped_pages(const Request& request, const FuseHandle& handle) {
   fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
 }
 
+// FUSE does not name the kind of a record lock. `state` is that of an earlier one of its owner.
+bool is_description_request(const Request& request, const LockOwnerState& state) {
+  const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
+  if (!call || call->number != SYS_fcntl) return state.is_description && state.process_id != 0;
+  const auto command = static_cast<int>(call->arguments[1]);
+  return command == F_OFD_SETLK || command == F_OFD_SETLKW;
+}
+
+// The owner id of a description's locks derives from its address in the kernel, which the next
+// open() can reuse before the RELEASE has arrived. That would end the locks of `handle`.
+void release_predecessor_locks(const Request& request, const FuseHandle& handle,
+                               const LockOwner& owner) {
+  FileSystem& file_system = request.get_file_system();
+  if (handle.inode->handle_count == 1) return;
+  for (const auto& other : file_system.open_files.list_handles(handle.file_id)) {
+    if (other.get() == &handle) continue;
+    acquire_lock_mutex(*other);
+    const MutexLock guard(other->lock_mutex, std::adopt_lock);
+    const auto entry = other->lock_owners.find(owner);
+    if (entry == other->lock_owners.end()) continue;
+    if (!owner.is_flock && !is_description_request(request, entry->second)) return;
+    other->lock_owners.erase(entry);
+    // After a timeout the client repeats the unlock, before any new lock of this owner.
+    std::ignore = set_without_waiting(file_system, *other, make_unlock(owner));
+  }
+}
+
 Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
                    bool wait) {
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
+  if (lock.type() != pb::LOCK_TYPE_UNLOCKED) {
+    release_predecessor_locks(request, handle, {lock.owner(), lock.is_flock()});
+  }
   Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 ||
            fuse_session_exited(request.get_file_system().kernel_session) != 0;
   }));
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return status ? check_stores(handle) : status;
+  // Without a pending signal, the kernel would return its internal ERESTARTSYS for EINTR.
+  if (has_error(status, ErrorCode::kInterrupted) &&
+      fuse_session_exited(request.get_file_system().kernel_session) != 0) {
+    return make_error(ErrorCode::kIo, "the mount has stopped during a wait for a lock");
+  }
   // After a timeout the lock may be held, and must end with its owner.
   if (!status && !has_error(status, ErrorCode::kTimeout)) return status;
   {
@@ -121,8 +157,9 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
   // As in flock(2), an upgrade releases the shared lock first, so two upgrades cannot deadlock.
   const pb::LockType held_type = handle.flock_type;
   if (type != pb::LOCK_TYPE_SHARED && held_type != pb::LOCK_TYPE_UNLOCKED && held_type != type) {
-    handle.flock_type = pb::LOCK_TYPE_UNLOCKED;
-    RETURN_IF_ERROR(change_lock(request, handle, lock, /*wait=*/false));
+    const Status status = change_lock(request, handle, lock, /*wait=*/false);
+    if (!has_error(status, ErrorCode::kTimeout)) handle.flock_type = pb::LOCK_TYPE_UNLOCKED;
+    RETURN_IF_ERROR(status);
   }
   if (type == pb::LOCK_TYPE_UNLOCKED) return request.reply_status();
   lock.set_type(type);
@@ -155,11 +192,9 @@ Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint
 Status release_handle_locks(FileSystem& file_system, FuseHandle& handle) {
   // Each process has removed itself with its close(), so only the description's locks remain.
   acquire_lock_mutex(handle);
-  MutexLock guard(handle.lock_mutex, std::adopt_lock);
-  const auto lock_owners = handle.lock_owners;
-  guard.unlock();
+  const MutexLock guard(handle.lock_mutex, std::adopt_lock);
   Status result;
-  for (const auto& [owner, state] : lock_owners) {
+  for (const auto& [owner, state] : std::exchange(handle.lock_owners, {})) {
     Status status = set_without_waiting(file_system, handle, make_unlock(owner));
     if (!status) result = std::move(status);
   }

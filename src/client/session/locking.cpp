@@ -6,6 +6,8 @@ Task<Status> acquire_lock(SessionState& session, Handle& handle, pb::SetLock::Re
                           std::function<bool()> is_interrupted) {
   Layout& layout = handle.get_layout();
   Lease& lease = *layout.get_lease();
+  CO_RETURN_IF_ERROR(co_await session.get_unlock_retrier().wait_for_unlocks(
+      request, lease.get_options().operation_timeout));
   // Converting a lock may let another client in, as releasing it does.
   if (session.get_locks().has_locks(request.file_id(), request.lock()) &&
       (request.lock().type() == pb::LOCK_TYPE_SHARED || request.lock().is_flock())) {
@@ -39,6 +41,9 @@ Task<Status> release_lock(SessionState& session, SharedFile& file, pb::SetLock::
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, session.get_lease());
   auto reply = co_await lease->call<pb::SetLock>(request);
   if (lease->is_expired()) co_return Status();  // The handles report the loss of the lock.
+  if (has_error(reply, ErrorCode::kTimeout) && !request.lock().is_closing()) {
+    session.get_unlock_retrier().repeat_unlock(lease, request);
+  }
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   session.get_locks().apply_lock(request.file_id(), request.lock());
   co_return Status();

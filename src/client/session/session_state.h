@@ -6,6 +6,7 @@
 #include "client/session/held_locks.h"
 #include "client/session/idle_handles.h"
 #include "client/session/loss_reporter.h"
+#include "client/session/unlock_retrier.h"
 
 namespace leasefs::client {
 
@@ -30,6 +31,7 @@ class SessionState {
   DataServerPool& get_pool() { return *pool_; }
   ActivityRecorder& get_activity() { return activity_; }
   HeldLocks& get_locks() { return locks_; }
+  UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
@@ -132,6 +134,7 @@ class SessionState {
   bool is_disconnected_ = false;
   std::shared_ptr<Lease> lease_;
   LossReporter loss_reporter_;
+  UnlockRetrier unlock_retrier_{runtime_, locks_};
   TaskScope scope_;
   IdleHandles idle_handles_{runtime_};
   std::optional<rpc::Dispatcher> dispatcher_;

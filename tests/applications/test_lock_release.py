@@ -1,0 +1,103 @@
+"""A lock ends with its owner, and with no other one."""
+
+import fcntl
+import os
+import signal
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from applications.interpreter import (execute_line, execute_successfully, read_result, send_line,
+                                      start_interpreter)
+from support.processes import wait_until
+
+HEADER_LOCK = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 100, 0)
+LOCK_CALLS = {"flock": "fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)",
+              "ofd": f"fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, {HEADER_LOCK})",
+              "posix": "fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)"}
+# The kernel reuses a freed `struct file`, whose address is the owner, on the same processor.
+PIN_THREAD = "os.sched_setaffinity(0, {libc.sched_getcpu()})"
+RELOCK_COUNT = 20
+
+
+def is_lock_free(path: Path, kind: str) -> bool:
+    with start_interpreter(path) as competitor:
+        return execute_line(competitor, LOCK_CALLS[kind]) == "ok"
+
+
+@pytest.mark.parametrize("kind", ["flock", "ofd"])
+def test_release_of_a_closed_descriptor_keeps_the_next_lock(cluster, kind):
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
+    waiting_call = LOCK_CALLS[kind].replace("| fcntl.LOCK_NB", "").replace("SETLK", "SETLKW")
+    # An unlock first commits the mount's other writes to the file, which delays it.
+    write_loop = ("while not select.select([0], [], [], 0.0002)[0]: "
+                  "os.pwrite(descriptor, b'body', 4096)")
+    with start_interpreter(path) as holder, start_interpreter(path) as first_writer, \
+            start_interpreter(path) as second_writer:
+        for writer in (first_writer, second_writer):
+            execute_successfully(writer, "import select")
+            send_line(writer, write_loop)
+        execute_successfully(holder, PIN_THREAD, waiting_call)
+        for _ in range(RELOCK_COUNT):
+            execute_successfully(holder, "os.close(descriptor); "
+                                 f"descriptor = os.open(sys.argv[1], os.O_RDWR); {waiting_call}")
+            time.sleep(0.1)
+            assert not is_lock_free(other_path, kind)
+        for writer in (first_writer, second_writer):
+            execute_successfully(writer, "pass")
+
+
+def test_record_locks_through_two_descriptors_both_hold(cluster):
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
+    with start_interpreter(path) as holder:
+        execute_successfully(holder, "fcntl.lockf(descriptor, fcntl.LOCK_EX, 100)",
+                             "fcntl.lockf(os.open(sys.argv[1], os.O_RDWR), fcntl.LOCK_EX, 1, 200)")
+        assert not is_lock_free(other_path, "ofd")
+
+
+@pytest.fixture
+def lock_paths(start_cluster):
+    """Returns a cluster whose leases outlast an outage, and one file's path on two mounts."""
+    cluster = start_cluster(metadata_servers=1, lease="60s")
+    config_path = cluster.write_client_config(operation_timeout="2s")
+    paths = cluster.mount(config_path=config_path).path / "file", cluster.mount().path / "file"
+    return cluster, *paths
+
+
+def test_repeated_unlock_releases_the_lock(lock_paths):
+    cluster, path, other_path = lock_paths
+    unlock_call = "fcntl.flock(descriptor, fcntl.LOCK_UN)"
+    with start_interpreter(path) as holder:
+        execute_successfully(holder, LOCK_CALLS["flock"])
+        cluster.kill_nodes("mds0")
+        assert [execute_line(holder, unlock_call) for _ in range(2)] == ["ETIMEDOUT"] * 2
+        cluster.start_node("mds0")
+        wait_until(lambda: execute_line(holder, unlock_call) == "ok", "the unlock succeeds")
+        assert is_lock_free(other_path, "flock")
+        execute_successfully(holder, LOCK_CALLS["flock"])
+        time.sleep(1)
+        assert not is_lock_free(other_path, "flock")
+
+
+@pytest.mark.parametrize("kind", LOCK_CALLS)
+def test_lock_of_a_process_that_exits_during_an_outage_ends(lock_paths, kind):
+    cluster, path, other_path = lock_paths
+    with start_interpreter(path) as holder:
+        execute_successfully(holder, LOCK_CALLS[kind])
+        cluster.kill_nodes("mds0")
+    time.sleep(7)  # The close, the closing mark and the release time out.
+    cluster.start_node("mds0")
+    wait_until(lambda: is_lock_free(other_path, kind), "the lock is free", timeout=30)
+
+
+def test_wait_for_a_lock_fails_with_a_known_errno_when_the_mount_stops(cluster):
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    with start_interpreter(other_path) as holder, start_interpreter(mount.path / "file") as waiter:
+        execute_successfully(holder, LOCK_CALLS["flock"])
+        execute_successfully(waiter, "pass")
+        send_line(waiter, "fcntl.flock(descriptor, fcntl.LOCK_EX)")
+        time.sleep(1.5)
+        mount.process.send_signal(signal.SIGTERM)
+        assert read_result(waiter) in ("EIO", "ENOTCONN", "ECONNABORTED")
