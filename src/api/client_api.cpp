@@ -13,7 +13,12 @@ int leasefs_connect(const char* config_path, leasefs_client** client) {
   *client = nullptr;
   auto config = client::load_client_config(config_path == nullptr ? "" : config_path);
   if (!config) return report_error(config.error());
-  auto connected = std::make_unique<leasefs_client>(std::move(*config));
+  std::unique_ptr<leasefs_client> connected;
+  try {
+    connected = std::make_unique<leasefs_client>(std::move(*config));
+  } catch (const std::system_error& error) {  // At a limit on threads or descriptors.
+    return report_error(error.code().value(), fmt::format("cannot start: {}", error.what()));
+  }
   connected->fork_count = get_fork_count();
   auto session = connected->context.connect_session();
   if (!session) return report_error(session.error());

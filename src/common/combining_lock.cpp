@@ -1,5 +1,7 @@
 #include "common/combining_lock.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 #include <optional>
 
@@ -47,8 +49,8 @@ std::thread start_background_thread(const char* name, Callback function) {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
   std::thread thread(std::move(function));
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   pthread_setname_np(thread.native_handle(), name);
   return thread;
 }

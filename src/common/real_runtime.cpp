@@ -7,6 +7,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <bit>
 #include <random>
 #include <thread>
@@ -59,11 +60,13 @@ LocalTime compute_expiry_time(Duration delay) {
 
 class RealRuntime::Implementation {
  public:
-  explicit Implementation(size_t io_thread_count)
-      : timer_descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
-    LEASEFS_CHECK(timer_descriptor_ >= 0 && io_thread_count > 0);
+  // Not part of the constructor, so that the destructor runs after an exception.
+  void start_threads(size_t io_thread_count) {
+    LEASEFS_CHECK(io_thread_count > 0);
+    timer_descriptor_ = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+    if (timer_descriptor_ < 0) throw std::system_error(errno, std::system_category(), "timerfd");
     for (size_t index = 0; index < io_thread_count; ++index) {
-      start_io_thread(io_contexts_.emplace_back(1));
+      start_io_thread(add_io_context(io_contexts_));
     }
     threads_.push_back(start_background_thread("leasefs-timer", [this] { run_timer_thread(); }));
   }
@@ -76,11 +79,11 @@ class RealRuntime::Implementation {
       const auto timers = std::exchange(timers_, {});
       const auto ready = std::exchange(ready_, {});
     }
-    close(timer_descriptor_);
+    if (timer_descriptor_ >= 0) close(timer_descriptor_);
   }
 
   void stop() {
-    if (threads_.empty()) return;
+    if (threads_.empty()) return lock_.stop();
     lock_.run_urgently([this] {
       is_stopping_ = true;
       set_timer_descriptor(0ns);
@@ -145,11 +148,18 @@ class RealRuntime::Implementation {
 
   asio::io_context& start_reserved_io_thread() {
     LEASEFS_CHECK(!is_stopping_);
-    start_io_thread(reserved_io_contexts_.emplace_back(1));
+    start_io_thread(add_io_context(reserved_io_contexts_));
     return reserved_io_contexts_.back();
   }
 
  private:
+  // Asio would open the descriptors of a context at its first socket, where nobody can handle an
+  // exception.
+  static asio::io_context& add_io_context(std::deque<asio::io_context>& contexts) {
+    const asio::steady_timer timer(contexts.emplace_back(1));
+    return contexts.back();
+  }
+
   void start_io_thread(asio::io_context& context, const char* name = "leasefs-io") {
     threads_.push_back(start_background_thread(name, [&context] {
       const auto work_guard = asio::make_work_guard(context);
@@ -254,7 +264,7 @@ class RealRuntime::Implementation {
   TaskScope blocked_tasks_;
   CombiningLock lock_{[this] { finish_section(); }};
 
-  const int timer_descriptor_;
+  int timer_descriptor_ = -1;
   std::deque<asio::io_context> io_contexts_;
   std::deque<asio::io_context> reserved_io_contexts_;
   asio::io_context background_context_;
@@ -263,7 +273,9 @@ class RealRuntime::Implementation {
 };
 
 RealRuntime::RealRuntime(size_t io_thread_count)
-    : implementation_(std::make_unique<Implementation>(io_thread_count)) {}
+    : implementation_(std::make_unique<Implementation>()) {
+  implementation_->start_threads(io_thread_count);
+}
 
 RealRuntime::~RealRuntime() = default;
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <system_error>
 
 #include "common/result.h"
 
@@ -24,6 +25,7 @@ LocalTime convert_arrival_time(int64_t timestamp_ns, const ClockReading& previou
 
 WallClockMonitor::WallClockMonitor()
     : descriptor_(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  if (descriptor_ < 0) throw std::system_error(errno, std::system_category(), "timerfd");
   const itimerspec never{.it_value = {.tv_sec = INT64_MAX / 1'000'000'000}};
   LEASEFS_CHECK(timerfd_settime(descriptor_, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never,
                                 nullptr) == 0);

@@ -45,11 +45,15 @@ void TcpHandshake::start_as_client(const Key& key, const std::string& address) {
   const auto parts = split_address(address);
   if (!parts) return report_failure({ErrorCode::kDisconnected, parts.error().message});
   auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      parts->first, parts->second, tcp::resolver::numeric_service,
-      continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
-        connect_to_endpoint(endpoints.begin());
-      }));
+  try {
+    resolver->async_resolve(
+        parts->first, parts->second, tcp::resolver::numeric_service,
+        continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
+          connect_to_endpoint(endpoints.begin());
+        }));
+  } catch (const std::system_error& error) {  // The first resolution starts a thread.
+    report_failure({ErrorCode::kDisconnected, error.what()});
+  }
 }
 
 // asio::async_connect() would open the socket itself, too late for configure_socket().

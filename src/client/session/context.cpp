@@ -81,10 +81,11 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
 Context::Context(ClientConfig config)
     : config_(std::move(config)),
       runtime_(config_.io_thread_count),
-      network_(rpc::create_tcp_network(runtime_, config_.key)),
-      shared_pool_(create_data_server_pool(runtime_, *network_)) {
-  // A renewal must not wait behind file data. See journal/small-batches.md.
-  runtime_.run_locked([this] { network_->enable_priorities(); });
+      network_(rpc::create_tcp_network(runtime_, config_.key)) {
+  // A renewal must not wait behind file data. See journal/small-batches.md. Nothing uses the
+  // runtime yet, and the exception of a missing thread or descriptor must not pass its lock.
+  network_->enable_priorities();
+  shared_pool_ = create_data_server_pool(runtime_, *network_);
 }
 
 Context::~Context() {
