@@ -64,7 +64,8 @@ class BackupCommand {
     restore.set_number(restore_number_);
     restore.set_id(runtime_->generate_random());
     ASSIGN_OR_RETURN(std::string state,
-                     metadata::prepare_restored_state(backup->state(), records, restore));
+                     metadata::prepare_restored_state(backup->state(), records, restore,
+                                                      runtime_->get_wall_time_ns()));
     if (last_index != 0) RETURN_IF_ERROR(check_replaceable(last_index));
     RETURN_IF_ERROR(runtime_->run_task(store_->erase_all()));
     RETURN_IF_ERROR(runtime_->run_task(journal::initialize_store(

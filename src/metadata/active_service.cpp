@@ -178,6 +178,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::ListKeys>(kOperator, keys_, &KeyService::list_keys);
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
+  add_handler<pb::ReportInventory>(kServer, control_, &ControlService::process_inventory);
   add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
 
   add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);

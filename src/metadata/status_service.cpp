@@ -5,6 +5,7 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
+#include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
 
@@ -30,7 +31,7 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_client_count(leases_.count_clients());
   reply.set_layout_count(term_.state.layouts.size() + term_.soft_layouts.get_count());
   reply.set_inode_count(term_.state.inodes.size());
-  reply.set_degraded_stripe_count(replicas.count_degraded_stripes(is_up));
+  reply.set_degraded_stripe_count(count_degraded_stripes(term_.state, is_up));
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
@@ -95,6 +96,10 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
   }
+  if (term_.state.get_server(server.id).inventory() == stored::INVENTORY_AWAITED) {
+    return server.is_connected() ? "it is reporting its replicas after the restore"
+                                 : "it has not reported since the restore; start or restart it";
+  }
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
   if (!is_up) return "it does not answer";
@@ -136,6 +141,9 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
       file->placement, is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded);
   *reply.mutable_view() = encode_view(*file, is_compact);
   reply.set_mirror_count(file->mirror_count);
+  if (const Status status = check_inventories(state, *file); !status) {
+    reply.set_problem(status.error().message);
+  }
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
   for (const Layout* layout : layouts) {
@@ -166,7 +174,7 @@ void StatusService::update_gauges() {
       std::ranges::count_if(servers_.get_servers(), [&](const RegisteredServer& server) {
         return !server.is_up() && !term_.state.is_drained(server.id);
       }));
-  metrics.degraded_stripes.set_value(term_.state.replicas.count_degraded_stripes(is_up));
+  metrics.degraded_stripes.set_value(count_degraded_stripes(term_.state, is_up));
   metrics.syncing_replicas.set_value(term_.state.replicas.get_syncing_replica_count());
 }
 

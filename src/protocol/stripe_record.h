@@ -15,6 +15,7 @@ namespace leasefs {
 // |          |                 | (or 0 for one) | layouts are discarded.                          |
 // | TRUNCATE | new size        | epoch          | Visible bytes from the size on are discarded,   |
 // |          |                 |                | and tickets below the epoch are refused.        |
+// The batch_count of a TRUNCATE is the number of stripes that get it, or 0 if that is unknown.
 struct StripeRecord {
   pb::RecordKind kind = pb::RECORD_COMMIT;
   uint32_t batch_count = 0;

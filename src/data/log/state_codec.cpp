@@ -196,6 +196,8 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   pb::RecordSummary message;
   message.set_version(summary.version);
   message.set_min_epoch(summary.min_epoch);
+  message.set_truncate_size(summary.truncate_size);
+  message.set_truncated_stripe_count(summary.truncated_stripe_count);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -212,7 +214,10 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
       message.first_aborted_ids_size() != message.last_aborted_ids_size()) {
     return make_error(ErrorCode::kCorrupt, "the arrays of a record summary differ in length");
   }
-  RecordSummary summary{.version = message.version(), .min_epoch = message.min_epoch()};
+  RecordSummary summary{.version = message.version(),
+                        .min_epoch = message.min_epoch(),
+                        .truncate_size = message.truncate_size(),
+                        .truncated_stripe_count = message.truncated_stripe_count()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

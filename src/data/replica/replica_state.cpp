@@ -106,6 +106,8 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
   } else {
     changes.emplace_back(Truncation{record.first_operand});
     summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
+    summary_.truncate_size = record.first_operand;
+    summary_.truncated_stripe_count = record.batch_count;
   }
   ++summary_.version;
   return true;

@@ -51,6 +51,9 @@ struct RecordSummary {
 
   uint64_t version = 0;
   uint64_t min_epoch = 0;  // Of the last truncate; older tickets are refused.
+  // Also of the last truncate; see pb::LastTruncate.
+  uint64_t truncate_size = 0;
+  uint32_t truncated_stripe_count = 0;
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "data/service/inventory.h"
+
 namespace leasefs::data {
 namespace {
 
@@ -82,6 +84,9 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   request.set_cluster_id(identity.cluster_id());
   *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
+  request.set_can_report_inventory(true);
+  request.set_has_applied_updates(has_applied_updates_);
+  request.set_has_unreported_disk(identity.has_unreported_disk());
   const auto response = co_await channel->call<pb::Register>(request, kCallTimeout);
   if (!response) {
     const Error& error = response.error();
@@ -95,14 +100,35 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   }
   last_refusal_.clear();
   incarnation_ = response->reply.incarnation();
-  if (identity.cluster_id() == 0 || identity.restore().id() != response->reply.restore().id()) {
-    pb::DiskIdentity changes;
-    changes.set_cluster_id(response->reply.cluster_id());
-    *changes.mutable_restore() = response->reply.restore();
-    CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
-  }
+  CO_RETURN_IF_ERROR(co_await join_cluster(std::move(channel), response->reply));
   server_.heartbeat_urgent.notify_all();
   co_return Status();
+}
+
+// The identity names a restore only once the metadata server knows the replicas from before it, and
+// before the first update that follows it.
+Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply) {
+  bool is_complete = router_.get_disk_count() == server_.options.directories.size();
+  if (reply.needs_inventory()) {
+    CO_ASSIGN_OR_RETURN(
+        const bool has_read_all,
+        co_await report_stored_replicas(server_, router_, channel, reply.restore().number()));
+    is_complete &= has_read_all;
+    if (channel != channel_.lock()) {
+      co_return make_error(ErrorCode::kNotReady, "the disks have changed during the inventory");
+    }
+  }
+  const pb::DiskIdentity& identity = disks_.get_identity();
+  if (reply.needs_inventory() || identity.cluster_id() == 0 ||
+      identity.restore().id() != reply.restore().id()) {
+    pb::DiskIdentity changes;
+    changes.set_cluster_id(reply.cluster_id());
+    *changes.mutable_restore() = reply.restore();
+    if (identity.has_unreported_disk()) changes.set_has_unreported_disk(false);
+    CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
+  }
+  if (!reply.needs_inventory()) co_return Status();
+  co_return co_await finish_inventory(std::move(channel), !is_complete);
 }
 
 ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(
@@ -125,6 +151,7 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
   }
   if (call.request.update_number() <= last_update_number_) co_return pb::UpdateReplicas::Reply();
   last_update_number_ = call.request.update_number();
+  has_applied_updates_ = true;
   for (const pb::FileUpdate& update : call.request.files()) {
     server_.admission.raise_epoch(update.file_id(), update.epoch());
     const bool is_latest = update.epoch() == server_.admission.get_epoch(update.file_id());

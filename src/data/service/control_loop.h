@@ -28,6 +28,8 @@ class ControlLoop {
   };
 
   Task<Status> register_server(rpc::ChannelPointer channel);
+  // Does what the reply to REGISTER asks for.
+  Task<Status> join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply);
   // Registers like a restarted process, so that the metadata server learns what the disks lack.
   void start_incarnation();
   Outcome<pb::ApplyFences> handle_apply_fences(rpc::Call<pb::ApplyFences> call);
@@ -54,6 +56,7 @@ class ControlLoop {
   uint64_t boot_id_;
   uint64_t incarnation_ = 0;
   std::string last_refusal_;  // Of a registration; logged once.
+  bool has_applied_updates_ = false;
   bool has_listing_ = false;
   bool is_ready_ = false;
   bool is_stopping_ = false;

@@ -19,7 +19,8 @@ uint64_t find_first_hole(const ExtentIndex& index, ByteRange range) {
 
 }  // namespace
 
-uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Read::Request& request) {
+uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Ticket& ticket,
+                                const pb::Read::Request& request) {
   RangeSet lost_ranges = RangeSet::decode_ranges(request.lost_ranges());
   lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
   uint64_t first_offset = kMaxFileSize;
@@ -27,7 +28,8 @@ uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Read::Reques
     const uint64_t offset = request.offsets(range_index);
     const RangeSet overlap = lost_ranges.intersect({offset, offset + request.lengths(range_index)});
     for (const ByteRange range : overlap.get_ranges()) {
-      first_offset = std::min(first_offset, find_first_hole(index, range));
+      first_offset = std::min(
+          first_offset, ticket.hides_lost_ranges() ? range.offset : find_first_hole(index, range));
     }
   }
   return first_offset;

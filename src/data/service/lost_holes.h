@@ -7,6 +7,7 @@
 namespace leasefs::data {
 
 // Returns pb::Read::Reply::first_lost_offset.
-uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Read::Request& request);
+uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Ticket& ticket,
+                                const pb::Read::Request& request);
 
 }  // namespace leasefs::data

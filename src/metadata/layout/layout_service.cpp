@@ -4,6 +4,7 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/servers/inventory.h"
 #include "protocol/open_request.h"
 
 namespace leasefs::metadata {
@@ -41,6 +42,7 @@ Result<const File*> check_existing_file(const State& state, const Caller& caller
     access |= R_OK;
   }
   RETURN_IF_ERROR(check_access(caller.credentials, *path.inode, access));
+  RETURN_IF_ERROR(check_inventories(state, *file));
   return file;
 }
 
@@ -124,10 +126,11 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                            : AccessRequest::make_grant(file->id, kWholeFile, grant.iomode, 0);
     if (!co_await claim.try_acquire(access)) continue;
 
-    if (grant.iomode == pb::IOMODE_WRITE) {
-      repair_.prepare_for_writing(*file);
-      grant.is_only_writer = claim.confers_only_writer();
+    // The first write then asks again, and gets the error.
+    if (grant.iomode == pb::IOMODE_WRITE && !repair_.prepare_for_writing(*file)) {
+      grant.iomode = pb::IOMODE_READ;
     }
+    grant.is_only_writer = grant.iomode == pb::IOMODE_WRITE && claim.confers_only_writer();
     stored::Record record;
     if (request.truncate()) add_truncation(record, caller, *file);
     const LayoutId layout_id = write_layout(caller, request, grant, std::move(record));
@@ -227,7 +230,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     SegmentSet segments = layout->segments;
     segments.raise_iomode(range, iomode);
     CO_RETURN_IF_ERROR(check_segment_count(*layout, segments));
-    if (is_writable) repair_.prepare_for_writing(term_.state.files.at(file_id));
+    if (is_writable) CO_RETURN_IF_ERROR(repair_.prepare_for_writing(term_.state.files.at(file_id)));
     stored::Record record;
     stored::SegmentChange& change = *record.add_mutations()->mutable_grant_segment();
     change.set_layout_id(layout->id);

@@ -9,6 +9,7 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/namespace/system_attributes.h"
 #include "metadata/quota/quota_checks.h"
+#include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -121,6 +122,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
+      CO_RETURN_IF_ERROR(check_inventories(term_.state, *file));
       CO_ASSIGN_OR_RETURN(const bool is_admitted,
                           co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
       if (!is_admitted) continue;

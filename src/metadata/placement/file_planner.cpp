@@ -53,12 +53,13 @@ StripeList FilePlanner::list_relevant_stripes() const {
   if (file_.stripes.size() * file_.mirror_count <= servers_.get_servers().size()) {
     return list_all_stripes(file_.stripes.size());
   }
-  StripeList stripes = list_used_stripes(file_);
+  std::vector<ServerId> unhealthy_ids;
   for (const RegisteredServer& server : servers_.get_servers()) {
-    if (get_server_availability(server.id) == ServerAvailability::kHealthy) continue;
-    const StripeList placed = file_.placement.stripes.find_stripes(server.id);
-    stripes.insert(stripes.end(), placed.begin(), placed.end());
+    if (get_server_availability(server.id) != ServerAvailability::kHealthy)
+      unhealthy_ids.push_back(server.id);
   }
+  StripeList stripes = list_suspect_stripes(term_.state, file_, unhealthy_ids);
+  for (const auto& entry : file_.stripes.get_entries()) stripes.push_back(entry.index);
   normalize_stripe_list(stripes);
   return stripes;
 }
@@ -100,22 +101,31 @@ ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId serve
 }
 
 bool FilePlanner::is_regular(uint32_t stripe) const {
-  const auto& replicas = file_.placement.stripes[stripe].replicas;
-  return replicas.size() == file_.mirror_count &&
-         std::ranges::all_of(replicas, [&](const ReplicaPlacement& replica) {
-           return replica.state == pb::REPLICA_IN_SYNC &&
-                  get_availability(stripe, replica.server_id) == ServerAvailability::kHealthy;
-         });
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  const auto is_healthy = [&](ServerId id) {
+    return get_availability(stripe, id) == ServerAvailability::kHealthy;
+  };
+  return placement.replicas.size() == file_.mirror_count &&
+         term_.state.replicas.count_mirrors(placement, is_healthy) == file_.mirror_count;
 }
 
 bool FilePlanner::is_move_voluntary(uint32_t stripe) const {
-  const auto is_intact = [&](const ReplicaPlacement& replica) {
-    const ServerAvailability availability = get_availability(stripe, replica.server_id);
-    return replica.state == pb::REPLICA_IN_SYNC && (availability == ServerAvailability::kHealthy ||
-                                                    availability == ServerAvailability::kLeaving);
+  const auto is_intact = [&](ServerId id) {
+    const ServerAvailability availability = get_availability(stripe, id);
+    return availability == ServerAvailability::kHealthy ||
+           availability == ServerAvailability::kLeaving;
   };
-  return std::ranges::count_if(file_.placement.stripes[stripe].replicas, is_intact) >=
+  return term_.state.replicas.count_mirrors(file_.placement.stripes[stripe], is_intact) >=
          file_.mirror_count;
+}
+
+bool FilePlanner::needs_source(uint32_t stripe) const {
+  const StripeContent content = get_stripe_content(file_, stripe);
+  if (content != StripeContent::kUncommitted) return content == StripeContent::kCommitted;
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  return !std::ranges::all_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+    return term_.state.get_server(replica.server_id).is_removed();
+  });
 }
 
 bool FilePlanner::is_move_for_space(uint32_t stripe) const {
@@ -144,7 +154,8 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   StripePlacement placement = file_.placement.stripes[stripe];
   const StripePlan result =
       plan_stripe({.mirror_count = file_.mirror_count,
-                   .is_empty = file_.stripes[stripe].version == 0 && file_.writer_ids.empty(),
+                   .is_empty = get_stripe_content(file_, stripe) == StripeContent::kNothing,
+                   .needs_source = needs_source(stripe),
                    .may_start_move = options_.may_start_moves,
                    .get_availability = get_stripe_availability,
                    .get_domain = get_domain,
@@ -159,6 +170,11 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   }
   if (placement != file_.placement.stripes[stripe])
     plan.placement.stripes.set_stripe(stripe, placement);
+  for (const ReplicaPlacement& replica : placement.replicas) {
+    if (replica.is_writable() && term_.state.get_server(replica.server_id).is_draining()) {
+      plan.draining_server_ids.insert(replica.server_id);
+    }
+  }
   if (!result.lacks_target) return;
   for (const ReplicaPlacement& replica : placement.replicas) {
     if (replica.is_writable() &&

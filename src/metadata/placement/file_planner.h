@@ -23,6 +23,7 @@ struct FilePlan {
   Placement placement;  // With the next epoch if the writable replicas change.
   // Servers with a replica that should move but has no target.
   absl::btree_set<ServerId> blocked_server_ids;
+  absl::btree_set<ServerId> draining_server_ids;  // Those that keep a writable replica.
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -66,6 +67,7 @@ class FilePlanner {
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
   // True if the stripe needs a new replica only for a drain or a rebalance.
   [[nodiscard]] bool is_move_voluntary(uint32_t stripe) const;
+  [[nodiscard]] bool needs_source(uint32_t stripe) const;
   // True if the stripe has a replica on a full server, and none that has failed.
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);

@@ -12,7 +12,7 @@ constexpr Duration kPauseDuration = 1ms;
 }  // namespace
 
 size_t count_planned_stripes(const File& file) {
-  if (file.is_restored || !file.writer_ids.empty()) return file.stripes.size();
+  if (!file.writer_ids.empty()) return file.stripes.size();
   return file.stripes.get_entries().size() + file.placement.stripes.get_explicit_stripes().size();
 }
 

@@ -53,8 +53,19 @@ void Repair::schedule_file(FileId file_id) {
   planning_requested_.notify_all();
 }
 
-void Repair::prepare_for_writing(const File& file) {
-  if (file.writer_ids.empty()) plan_file(file, {.is_written = true});
+Status Repair::prepare_for_writing(const File& file) {
+  if (!file.writer_ids.empty()) return {};
+  const FilePlan plan = plan_file(file, {.is_written = true});
+  for (const ServerId server_id : plan.draining_server_ids) {
+    if (!term_.state.is_drained(server_id)) continue;
+    const bool is_permanent =
+        plan.blocked_server_ids.contains(server_id) && !servers_.is_any_server_expected_back();
+    return make_error(is_permanent ? ErrorCode::kNoSpace : ErrorCode::kRetryLater,
+                      "file {} has an empty stripe on the drained data server {}, and no other "
+                      "server in a suitable failure domain is up and has room",
+                      file.id, term_.state.get_server(server_id).name());
+  }
+  return {};
 }
 
 Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Request& request) {
@@ -70,7 +81,8 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
     rejected_until = std::max(
         rejected_until, now + (is_full ? kFullDuration : FailureDetector::kAvoidanceDuration));
   }
-  if (!plan_file(file, {.is_written = true}).contains(server_id) || !is_full) return {};
+  if (!plan_file(file, {.is_written = true}).blocked_server_ids.contains(server_id) || !is_full)
+    return {};
 
   // A server that is merely avoided, as slow or recently unreachable, may have room.
   detector.forget_slow_disks();
@@ -78,7 +90,7 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
     std::erase_if(hints->rejected_until,
                   [&](const auto& entry) { return entry.second > now + kFullDuration; });
   }
-  if (plan_file(file, {.is_written = true}).contains(server_id) &&
+  if (plan_file(file, {.is_written = true}).blocked_server_ids.contains(server_id) &&
       !servers_.is_any_server_expected_back()) {
     return make_error(ErrorCode::kNoSpace, "data server {} is full and no other server has room",
                       term_.state.get_server(server_id).name());
@@ -124,7 +136,7 @@ FilePlanner Repair::make_planner(const File& file, FilePlanner::Options options)
   return {term_, servers_, tracker_, file, hints != nullptr ? *hints : kNoHints, options};
 }
 
-absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Options options) {
+FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
   std::optional<FilePlan> plan = make_planner(file, options).plan_file();
   if (plan && plan->placement != file.placement) {
     stored::Record record;
@@ -140,7 +152,8 @@ absl::btree_set<ServerId> Repair::plan_file(const File& file, FilePlanner::Optio
   if (!plan) return {};
   for (ServerId server_id : plan->blocked_server_ids)
     blocked_passes_[server_id] = drain_pass_.number;
-  return std::move(plan->blocked_server_ids);
+  plan->placement = {};
+  return std::move(*plan);
 }
 
 void Repair::plan_background_file(const File& file) {
@@ -225,7 +238,8 @@ Task<> Repair::plan_backlog() {
     for (const RegisteredServer& server : servers_.get_servers()) {
       const ServerReplicas& replicas = index.get_replicas(server.id);
       const bool is_due = is_repair_due(term_, server);
-      if (is_due) repaired_sets.push_back(&replicas.file_ids);
+      if (is_due || replicas.colocated_stripe_count > 0)
+        repaired_sets.push_back(&replicas.file_ids);
       if (term_.state.get_server(server.id).is_draining() && (is_due || has_drain_space_)) {
         drained_sets.push_back(&replicas.file_ids);
         if (!starts_drain_pass || term_.state.get_server(server.id).is_removed()) continue;

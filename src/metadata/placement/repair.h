@@ -15,7 +15,8 @@ class Repair {
   // Plans the file soon, without starting a drain or rebalance copy.
   void schedule_file(FileId file_id);
   // Moves a file that is about to get its first writer away from servers that take no writes.
-  void prepare_for_writing(const File& file);
+  // Fails if it cannot leave a server that is reported as drained, whose disk may be discarded.
+  Status prepare_for_writing(const File& file);
   // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
   Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
   // Discards what clients have reported about the previous process of a server.
@@ -46,8 +47,8 @@ class Repair {
 
   [[nodiscard]] FilePlanner make_planner(const File& file, FilePlanner::Options options);
   CopyCounts& get_copy_counts();
-  // Returns the servers with a replica that should move but has no target.
-  absl::btree_set<ServerId> plan_file(const File& file, FilePlanner::Options options);
+  // Journals the plan and returns it, without its placement.
+  FilePlan plan_file(const File& file, FilePlanner::Options options);
   void plan_background_file(const File& file);
   void remove_finished_moves(const File& file);
   void request_planning();

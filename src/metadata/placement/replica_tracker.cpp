@@ -49,14 +49,9 @@ void ReplicaTracker::process_report(ServerId server_id, const pb::ReplicaReport&
   if (file == nullptr || report.stripe() >= file->stripes.size()) return;
   const StripePlacement& stripe = file->placement.stripes[report.stripe()];
   const ReplicaPlacement* replica = find_replica(stripe, server_id);
-  if (replica == nullptr || !(replica->is_writable() || file->is_restored)) return;
-  const uint64_t version = file->stripes[report.stripe()].version;
-  if (report.durable_version() > version) adopt_version(report, server_id);
-  if (file->is_restored && report.durable_version() >= version &&
-      report.end_offset() > file->size) {
-    adopt_size(report);
-  }
-  if (!replica->is_writable()) return;
+  if (replica == nullptr || !replica->is_writable()) return;
+  if (report.durable_version() > file->stripes[report.stripe()].version)
+    adopt_version(report, server_id);
   const bool is_complete = !report.is_incomplete() && !report.has_failed();
   if (is_complete && !files_.contains(file->id)) return;
 
@@ -124,8 +119,8 @@ void ReplicaTracker::set_replica_state(const pb::ReplicaReport& report, ServerId
   term_.runtime.reach_fault_point("replica_state_changed");
 }
 
-// A replica is ahead only after a restore from a backup. It would ignore new records with versions
-// that it has already applied.
+// A replica is ahead only if the journal has lost records, and no inventory could read it. It would
+// ignore new records with versions that it has already applied.
 void ReplicaTracker::adopt_version(const pb::ReplicaReport& report, ServerId server_id) {
   spdlog::warn("file {} stripe {} is at version {} on {}, ahead of the metadata", report.file_id(),
                report.stripe(), report.durable_version(), term_.state.get_server(server_id).name());
@@ -134,15 +129,6 @@ void ReplicaTracker::adopt_version(const pb::ReplicaReport& report, ServerId ser
   change.set_file_id(report.file_id());
   change.add_stripes(report.stripe());
   change.add_versions(report.durable_version());
-  term_.write_record(std::move(record));
-}
-
-// Bytes beyond the size would otherwise reappear in place of zeros when the file grows.
-void ReplicaTracker::adopt_size(const pb::ReplicaReport& report) {
-  stored::Record record;
-  stored::SetSize& change = *record.add_mutations()->mutable_set_size();
-  change.set_file_id(report.file_id());
-  change.set_size(std::min(report.end_offset(), kMaxFileSize));
   term_.write_record(std::move(record));
 }
 

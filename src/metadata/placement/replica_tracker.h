@@ -43,7 +43,6 @@ class ReplicaTracker {
   void set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
                          pb::ReplicaState state);
   void adopt_version(const pb::ReplicaReport& report, ServerId server_id);
-  void adopt_size(const pb::ReplicaReport& report);
   void trim_file(const File& file);
   Task<> trim_records();
 

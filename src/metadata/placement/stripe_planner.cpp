@@ -120,7 +120,7 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
 
 StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe) {
   StripePlan plan;
-  if (!input.is_empty && !has_source(input, stripe)) return plan;
+  if (!input.is_empty && input.needs_source && !has_source(input, stripe)) return plan;
   reinstate_replicas(input, stripe, plan);
   add_replicas(input, stripe, plan);
   retire_replicas(input, stripe, plan);

@@ -23,6 +23,8 @@ struct StripePlanInput {
   uint32_t mirror_count = 0;
   // No replica can hold a batch, so a new replica is in sync at once.
   bool is_empty = false;
+  // False if a new replica can get in sync although no present one is up.
+  bool needs_source = true;
   // False postpones the replacement of kLeaving replicas, to bound the concurrent moves.
   bool may_start_move = false;
   absl::FunctionRef<ServerAvailability(ServerId)> get_availability;

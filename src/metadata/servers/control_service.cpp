@@ -1,5 +1,6 @@
 #include "metadata/servers/control_service.h"
 
+#include "metadata/servers/inventory.h"
 #include "metadata/servers/liveness_probes.h"
 
 namespace leasefs::metadata {
@@ -80,24 +81,22 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
   reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
   reply.set_cluster_id(term_.state.settings.cluster_id());
   *reply.mutable_restore() = term_.state.settings.restore();
+  reply.set_needs_inventory(is_inventory_missing(term_.state.get_server(*server_id)));
   co_return reply;
 }
 
-void ControlService::adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report) {
-  const File* file = term_.state.find_file(report.file_id());
-  if (file == nullptr || report.stripe() >= file->stripes.size() || report.durable_version() == 0 ||
-      !servers_.accepts_unplaced_replicas(*file, report.stripe())) {
-    return;
+Result<pb::ReportInventory::Reply> ControlService::process_inventory(
+    const Caller& caller, const pb::ReportInventory::Request& request) {
+  ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
+  pb::ReportInventory::Reply reply;
+  for (const pb::InventoryEntry& entry : request.entries()) {
+    reply.add_actions(process_inventory_entry(term_, server_id, entry));
   }
-  Placement placement = file->placement;
-  StripePlacement& stripe = placement.stripes.edit_stripe(report.stripe());
-  if (find_replica(stripe, server_id) != nullptr) return;
-  stripe.replicas.push_back({server_id, pb::REPLICA_RETIRED});
-  stored::Record record;
-  stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
-  change.set_file_id(file->id);
-  *change.mutable_placement() = term_.state.encode_stored_placement(placement);
-  term_.write_record(std::move(record));
+  if (request.is_last() && is_inventory_missing(term_.state.get_server(server_id))) {
+    servers_.finish_inventory(server_id, request.is_partial());
+    updates_.restart_stream(server_id, /*needs_listing=*/true);
+  }
+  return reply;
 }
 
 Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& caller,
@@ -105,7 +104,6 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   // The reports come first: once the server is up, its in-sync replicas are relied on.
   for (const pb::ReplicaReport& report : request.reports()) {
-    adopt_unplaced_replica(server_id, report);
     tracker_.process_report(server_id, report);
     if (report.has_failed()) repair_.schedule_file(report.file_id());
   }

@@ -1,10 +1,11 @@
-// The methods of data servers: REGISTER and HEARTBEAT.
+// The methods of data servers: REGISTER, REPORTINVENTORY and HEARTBEAT.
 #pragma once
 
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
+#include "protocol/inventory.pb.h"
 
 namespace leasefs::metadata {
 
@@ -21,6 +22,8 @@ class ControlService {
 
   Task<Result<pb::Register::Reply>> register_server(const Caller& caller,
                                                     const pb::Register::Request& request);
+  Result<pb::ReportInventory::Reply> process_inventory(const Caller& caller,
+                                                       const pb::ReportInventory::Request& request);
   // Clears the lists of `request`.
   Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
                                                  pb::Heartbeat::Request& request);
@@ -28,8 +31,6 @@ class ControlService {
  private:
   // Fails if another running process has the name in `request`, or if this one was removed.
   Task<Status> check_server_name(const pb::Register::Request& request);
-  // Adds the reported replica to the placement of a restored file that needs it, as retired.
-  void adopt_unplaced_replica(ServerId server_id, const pb::ReplicaReport& report);
 
   Term& term_;
   DataServers& servers_;

@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "metadata/layout/serialized_field.h"
+#include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -36,7 +37,32 @@ Status check_registration(const pb::Register::Request& request, const stored::Se
                       "--force --number {}",
                       request.name(), restore.number() + 1);
   }
+  if (request.cluster_id() == 0 || restore.id() == settings.restore().id()) return {};
+  if (!request.can_report_inventory()) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "data server {} cannot report its replicas after the restore of the "
+                      "metadata; upgrade it",
+                      request.name());
+  }
+  if (request.has_applied_updates()) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "data server {} has run since before the restore of the metadata; restart it",
+                      request.name());
+  }
   return {};
+}
+
+stored::InventoryState select_inventory_state(const pb::Register::Request& request,
+                                              const stored::Server& server,
+                                              const stored::Settings& settings) {
+  const bool is_missing = is_inventory_missing(server);
+  if (request.cluster_id() == 0 || !request.can_report_inventory()) {
+    return is_missing ? stored::INVENTORY_PARTIAL : server.inventory();
+  }
+  return is_missing || request.has_unreported_disk() ||
+                 request.restore().id() != settings.restore().id()
+             ? stored::INVENTORY_AWAITED
+             : server.inventory();
 }
 
 }  // namespace
@@ -86,6 +112,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   stored.set_address(request.address());
   stored.set_failure_domain(request.failure_domain().empty() ? request.name()
                                                              : request.failure_domain());
+  stored.set_inventory(select_inventory_state(request, stored, term_.state.settings));
   const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();
   if (has_started) {
     stored.set_boot_id(request.boot_id());
@@ -110,6 +137,13 @@ void DataServers::write_server(const stored::Server& server) {
   stored::Record record;
   *record.add_mutations()->mutable_put_server() = server;
   term_.write_record(std::move(record));
+}
+
+void DataServers::finish_inventory(ServerId id, bool is_partial) {
+  stored::Server stored = term_.state.get_server(id);
+  stored.set_inventory(is_partial ? stored::INVENTORY_PARTIAL : stored::INVENTORY_COMPLETE);
+  spdlog::info("data server {} has reported its replicas from before the restore", stored.name());
+  write_server(stored);
 }
 
 void DataServers::set_maintenance(ServerId id, Duration duration) {
@@ -191,14 +225,8 @@ size_t DataServers::count_servers(Health health) const {
 }
 
 uint32_t DataServers::count_available_replicas(const StripePlacement& stripe) const {
-  return std::ranges::count_if(stripe.replicas, [&](const ReplicaPlacement& replica) {
-    return replica.state == pb::REPLICA_IN_SYNC && get_server(replica.server_id).is_up();
-  });
-}
-
-bool DataServers::accepts_unplaced_replicas(const File& file, uint32_t stripe) const {
-  return file.is_restored &&
-         count_available_replicas(file.placement.stripes[stripe]) < file.mirror_count;
+  return term_.state.replicas.count_mirrors(stripe,
+                                            [this](ServerId id) { return get_server(id).is_up(); });
 }
 
 std::vector<Candidate> DataServers::get_candidates() const {

@@ -23,6 +23,7 @@ class DataServers {
 
   Result<ServerId> register_server(const rpc::ChannelPointer& channel,
                                    const pb::Register::Request& request);
+  void finish_inventory(ServerId id, bool is_partial);
   // Journals a maintenance period that starts now; a `duration` of 0 ends one.
   void set_maintenance(ServerId id, Duration duration);
   // Journals the removal of a drained server, and closes its channel.
@@ -40,11 +41,8 @@ class DataServers {
   [[nodiscard]] const std::deque<RegisteredServer>& get_servers() const { return servers_; }
   [[nodiscard]] std::optional<ServerId> find_server_id(std::string_view name) const;
   [[nodiscard]] size_t count_servers(Health health) const;
-  // Returns how many replicas of `stripe` are in sync and up.
+  // Returns how many failure domains have a replica of `stripe` that is in sync and up.
   [[nodiscard]] uint32_t count_available_replicas(const StripePlacement& stripe) const;
-  // True if the stripe may have moved since the backup that `file` was restored from, so that a
-  // replica outside its placement must be kept as a source.
-  [[nodiscard]] bool accepts_unplaced_replicas(const File& file, uint32_t stripe) const;
   // The servers that can take new replicas: up, not full and not draining.
   [[nodiscard]] std::vector<Candidate> get_candidates() const;
   // True if a server is connecting, or has been down for less than repair_delay.

@@ -5,6 +5,7 @@
 
 #include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
+#include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -174,7 +175,9 @@ Task<> UpdateStream::distribute_changes() {
     for (ServerId id = 1; id <= streams_.size(); ++id) {
       const RegisteredServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
-      if (!stream.has_work() || !server.is_connected()) continue;
+      if (!stream.has_work() || !server.is_connected() ||
+          is_inventory_missing(term_.state.get_server(id)))
+        continue;
       ++update_count;
       if (std::exchange(stream.sending_channel, server.channel.get()) == server.channel.get()) {
         continue;
@@ -258,15 +261,8 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     return 0;
   }
   update.set_epoch(file->placement.epoch);
-  const StripeList stripes = file->placement.stripes.find_stripes(server_id);
-  for (uint32_t index = 0; file->is_restored && index < file->stripes.size(); ++index) {
-    if (!std::ranges::binary_search(stripes, index) &&
-        servers_.accepts_unplaced_replicas(*file, index)) {
-      update.add_unprotected_stripes(index);
-    }
-  }
   size_t record_count = 0;
-  for (const uint32_t index : stripes) {
+  for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
     pb::ReplicaUpdate& message = *update.add_replicas();
     message.set_stripe(index);
     // An empty stripe is listed too, because a new writer's batches may overtake this update.
@@ -277,7 +273,12 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     message.set_version(file->stripes[index].version);
     message.set_is_urgent(servers_.count_available_replicas(stripe) < file->mirror_count);
     for (const ReplicaPlacement& peer : stripe.replicas) {
-      if (&peer != replica) *message.add_peers() = servers_.encode_address(peer.server_id);
+      if (&peer == replica) continue;
+      pb::ServerAddress& address = *message.add_peers() = servers_.encode_address(peer.server_id);
+      if (!is_inventory_missing(term_.state.get_server(peer.server_id))) continue;
+      // It must count as a source that is unreachable.
+      address.clear_address();
+      address.set_is_up(false);
     }
     record_count += encode_records(*file, server_id, message);
   }

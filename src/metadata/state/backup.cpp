@@ -1,5 +1,6 @@
 #include "metadata/state/backup.h"
 
+#include "metadata/state/restoration.h"
 #include "metadata/state/snapshot.h"
 #include "metadata/state/state.h"
 
@@ -23,15 +24,41 @@ Status remove_all_clients(State& state) {
   return {};
 }
 
+// By file, for those that have a layout.
+absl::flat_hash_map<FileId, LayoutId> find_first_layouts(const State& state) {
+  absl::flat_hash_map<FileId, LayoutId> layout_ids;
+  for (const auto& [file_id, file] : state.files) {
+    if (!file.layout_ids.empty()) layout_ids[file_id] = *file.layout_ids.begin();
+  }
+  return layout_ids;
+}
+
+// Any entry may have been undeleted after the backup.
+void extend_trash_retention(State& state, int64_t wall_time_ns) {
+  const TrashTable::Entries entries = state.trash.get_entries();
+  for (const auto& [entry_id, previous] : entries) {
+    stored::TrashEntry entry = *previous;
+    entry.set_expiry_time_ns(wall_time_ns +
+                             std::max(entry.expiry_time_ns() - entry.delete_time_ns(),
+                                      Duration(kMinRestoredRetention).count()));
+    state.trash.remove_entry(entry_id);
+    state.trash.add_entry(entry);
+  }
+}
+
 }  // namespace
 
 Result<std::string> prepare_restored_state(std::string_view snapshot,
                                            std::span<const std::string> records,
-                                           pb::RestoreIdentity restore) {
+                                           pb::RestoreIdentity restore, int64_t wall_time_ns) {
   State state;
   RETURN_IF_ERROR(restore_snapshot(snapshot, state));
   for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
+  const absl::flat_hash_map<FileId, LayoutId> first_layout_ids = find_first_layouts(state);
+  const uint64_t first_lost_id = state.next_id;
+  const bool is_old_format = state.format_version <= 2;
   RETURN_IF_ERROR(remove_all_clients(state));
+  extend_trash_retention(state, wall_time_ns);
   const uint32_t previous_number = state.settings.restore().number();
   if (restore.number() == 0) restore.set_number(previous_number + 1);
   if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
@@ -43,12 +70,16 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   const uint32_t gap_count = restore.number() - previous_number;
   state.next_id += gap_count * kRestoreIdGap;
   for (stored::Server& server : state.servers) {
+    server.set_inventory(state.is_drained(server.server_id()) ? stored::INVENTORY_COMPLETE
+                                                              : stored::INVENTORY_AWAITED);
     server.set_boot_id(0);
     server.set_incarnation(state.next_id++);
   }
   for (auto& [file_id, file] : state.files) {
-    file.placement.epoch += gap_count * kRestoreEpochGap;
-    file.is_restored = true;
+    const LayoutId* layout_id = find_value(first_layout_ids, file_id);
+    start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,
+                      gap_count * kRestoreEpochGap);
+    file.restorations.back().set_drops_open_writes(is_old_format && layout_id != nullptr);
     // An abort record would take a version that one mirror may have given to a later commit.
     file.aborted_layout_ids.clear();
   }

@@ -35,6 +35,7 @@ Status RecordApplier::set_lost_ranges(const stored::SetLostRanges& change) {
 void RecordApplier::replace_lost_ranges(File& file, RangeSet ranges) {
   file.lost_ranges = std::move(ranges);
   if (file.lost_ranges.is_empty()) {
+    file.hides_lost_ranges = false;
     state_.incomplete_file_ids.erase(file.id);
   } else {
     state_.incomplete_file_ids.insert(file.id);

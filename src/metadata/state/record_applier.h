@@ -85,6 +85,13 @@ class RecordApplier {
   Status set_replica_state(const stored::SetReplicaState& change);
   Status trim_records(const stored::TrimRecords& change);
 
+  // restoration.cpp: files after a restore from a backup.
+  // Call it before each change of the file's versions or size that a client causes.
+  void fork_file(File& file);
+  Status adopt_replica(const stored::AdoptReplica& change);
+  Status mark_diverged(const stored::MarkDiverged& change);
+  void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges);
+
   // lost_ranges.cpp: the mark of incomplete files.
   Status set_lost_ranges(const stored::SetLostRanges& change);
   void replace_lost_ranges(File& file, RangeSet ranges);

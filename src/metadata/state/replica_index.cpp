@@ -32,10 +32,29 @@ void add_bytes(ServerReplicas& server, const ReplicaPlacement& replica, absl::ui
   if (replica.state == pb::REPLICA_SYNCING) server.syncing_bytes += bytes;
 }
 
+bool accept_server(ServerId /*id*/) {
+  return true;
+}
+
 }  // namespace
 
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe) {
   return file.stripes[stripe].version == 0 ? 0 : SizeEstimator(file).estimate_bytes(stripe);
+}
+
+void ReplicaIndex::set_failure_domain(ServerId id, const std::string& name) {
+  servers_.resize(std::max<size_t>(servers_.size(), id));
+  ServerEntry& server = servers_[id - 1];
+  const uint32_t index =
+      name.empty() ? UINT32_MAX - id
+                   : domain_indexes_.try_emplace(name, domain_indexes_.size()).first->second;
+  if (index == server.domain_index) return;
+  for (const auto& [set, count] : server.stripe_counts)
+    count_colocation(set, -static_cast<int64_t>(count));
+  server.domain_index = index;
+  for (const auto& [set, count] : server.stripe_counts)
+    count_colocation(set, static_cast<int64_t>(count));
+  ring_states_.clear();
 }
 
 void ReplicaIndex::count_file(const File& file, int sign) {
@@ -109,6 +128,7 @@ void ReplicaIndex::count_mirror_set(MirrorSet set, int sign) {
     return;
   }
   std::ranges::sort(set.second);
+  count_colocation(set, sign);
   for (const ServerId server_id : set.second) {
     auto& counts = servers_[server_id - 1].stripe_counts;
     const auto entry = counts.try_emplace(set).first;
@@ -117,15 +137,59 @@ void ReplicaIndex::count_mirror_set(MirrorSet set, int sign) {
   }
 }
 
+void ReplicaIndex::count_colocation(const MirrorSet& set, int64_t stripe_count) {
+  if (count_domains(set.second, accept_server) >= set.first) return;
+  colocated_stripe_count_ += stripe_count;
+  for (const ServerId id : set.second)
+    servers_[id - 1].replicas.colocated_stripe_count += stripe_count;
+}
+
+uint32_t ReplicaIndex::count_domains(std::span<const ServerId> server_ids,
+                                     absl::FunctionRef<bool(ServerId)> is_up) const {
+  absl::InlinedVector<uint32_t, kMaxMirrorCount> domains;
+  for (const ServerId id : server_ids) {
+    const uint32_t domain = servers_[id - 1].domain_index;
+    if (is_up(id) && std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+  }
+  return domains.size();
+}
+
+uint32_t ReplicaIndex::count_mirrors(const StripePlacement& stripe,
+                                     absl::FunctionRef<bool(ServerId)> is_up) const {
+  absl::InlinedVector<ServerId, kMaxMirrorCount> server_ids;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (replica.state == pb::REPLICA_IN_SYNC) server_ids.push_back(replica.server_id);
+  }
+  return count_domains(server_ids, is_up);
+}
+
+bool ReplicaIndex::is_ring_current(const ServerRing& ring) const {
+  if (const bool* is_current = find_value(ring_states_, ring.get_id())) return *is_current;
+  pb::ServerRing message;
+  ring.encode_ring(message);
+  absl::flat_hash_map<uint32_t, int> ring_domains;  // By current domain index.
+  bool is_current = true;
+  for (int domain = 0, slot = 0; slot < message.server_ids_size(); ++domain) {
+    const int end =
+        slot + static_cast<int>(message.domain_sizes().empty() ? 1 : message.domain_sizes(domain));
+    for (; slot < end; ++slot) {
+      const uint32_t index = servers_[message.server_ids(slot) - 1].domain_index;
+      is_current &= ring_domains.try_emplace(index, domain).first->second == domain;
+    }
+  }
+  return ring_states_[ring.get_id()] = is_current;
+}
+
 uint64_t ReplicaIndex::count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const {
-  uint64_t degraded_count = underreplicated_stripe_count_;
+  uint64_t degraded_count = underreplicated_stripe_count_ + colocated_stripe_count_;
   for (ServerId id = 1; id <= servers_.size(); ++id) {
     if (is_up(id)) continue;
     for (const auto& [set, stripe_count] : servers_[id - 1].stripe_counts) {
       const auto& [mirror_count, server_ids] = set;
       // A set counts at the first of its servers that is not up.
       if (*std::ranges::find_if_not(server_ids, is_up) == id &&
-          std::ranges::count_if(server_ids, is_up) < mirror_count) {
+          count_domains(server_ids, is_up) < mirror_count &&
+          count_domains(server_ids, accept_server) >= mirror_count) {
         degraded_count += stripe_count;
       }
     }

@@ -24,11 +24,14 @@ struct ServerReplicas {
   uint64_t replica_count = 0;  // With data.
   absl::uint128 estimated_bytes = 0;
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
+  // With data and mirror_count replicas in sync, which lie in fewer failure domains.
+  uint64_t colocated_stripe_count = 0;
 };
 
 class ReplicaIndex {
  public:
-  void resize_servers(size_t server_count) { servers_.resize(server_count); }
+  // Adds the server if it is new. An empty `name` gives it a domain of its own.
+  void set_failure_domain(ServerId id, const std::string& name);
   void add_file(const File& file) { count_file(file, 1); }
   void remove_file(const File& file) { count_file(file, -1); }
   // Calls `change`, which may alter the stripe's version and the states of its replicas.
@@ -42,7 +45,12 @@ class ReplicaIndex {
   // The files with a stripe that does not consist of mirror_count replicas in sync.
   [[nodiscard]] const FileIdSet& get_irregular_file_ids() const { return irregular_file_ids_; }
   [[nodiscard]] uint64_t get_syncing_replica_count() const { return syncing_replica_count_; }
-  // Counts the stripes with data that have fewer than mirror_count replicas in sync and up. The
+  // Returns how many failure domains have a replica of `stripe` that is in sync and up.
+  [[nodiscard]] uint32_t count_mirrors(const StripePlacement& stripe,
+                                       absl::FunctionRef<bool(ServerId)> is_up) const;
+  // False if servers that `ring` has in different failure domains now share one.
+  [[nodiscard]] bool is_ring_current(const ServerRing& ring) const;
+  // Counts the stripes with data for which count_mirrors() is below their mirror_count. The
   // time depends on the servers that are not up and their peers, not on the number of files.
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
 
@@ -51,6 +59,7 @@ class ReplicaIndex {
   using MirrorSet = std::pair<uint32_t, absl::InlinedVector<ServerId, 4>>;
   struct ServerEntry {
     ServerReplicas replicas;
+    uint32_t domain_index = 0;
     // Of stripes with data, for each set that contains this server.
     absl::flat_hash_map<MirrorSet, uint64_t> stripe_counts;
   };
@@ -59,8 +68,15 @@ class ReplicaIndex {
   void count_file(const File& file, int sign);
   void count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement, int sign);
   void count_mirror_set(MirrorSet set, int sign);
+  // Adds `stripe_count`, which may be negative, to the counts of colocated stripes if `set` is one.
+  void count_colocation(const MirrorSet& set, int64_t stripe_count);
+  [[nodiscard]] uint32_t count_domains(std::span<const ServerId> server_ids,
+                                       absl::FunctionRef<bool(ServerId)> is_up) const;
 
   std::deque<ServerEntry> servers_;
+  absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
+  mutable absl::flat_hash_map<uint64_t, bool> ring_states_;  // is_ring_current() by ring id.
+  uint64_t colocated_stripe_count_ = 0;
   FileIdSet irregular_file_ids_;
   uint64_t syncing_replica_count_ = 0;
   uint64_t underreplicated_stripe_count_ = 0;  // With data, and too few replicas in sync.

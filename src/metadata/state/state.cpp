@@ -29,8 +29,9 @@ std::vector<const Layout*> State::prefetch_layouts(
 }
 
 bool State::is_drained(ServerId id) const {
-  return get_server(id).is_draining() && replicas.get_replicas(id).file_ids.is_empty() &&
-         list_written_files(id).empty();
+  const stored::Server& server = get_server(id);
+  return server.is_draining() && server.inventory() != stored::INVENTORY_AWAITED &&
+         replicas.get_replicas(id).file_ids.is_empty() && list_written_files(id).empty();
 }
 
 std::vector<FileId> State::list_written_files(ServerId id) const {
@@ -64,6 +65,7 @@ Result<Effects> apply_record(State& state, const stored::Record& record) {
                       "the record has format version {}; this program reads 1 to {}",
                       record.format_version(), kFormatVersion);
   }
+  state.format_version = record.format_version();
   return RecordApplier(state, record).apply_mutations();
 }
 
@@ -194,6 +196,10 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return set_replica_state(mutation.set_replica_state());
     case Kind::kTrimRecords:
       return trim_records(mutation.trim_records());
+    case Kind::kAdoptReplica:
+      return adopt_replica(mutation.adopt_replica());
+    case Kind::kMarkDiverged:
+      return mark_diverged(mutation.mark_diverged());
     case Kind::kAddFence:
       return add_fence(mutation.add_fence());
     case Kind::kRemoveFences:
@@ -228,7 +234,12 @@ Status RecordApplier::put_server(const stored::Server& server) {
     return make_error(ErrorCode::kCorrupt, "server id {} is not consecutive", server.server_id());
   }
   state_.servers[server.server_id() - 1] = server;
-  state_.replicas.resize_servers(state_.servers.size());
+  if (server.inventory() == stored::INVENTORY_COMPLETE) {
+    state_.unreported_server_ids.erase(server.server_id());
+  } else {
+    state_.unreported_server_ids.insert(server.server_id());
+  }
+  state_.replicas.set_failure_domain(server.server_id(), server.failure_domain());
   return {};
 }
 

@@ -114,10 +114,12 @@ struct File {
   uint32_t open_transaction_count = 0;
   uint32_t execution_count = 0;  // Of layouts with `is_executing`.
   uint32_t lost_transaction_count = 0;
-  RangeSet lost_ranges;           // Not empty if the file is incomplete.
-  ClusterTime truncate_time = 0;  // Of the last truncate to 0.
-  // From a backup, and without a stripe record since: data servers may hold a later state of it.
+  RangeSet lost_ranges;            // Not empty if the file is incomplete.
+  ClusterTime truncate_time = 0;   // Of the last truncate to 0.
+  bool hides_lost_ranges = false;  // As in pb::Ticket.
+  // From a backup, and not forked since: data servers may hold a later state of it.
   bool is_restored = false;
+  std::vector<stored::Restoration> restorations;  // The oldest first.
 
   ReleasedRanges released;  // Since the last fence.
   ClusterTime released_expiry = 0;
@@ -181,10 +183,12 @@ struct State {
   [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
       const absl::btree_set<LayoutId>& layout_ids) const;
 
+  uint32_t format_version = 0;  // Of the last record.
   stored::Settings settings;
   // The source of file, client, layout and fence ids, and of incarnations.
   uint64_t next_id = kRootId + 1;
   std::vector<stored::Server> servers;
+  absl::btree_set<ServerId> unreported_server_ids;  // Those without INVENTORY_COMPLETE.
   IdMap<Inode> inodes;
   absl::btree_map<FileLink, uint32_t> file_links;  // The number of such names.
   // An estimate of the snapshot bytes of all inodes, entries and extended attributes.

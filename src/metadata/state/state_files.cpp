@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
+#include "metadata/state/restoration.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -68,7 +69,9 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
+            .hides_lost_ranges = message.hides_lost_ranges(),
             .is_restored = message.is_restored(),
+            .restorations = {message.restorations().begin(), message.restorations().end()},
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
@@ -80,6 +83,11 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
   replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
+  if (file.is_restored && file.restorations.empty()) {
+    // Format version 2 has only the flag.
+    file.is_restored = false;
+    start_restoration(file, state_.next_id, state_.next_id, /*epoch_gap=*/0);
+  }
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
   state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
@@ -124,11 +132,7 @@ void RecordApplier::change_stripe(File& file, uint32_t stripe, absl::FunctionRef
 }
 
 void RecordApplier::append_record(File& file, uint32_t stripe_index, const StripeRecord& record) {
-  if (file.is_restored) {
-    remove_stripes(file);
-    file.is_restored = false;
-    add_stripes(file);
-  }
+  fork_file(file);
   if (file.stripes[stripe_index].version == 0) {
     change_stripe(file, stripe_index, [&] { file.stripes.edit_element(stripe_index).version = 1; });
   } else {
@@ -194,6 +198,7 @@ void RecordApplier::abort_transaction(File& file, LayoutId layout_id) {
 // One record covers each run of aborted layouts that no remaining layout of the file interrupts.
 Status RecordApplier::flush_aborts(FileId file_id) {
   ASSIGN_OR_RETURN(File * file, get_file(file_id));
+  fork_file(*file);
   const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
   state_.file_ids_with_aborts.set_membership(file_id, false);
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
@@ -215,12 +220,19 @@ Status RecordApplier::flush_aborts(FileId file_id) {
 Status RecordApplier::set_size(const stored::SetSize& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   const UsageUpdate update(state_, file->id);
+  const bool is_truncate = change.is_truncate() || change.size() < file->size;
+  // Up to format version 2, the size of a replica was adopted in this way.
+  if (is_truncate || record_.format_version() > 2) fork_file(*file);
+  if (is_truncate) record_truncate(*file, change.size());
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
+    const auto stripe_count = static_cast<uint32_t>(file->stripes.get_entries().size());
     for (const auto& entry : file->stripes.get_entries()) {
-      append_record(
-          *file, entry.index,
-          {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
+      append_record(*file, entry.index,
+                    {.kind = pb::RECORD_TRUNCATE,
+                     .batch_count = stripe_count,
+                     .first_operand = change.size(),
+                     .second_operand = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});

@@ -16,6 +16,16 @@ bool has_irregular_ring_stripes(const File& file) {
 
 }  // namespace
 
+StripeContent get_stripe_content(const File& file, uint32_t stripe) {
+  const Stripe& state = file.stripes[stripe];
+  if (state.get_trimmed_version() > 0 ||
+      std::ranges::count(state.records, pb::RECORD_COMMIT, &StripeRecord::kind) > 0) {
+    return StripeContent::kCommitted;
+  }
+  if (!file.writer_ids.empty()) return StripeContent::kUncommitted;
+  return state.version == 0 ? StripeContent::kNothing : StripeContent::kRecords;
+}
+
 bool is_stripe_regular(const File& file, const StripePlacement& stripe) {
   return stripe.replicas.size() == file.mirror_count &&
          std::ranges::all_of(stripe.replicas, [](const ReplicaPlacement& replica) {
@@ -31,13 +41,13 @@ bool is_file_regular(const File& file) {
 }
 
 bool is_stripe_used(const File& file, uint32_t stripe) {
-  return file.is_restored || file.stripes[stripe].version > 0 ||
+  return file.stripes[stripe].version > 0 ||
          !is_stripe_regular(file, file.placement.stripes[stripe]);
 }
 
 StripeList list_used_stripes(const File& file) {
   StripeList stripes;
-  if (file.is_restored || has_irregular_ring_stripes(file)) {
+  if (has_irregular_ring_stripes(file)) {
     for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
       if (is_stripe_used(file, stripe)) stripes.push_back(stripe);
     }
@@ -55,6 +65,42 @@ StripeList list_used_stripes(const File& file) {
 
 bool may_have_uncommitted_batches(const File& file) {
   return !file.writer_ids.empty() || !file.aborted_layout_ids.empty();
+}
+
+uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up) {
+  uint64_t count = state.replicas.count_degraded_stripes(is_up);
+  std::vector<ServerId> absent_ids;
+  for (ServerId id = 1; id <= state.servers.size(); ++id) {
+    if (!is_up(id)) absent_ids.push_back(id);
+  }
+  for (const FileId file_id : state.written_file_ids) {
+    const File& file = state.files.at(file_id);
+    for (const uint32_t stripe : list_suspect_stripes(state, file, absent_ids)) {
+      if (file.stripes[stripe].version > 0) continue;
+      count +=
+          state.replicas.count_mirrors(file.placement.stripes[stripe], is_up) < file.mirror_count
+              ? 1
+              : 0;
+    }
+  }
+  return count;
+}
+
+StripeList list_suspect_stripes(const State& state, const File& file,
+                                std::span<const ServerId> server_ids) {
+  const StripeMap& placements = file.placement.stripes;
+  if (placements.size() <= server_ids.size() || has_irregular_ring_stripes(file) ||
+      (placements.get_ring() && !state.replicas.is_ring_current(*placements.get_ring()))) {
+    return list_all_stripes(placements.size());
+  }
+  StripeList stripes;
+  for (const auto& entry : placements.get_explicit_stripes()) stripes.push_back(entry.index);
+  for (const ServerId server_id : server_ids) {
+    const StripeList placed = placements.find_stripes(server_id);
+    stripes.insert(stripes.end(), placed.begin(), placed.end());
+  }
+  normalize_stripe_list(stripes);
+  return stripes;
 }
 
 }  // namespace leasefs::metadata

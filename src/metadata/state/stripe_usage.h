@@ -1,21 +1,42 @@
 // Which stripes of a file need attention. The others cost nothing: no server stores them, and they
-// are placed again, if necessary, when the file gets a writer.
+// are placed again, if necessary, before the file gets a writer.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "protocol/stripe_map.h"
 
 namespace leasefs::metadata {
 
 struct File;
+struct State;
+
+// What the replicas of a stripe can hold that a new replica would need. What they held before a
+// restore is not part of it: no replica is removed or replaced until an inventory has reported it.
+enum class StripeContent : uint8_t {
+  kNothing,
+  kRecords,      // Only records without batches, all of which the metadata server still has.
+  kUncommitted,  // Batches of the file's writers, but none that is committed.
+  kCommitted,
+};
+
+StripeContent get_stripe_content(const File& file, uint32_t stripe);
 
 // True if the stripe consists of mirror_count replicas in sync.
 bool is_stripe_regular(const File& file, const StripePlacement& stripe);
 // True if every stripe is regular.
 bool is_file_regular(const File& file);
-// A stripe is *used* if it has a version above 0, is not regular, or belongs to a restored file.
+// A stripe is *used* if it has a version above 0, or is not regular.
 bool is_stripe_used(const File& file, uint32_t stripe);
 StripeList list_used_stripes(const File& file);
 // True if writers may have left batches on stripes that are not used.
 bool may_have_uncommitted_batches(const File& file);
+// Returns a superset of the stripes that are not regular, have two replicas in one failure domain,
+// or have one on any of `server_ids`.
+StripeList list_suspect_stripes(const State& state, const File& file,
+                                std::span<const ServerId> server_ids);
+// Counts the stripes that have a version or whose file has writers, and that lack mirror_count
+// mirrors; see ReplicaIndex::count_mirrors().
+uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up);
 
 }  // namespace leasefs::metadata

@@ -1,0 +1,169 @@
+#include "metadata/servers/inventory.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/placement/replica_tracker.h"
+#include "metadata/state/restoration.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr size_t kMaxNamedServerCount = 16;
+
+bool is_finished_by(const StripeRecord& record, const pb::UncommittedTransaction& transaction) {
+  const LayoutId layout_id = transaction.layout_id();
+  if (record.kind == pb::RECORD_ABORT) {
+    return record.first_operand <= layout_id && layout_id <= record.second_operand;
+  }
+  return record.kind == pb::RECORD_COMMIT && record.first_operand == layout_id &&
+         transaction.transaction() <= record.second_operand;
+}
+
+// Adds the transactions of `entry` whose commit record can exist only in the lost history.
+void add_uncommitted_ranges(const stored::Restoration& restoration, const Stripe& stripe,
+                            const pb::InventoryEntry& entry, stored::RestoredStripe& restored) {
+  RangeSet ranges = RangeSet::decode_ranges(restored.uncommitted_ranges());
+  for (const pb::UncommittedTransaction& transaction : entry.uncommitted()) {
+    const auto finishes = [&](const StripeRecord& record) {
+      return is_finished_by(record, transaction);
+    };
+    if (transaction.layout_id() >= restoration.first_id() ||
+        std::ranges::any_of(stripe.records, finishes))
+      continue;
+    restored.set_has_uncommitted_batches(true);
+    if (transaction.layout_id() < restoration.first_open_layout_id()) continue;
+    for (const pb::Range& range : transaction.ranges()) ranges.add_range(decode_range(range));
+  }
+  ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  restored.clear_uncommitted_ranges();
+  ranges.encode_ranges(*restored.mutable_uncommitted_ranges());
+}
+
+stored::RestoredStripe describe_newer_replica(const stored::Restoration& restoration,
+                                              const Stripe& stripe,
+                                              const pb::InventoryEntry& entry) {
+  stored::RestoredStripe restored;
+  restored.set_stripe(entry.stripe());
+  restored.set_version(entry.version());
+  restored.set_end_offset(entry.end_offset());
+  restored.set_visible_bytes(entry.visible_bytes());
+  if (entry.truncate().epoch() > restoration.epoch()) {
+    *restored.mutable_truncate() = entry.truncate();
+  }
+  restored.set_has_abort(entry.last_aborted_layout_id() >= restoration.first_open_layout_id());
+  add_uncommitted_ranges(restoration, stripe, entry, restored);
+  return restored;
+}
+
+// For a file that is not forked. Returns nullopt if `entry` adds nothing.
+std::optional<stored::RestoredStripe> merge_entry(const File& file,
+                                                  const pb::InventoryEntry& entry) {
+  const stored::Restoration& restoration = file.restorations.back();
+  const Stripe& stripe = file.stripes[entry.stripe()];
+  if (entry.version() > stripe.version) return describe_newer_replica(restoration, stripe, entry);
+  if (entry.version() < stripe.get_trimmed_version()) return std::nullopt;
+  stored::RestoredStripe known = find_restored_stripe(restoration, entry.stripe());
+  known.set_stripe(entry.stripe());
+  stored::RestoredStripe merged = known;
+  add_uncommitted_ranges(restoration, stripe, entry, merged);
+  if (merged.SerializeAsString() == known.SerializeAsString()) return std::nullopt;
+  return merged;
+}
+
+// True if the two histories of a forked file have only committed to different stripes.
+bool are_histories_disjoint(const File& file, const stored::Restoration& restoration,
+                            const stored::RestoredStripe& newer) {
+  return &restoration == &file.restorations.back() && !restoration.is_truncated() &&
+         file.stripes[newer.stripe()].version ==
+             find_restored_stripe(restoration, newer.stripe()).version() &&
+         !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
+}
+
+pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId server_id,
+                                         const pb::InventoryEntry& entry,
+                                         const std::optional<stored::RestoredStripe>& newer) {
+  const StripePlacement stripe = file.placement.stripes[entry.stripe()];
+  if (!newer && find_replica(stripe, server_id) != nullptr) return pb::ReportInventory::KEEP;
+  stored::Record record;
+  stored::AdoptReplica& change = *record.add_mutations()->mutable_adopt_replica();
+  change.set_file_id(file.id);
+  change.set_stripe(entry.stripe());
+  change.set_server_id(server_id);
+  if (newer) *change.mutable_newer() = *newer;
+  term.add_epoch_fence(record, file);
+  term.write_record(std::move(record));
+  return pb::ReportInventory::KEEP;
+}
+
+pb::ReportInventory::Action reject_replica(Term& term, const File& file, ServerId server_id,
+                                           const pb::InventoryEntry& entry) {
+  spdlog::error(
+      "file {} has diverged: {} has version {} of stripe {} from before the restore, and the file "
+      "has been changed since without it. That replica is set aside, and the file is incomplete",
+      file.id, term.state.get_server(server_id).name(), entry.version(), entry.stripe());
+  stored::Record record;
+  stored::MarkDiverged& change = *record.add_mutations()->mutable_mark_diverged();
+  change.set_file_id(file.id);
+  change.set_end_offset(entry.end_offset());
+  term.add_epoch_fence(record, file);
+  term.write_record(std::move(record));
+  return pb::ReportInventory::SET_ASIDE;
+}
+
+}  // namespace
+
+pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_id,
+                                                    const pb::InventoryEntry& entry) {
+  const File* file = term.state.find_file(entry.file_id());
+  if (file == nullptr || entry.stripe() >= file->stripes.size()) return pb::ReportInventory::KEEP;
+  const Stripe& stripe = file->stripes[entry.stripe()];
+  const auto keep = [&](const std::optional<stored::RestoredStripe>& newer) {
+    return keep_replica(term, *file, server_id, entry, newer);
+  };
+  const auto reject = [&] { return reject_replica(term, *file, server_id, entry); };
+
+  const stored::Restoration* restoration = find_missed_restoration(*file, entry);
+  if (restoration == nullptr) return entry.version() > stripe.version ? reject() : keep({});
+  // A writer may have relied on the size and the bytes that it saw.
+  const bool is_written = may_have_uncommitted_batches(*file);
+  if (file->is_restored && restoration == &file->restorations.back()) {
+    if (!is_written) return keep(merge_entry(*file, entry));
+    return entry.version() > stripe.version ? reject() : keep({});
+  }
+  if (entry.version() <= find_restored_stripe(*restoration, entry.stripe()).version()) {
+    return keep({});
+  }
+  if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
+  const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
+  return !is_written && are_histories_disjoint(*file, *restoration, newer) ? keep(newer) : reject();
+}
+
+bool is_inventory_missing(const stored::Server& server) {
+  return server.inventory() == stored::INVENTORY_AWAITED ||
+         server.inventory() == stored::INVENTORY_ABANDONED;
+}
+
+Status check_inventories(const State& state, const File& file) {
+  if (!file.is_restored) return {};
+  std::set<std::string_view> domains;
+  std::vector<std::string_view> names;
+  for (const ServerId server_id : state.unreported_server_ids) {
+    const stored::Server& server = state.get_server(server_id);
+    domains.insert(server.failure_domain());
+    if (server.inventory() == stored::INVENTORY_AWAITED) names.push_back(server.name());
+  }
+  if (names.empty() || domains.size() < file.mirror_count) return {};
+  const size_t awaited_count = names.size();
+  names.resize(std::min(awaited_count, kMaxNamedServerCount));
+  return make_error(ErrorCode::kRetryLater,
+                    "file {} is from a backup, and {} data servers that may hold later data of it "
+                    "have not reported since the restore ({}); start each, or run `leasefs drain` "
+                    "on it if its data is lost",
+                    file.id, awaited_count, fmt::join(names, ", "));
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,215 @@
+#include "metadata/state/restoration.h"
+
+#include <algorithm>
+
+#include "metadata/state/record_applier.h"
+
+namespace leasefs::metadata {
+namespace {
+
+struct RestoredView {
+  uint64_t size = 0;
+  RangeSet lost_ranges;
+  bool hides_lost_ranges = false;
+  bool has_abort = false;
+};
+
+void store_stripe(stored::Restoration& restoration, const stored::RestoredStripe& stripe) {
+  auto& stripes = *restoration.mutable_stripes();
+  const auto index =
+      std::ranges::lower_bound(stripes, stripe.stripe(), {}, &stored::RestoredStripe::stripe) -
+      stripes.begin();
+  if (index == stripes.size() || stripes[static_cast<int>(index)].stripe() != stripe.stripe()) {
+    stripes.Add();
+    std::rotate(stripes.pointer_begin() + index, stripes.pointer_end() - 1, stripes.pointer_end());
+  }
+  stripes[static_cast<int>(index)] = stripe;
+}
+
+// True if a stripe lacks the record of `truncate`, and so holds bytes that it removed.
+bool is_truncate_partial(const File& file, const pb::LastTruncate& truncate) {
+  uint32_t applied_count = 0;
+  for (const auto& entry : file.stripes.get_entries()) {
+    const stored::RestoredStripe& stripe =
+        find_restored_stripe(file.restorations.back(), entry.index);
+    // A stripe without any truncate may have been written for the first time afterwards.
+    if (stripe.truncate().epoch() == truncate.epoch()) {
+      ++applied_count;
+    } else if (stripe.version() == 0 || stripe.has_truncate()) {
+      return true;
+    }
+  }
+  return applied_count < truncate.stripe_count();
+}
+
+// Derives the end of the lost history from the newest replicas that have been reported so far.
+RestoredView compute_restored_view(const File& file) {
+  const stored::Restoration& restoration = file.restorations.back();
+  RestoredView view{.lost_ranges = RangeSet::decode_ranges(restoration.lost_ranges()),
+                    .hides_lost_ranges = restoration.hides_lost_ranges()};
+  pb::LastTruncate truncate;
+  std::vector<ByteRange> uncertain_ranges;
+  uint64_t visible_bytes = 0;
+  const bool ignores_batches =
+      restoration.drops_open_writes() &&
+      std::ranges::none_of(restoration.stripes(), &stored::RestoredStripe::version);
+  for (const stored::RestoredStripe& stripe : restoration.stripes()) {
+    if (stripe.truncate().epoch() > truncate.epoch()) truncate = stripe.truncate();
+    view.size = std::max(view.size, stripe.end_offset());
+    view.has_abort |= stripe.has_abort();
+    visible_bytes += stripe.visible_bytes();
+    if (ignores_batches) continue;
+    for (const pb::Range& range : stripe.uncommitted_ranges()) {
+      view.size = std::max(view.size, uncertain_ranges.emplace_back(decode_range(range)).end);
+    }
+  }
+  const bool is_truncated = truncate.epoch() > 0;
+  view.size = std::min(std::max(view.size, is_truncated ? truncate.size() : restoration.size()),
+                       kMaxFileSize);
+  if (is_truncated) view.lost_ranges = view.lost_ranges.intersect({0, truncate.size()});
+  if (is_truncated && is_truncate_partial(file, truncate)) {
+    view.size = std::max(view.size, restoration.size());
+    uncertain_ranges.push_back({0, view.size});
+  }
+  view.hides_lost_ranges |= !uncertain_ranges.empty();
+  // The aborted writer may have marked the file, so its holes may be lost writes.
+  if (view.has_abort && visible_bytes < view.size) uncertain_ranges.push_back({0, view.size});
+  const RangeSet uncertain(std::move(uncertain_ranges));
+  for (const ByteRange range : uncertain.get_ranges()) view.lost_ranges.add_range(range);
+  view.lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  return view;
+}
+
+}  // namespace
+
+void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
+                       uint64_t epoch_gap) {
+  // A file that no client has changed since an earlier restore continues that one.
+  if (!std::exchange(file.is_restored, true)) {
+    stored::Restoration& restoration = file.restorations.emplace_back();
+    restoration.set_size(file.size);
+    restoration.set_epoch(file.placement.epoch);
+    restoration.set_first_open_layout_id(first_open_layout_id);
+    file.lost_ranges.encode_ranges(*restoration.mutable_lost_ranges());
+    restoration.set_hides_lost_ranges(file.hides_lost_ranges);
+  }
+  file.placement.epoch += epoch_gap;
+  file.restorations.back().set_first_id(first_id);
+  file.restorations.back().set_first_epoch(file.placement.epoch);
+}
+
+void RecordApplier::fork_file(File& file) {
+  if (!std::exchange(file.is_restored, false)) return;
+  stored::Restoration& restoration = file.restorations.back();
+  if (std::ranges::any_of(restoration.stripes(),
+                          &stored::RestoredStripe::has_uncommitted_batches)) {
+    // One abort record covers the ids between these two.
+    file.aborted_layout_ids.insert({1, restoration.first_id() - 1});
+    state_.file_ids_with_aborts.set_membership(file.id, true);
+    effects_.files_with_new_aborts.push_back(file.id);
+  }
+  restoration.clear_lost_ranges();
+  restoration.clear_stripes();
+  for (const auto& [index, stripe] : file.stripes.get_entries()) {
+    stored::RestoredStripe& message = *restoration.add_stripes();
+    message.set_stripe(index);
+    message.set_version(stripe.version);
+  }
+}
+
+void record_truncate(File& file, uint64_t size) {
+  for (stored::Restoration& restoration : file.restorations) {
+    restoration.set_is_truncated(true);
+    if (size == 0) restoration.set_is_emptied(true);
+  }
+}
+
+const stored::Restoration* find_missed_restoration(const File& file,
+                                                   const pb::InventoryEntry& entry) {
+  const LayoutId layout_id =
+      std::max(entry.last_committed_layout_id(), entry.last_aborted_layout_id());
+  const auto found = std::ranges::find_if(file.restorations, [&](const auto& restoration) {
+    return layout_id < restoration.first_id() &&
+           entry.truncate().epoch() <= restoration.first_epoch();
+  });
+  return found == file.restorations.end() ? nullptr : &*found;
+}
+
+const stored::RestoredStripe& find_restored_stripe(const stored::Restoration& restoration,
+                                                   uint32_t stripe) {
+  const auto& stripes = restoration.stripes();
+  const auto found = std::ranges::lower_bound(stripes, stripe, {}, &stored::RestoredStripe::stripe);
+  const bool exists = found != stripes.end() && found->stripe() == stripe;
+  return exists ? *found : stored::RestoredStripe::default_instance();
+}
+
+Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  const uint32_t index = change.stripe();
+  if (index >= file->stripes.size() || !state_.has_server(change.server_id()) ||
+      (change.has_newer() && (file->restorations.empty() || change.newer().stripe() != index))) {
+    return make_error(ErrorCode::kCorrupt, "file {} cannot adopt stripe {} on server {}", file->id,
+                      index, change.server_id());
+  }
+  const uint64_t version = change.newer().version();
+  const bool is_ahead = version > file->stripes[index].version;
+  StripePlacement stripe = file->placement.stripes[index];
+  effects_.changed_stripes.push_back({file->id, index, stripe});
+  effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
+  ++file->placement.epoch;
+  if (is_ahead) stripe.changed_epoch = file->placement.epoch;
+  bool is_placed = false;
+  for (ReplicaPlacement& replica : stripe.replicas) {
+    if (replica.server_id == change.server_id()) {
+      is_placed = true;
+    } else if (is_ahead && replica.is_writable()) {
+      replica.state = pb::REPLICA_SYNCING;
+    }
+  }
+  if (!is_placed) stripe.replicas.push_back({change.server_id(), pb::REPLICA_RETIRED});
+  change_stripe(*file, index, [&] { file->placement.stripes.set_stripe(index, stripe); });
+  if (!change.has_newer()) return {};
+
+  if (is_ahead) {
+    stored::TrimRecords trim;
+    trim.set_file_id(file->id);
+    trim.add_stripes(index);
+    trim.add_versions(version);
+    RETURN_IF_ERROR(trim_records(trim));
+  }
+  store_stripe(file->restorations.back(), change.newer());
+  if (!file->is_restored) {
+    set_restored_view(*file,
+                      std::max(file->size, std::min(change.newer().end_offset(), kMaxFileSize)),
+                      file->lost_ranges, file->hides_lost_ranges);
+    return {};
+  }
+  RestoredView view = compute_restored_view(*file);
+  if (view.has_abort) file->lost_transaction_count = std::max(file->lost_transaction_count, 1U);
+  set_restored_view(*file, view.size, std::move(view.lost_ranges), view.hides_lost_ranges);
+  return {};
+}
+
+Status RecordApplier::mark_diverged(const stored::MarkDiverged& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  fork_file(*file);
+  ++file->placement.epoch;
+  effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
+  RangeSet ranges = file->lost_ranges;
+  ranges.add_range(
+      {0, std::clamp<uint64_t>(std::max(change.end_offset(), file->size), 1, kMaxFileSize)});
+  set_restored_view(*file, file->size, std::move(ranges), /*hides_lost_ranges=*/true);
+  return {};
+}
+
+void RecordApplier::set_restored_view(File& file, uint64_t size, RangeSet lost_ranges,
+                                      bool hides_lost_ranges) {
+  const UsageUpdate update(state_, file.id);
+  file.allocation = {0, std::min(file.allocation.saved_bytes, size)};
+  state_.replicas.resize_file(file, size);
+  file.hides_lost_ranges = hides_lost_ranges;
+  replace_lost_ranges(file, std::move(lost_ranges));
+  ++file.change_count;
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,22 @@
+// The history of a file across restores from backups. docs/metadata-format.md has the rules, and
+// stored::Restoration the terms.
+#pragma once
+
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+
+// Marks `file` as restored and advances its epoch. Ids from `first_id` on follow the restore.
+void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
+                       uint64_t epoch_gap);
+// Call it after RecordApplier::fork_file().
+void record_truncate(File& file, uint64_t size);
+
+// Returns the first restore of `file` that `entry` has no record from after, or null.
+const stored::Restoration* find_missed_restoration(const File& file,
+                                                   const pb::InventoryEntry& entry);
+// Returns an empty message if `restoration` has nothing on `stripe`.
+const stored::RestoredStripe& find_restored_stripe(const stored::Restoration& restoration,
+                                                   uint32_t stripe);
+
+}  // namespace leasefs::metadata
