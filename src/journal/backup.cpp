@@ -54,9 +54,9 @@ Task<Result<Backup>> collect_backup(Store& store, uint64_t minimum_index) {
 Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
   for (int attempt_count = 1;; ++attempt_count) {
     Result<Backup> backup = co_await collect_backup(store, minimum_index);
-    if (!has_error(backup, ErrorCode::kCorrupt) || attempt_count == kMaxReadAttemptCount) {
-      co_return backup;
-    }
+    const bool is_damaged =
+        has_error(backup, ErrorCode::kCorrupt) || has_error(backup, ErrorCode::kNotFound);
+    if (!is_damaged || attempt_count == kMaxReadAttemptCount) co_return backup;
     store.avoid_last_replica();
   }
 }

@@ -109,11 +109,11 @@ Result<Backup> decode_backup(std::string_view bytes) {
 
 Snapshot encode_snapshot(const LogPosition& position, std::string state) {
   append_field(state, SnapshotFooter{position.index, position.term, position.leader_lease.count()});
-  return {position.index, append_trailer(std::move(state))};
+  return {position.index, append_trailer(std::move(state)), position.journal_id};
 }
 
 Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot) {
-  if (snapshot.index == 0) return DecodedSnapshot{};
+  if (snapshot.index == 0) return DecodedSnapshot{{.journal_id = snapshot.journal_id}};
   std::string_view state = snapshot.bytes;
   RETURN_IF_ERROR(remove_trailer(state));
   ASSIGN_OR_RETURN(SnapshotFooter footer, remove_last_field<SnapshotFooter>(state));
@@ -124,7 +124,8 @@ Result<DecodedSnapshot> decode_snapshot(const Snapshot& snapshot) {
   return DecodedSnapshot{{.index = footer.index,
                           .term = footer.term,
                           .leader_lease = Duration(footer.leader_lease_ns),
-                          .snapshot = {footer.index, snapshot.bytes.size()}},
+                          .snapshot = {footer.index, snapshot.bytes.size()},
+                          .journal_id = snapshot.journal_id},
                          state};
 }
 

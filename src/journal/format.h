@@ -18,6 +18,7 @@ struct LogPosition {
   Duration leader_lease{};
   SnapshotInfo snapshot;
   uint64_t bytes_since_snapshot = 0;
+  std::optional<uint64_t> journal_id;  // See Snapshot.
 
   void advance_to(const Entry& entry, size_t stored_size);
 };

@@ -30,7 +30,7 @@ class Journal::Implementation {
         state_machine_(state_machine),
         options_(options),
         replayer_(store, state_machine),
-        snapshotter_(runtime, store, options) {
+        snapshotter_(std::in_place, runtime, store, options) {
     scope_.spawn(run_roles());
   }
 
@@ -44,7 +44,12 @@ class Journal::Implementation {
   Task<> run_roles() {
     co_await sleep_for(runtime_, 0s);
     while (true) {
+      const std::optional<uint64_t> journal_id = replayer_.get_position().journal_id;
       Status status = co_await replayer_.load_snapshot();
+      if (journal_id && journal_id != replayer_.get_position().journal_id) {
+        spdlog::warn("a backup has been restored; this server has discarded its earlier state");
+        snapshotter_.emplace(runtime_, store_, options_);
+      }
       if (status) status = co_await follow_until_elected();
       if (status) {
         co_await lead_term();
@@ -58,7 +63,7 @@ class Journal::Implementation {
   Task<Status> follow_until_elected() {
     while (true) {
       CO_RETURN_IF_ERROR(co_await follow_until_lease_ends());
-      leader_.emplace(runtime_, store_, state_machine_, snapshotter_, options_,
+      leader_.emplace(runtime_, store_, state_machine_, *snapshotter_, options_,
                       replayer_.get_position());
       if (co_await leader_->win_election()) co_return {};
       leader_.reset();
@@ -98,8 +103,8 @@ class Journal::Implementation {
 
   void save_snapshot_if_due() {
     const LogPosition& position = replayer_.get_position();
-    if (replayer_.is_between_records() && snapshotter_.is_due_on_standby(position)) {
-      snapshotter_.start_saving(position, snapshotter_.capture_state(state_machine_));
+    if (replayer_.is_between_records() && snapshotter_->is_due_on_standby(position)) {
+      snapshotter_->start_saving(position, snapshotter_->capture_state(state_machine_));
     }
   }
 
@@ -126,7 +131,7 @@ class Journal::Implementation {
   StateMachine& state_machine_;
   JournalOptions options_;
   Replayer replayer_;
-  Snapshotter snapshotter_;
+  std::optional<Snapshotter> snapshotter_;  // Of the current journal.
   std::optional<Leader> leader_;
   std::optional<LocalTime> last_log_time_;
   TaskScope scope_;

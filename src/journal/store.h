@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace leasefs::journal {
 struct Snapshot {
   uint64_t index = 0;  // The last entry that it includes; 0 if there is no snapshot.
   std::string bytes;
+  // Each restore starts a journal with another id. Absent for the Store's current one.
+  std::optional<uint64_t> journal_id;
 };
 
 struct SnapshotInfo {
@@ -35,7 +38,8 @@ struct StoreUsage {
 };
 
 // A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or
-// kDisconnected; a change may then still take effect at any later time.
+// kDisconnected; a change may then still take effect at any later time. After a restore, appends
+// and reads behave as if their index had been trimmed, until the next load_snapshot().
 class Store {
  public:
   static constexpr size_t kMaxEntrySize = kMiB;

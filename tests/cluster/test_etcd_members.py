@@ -205,6 +205,24 @@ def test_member_with_a_damaged_database_rejoins_at_its_start(cluster):
     assert not (cluster.get_disk_path("etcd0") / "member.replaced").exists()
 
 
+def test_backup_is_current_although_one_member_applies_no_entries(cluster, work_directory):
+    arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
+
+    def get_backup_index() -> int:
+        return cluster.run_json_command("metadata", "backup", *arguments)["index"]
+
+    wait_until(lambda: get_backup_index() > 10, "the journal has entries")
+    cluster.stop_node("etcd0")
+    # Each later append then fails its condition on this member.
+    with open(cluster.get_disk_path("etcd0") / "member/snap/db", "r+b") as file:
+        for match in re.finditer(rb"leasefs/head.{6,16}?\x2a\x14(\d{20})", file.read(), re.S):
+            os.pwrite(file.fileno(), b"%020d" % 1, match.start(1))
+    cluster.start_node("etcd0")
+    wait_until_started(cluster, "etcd0")
+    cluster.wait_until_etcd_is_healthy()
+    assert min(get_backup_index() for _ in range(5)) > 10
+
+
 def move_etcd2(cluster: Cluster) -> None:
     """Starts the stopped member with other ports and another directory, and waits for its vote."""
     members = cluster.read_node_config("etcd2")["members"]

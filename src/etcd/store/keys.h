@@ -5,7 +5,12 @@
 //   leasefs/manifest              the Manifest of the latest snapshot
 //   leasefs/chunk/INDEX/NUMBER    one chunk of the snapshot at INDEX
 //   leasefs/upload                a random id of the only save that may write chunks, or empty
+//   leasefs-restore/id            the random id of a restored journal; absent for id 0
 #pragma once
+
+#include <absl/strings/numbers.h>
+
+#include <optional>
 
 #include "common/result.h"
 #include "etcd/store/api.pb.h"
@@ -16,7 +21,9 @@ namespace leasefs::etcd {
 inline constexpr const char* kFirstKey = "leasefs/";
 inline constexpr const char* kHeadKey = "leasefs/head";
 inline constexpr const char* kManifestKey = "leasefs/manifest";
-inline constexpr const char* kUploadKey = "leasefs/upload";  // Sorts after all other keys.
+inline constexpr const char* kUploadKey =
+    "leasefs/upload";  // Sorts after the other "leasefs/" keys.
+inline constexpr const char* kJournalIdKey = "leasefs-restore/id";
 
 inline std::string format_number(uint64_t number) {
   return fmt::format("{:020}", number);
@@ -29,6 +36,20 @@ inline std::string get_entry_key(uint64_t index) {
 inline std::string get_chunk_key(uint64_t snapshot_index, uint64_t chunk_number) {
   return fmt::format("leasefs/chunk/{}/{}", format_number(snapshot_index),
                      format_number(chunk_number));
+}
+
+// An empty `pair` gives 0.
+inline Result<uint64_t> parse_number(const api::KeyValue& pair) {
+  uint64_t number = 0;
+  if (pair.key().empty() || absl::SimpleAtoi(pair.value(), &number)) return number;
+  return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", pair.key());
+}
+
+// `pair` is that of kJournalIdKey. Any journal passes if `expected_id` is absent.
+inline Status check_journal_id(const api::KeyValue& pair, std::optional<uint64_t> expected_id) {
+  ASSIGN_OR_RETURN(const uint64_t id, parse_number(pair));
+  if (id == expected_id.value_or(id)) return {};
+  return make_error(ErrorCode::kTrimmed, "a restore has replaced the journal");
 }
 
 // An empty `pair` gives a manifest with index 0.

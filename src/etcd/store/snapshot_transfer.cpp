@@ -27,18 +27,20 @@ struct UploadState {
 };
 
 // Each chunk rewrites the upload key, so the key's revision shows the progress of an upload.
-// Fails with kRetryLater if another upload stores a snapshot before `index` meanwhile.
-Task<Result<UploadState>> wait_for_other_upload(EtcdClient& client, uint64_t index) {
+// Fails with kRetryLater if another upload stores a snapshot before this one meanwhile.
+Task<Result<UploadState>> wait_for_other_upload(EtcdClient& client, const Snapshot& snapshot) {
   Runtime& runtime = client.get_runtime();
   std::optional<UploadState> last;
   LocalTime deadline;
   while (true) {
     CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome,
-                        co_await run_transaction(client, {.on_success = {make_get(kManifestKey),
-                                                                         make_get(kUploadKey)}}));
+                        co_await run_transaction(
+                            client, {.on_success = {make_get(kManifestKey), make_get(kUploadKey),
+                                                    make_get(kJournalIdKey)}}));
+    CO_RETURN_IF_ERROR(check_journal_id(outcome.get_first_pair(2), snapshot.journal_id));
     const UploadState state{outcome.get_first_pair(0), outcome.get_first_pair(1)};
     CO_ASSIGN_OR_RETURN(const Manifest manifest, parse_manifest(state.manifest));
-    if (manifest.index() >= index) co_return state;
+    if (manifest.index() >= snapshot.index) co_return state;
     if (last && last->manifest.mod_revision() != state.manifest.mod_revision()) {
       co_return make_error(ErrorCode::kRetryLater, "another server has just saved snapshot {}",
                            manifest.index());
@@ -54,11 +56,12 @@ Task<Result<UploadState>> wait_for_other_upload(EtcdClient& client, uint64_t ind
 
 // Takes the upload key and deletes the chunks of abandoned saves. Returns the manifest that the
 // upload will replace.
-Task<Result<Manifest>> start_upload(EtcdClient& client, uint64_t index, std::string upload_id) {
+Task<Result<Manifest>> start_upload(EtcdClient& client, const Snapshot& snapshot,
+                                    std::string upload_id) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const UploadState state, co_await wait_for_other_upload(client, index));
+    CO_ASSIGN_OR_RETURN(const UploadState state, co_await wait_for_other_upload(client, snapshot));
     CO_ASSIGN_OR_RETURN(Manifest previous, parse_manifest(state.manifest));
-    if (previous.index() >= index) co_return previous;
+    if (previous.index() >= snapshot.index) co_return previous;
     // The conditions make it take effect at most once.
     TransactionRequest claim{
         .conditions = {has_revision(kUploadKey, state.upload.mod_revision()),
@@ -133,7 +136,7 @@ Task<Result<std::optional<Snapshot>>> download_chunks(EtcdClient& client,
 
 Task<Status> upload_snapshot(EtcdClient& client, Snapshot snapshot) {
   const std::string upload_id = format_number(client.get_runtime().generate_random());
-  CO_ASSIGN_OR_RETURN(Manifest previous, co_await start_upload(client, snapshot.index, upload_id));
+  CO_ASSIGN_OR_RETURN(Manifest previous, co_await start_upload(client, snapshot, upload_id));
   if (previous.index() >= snapshot.index) co_return {};
   CO_ASSIGN_OR_RETURN(Manifest manifest, co_await upload_chunks(client, snapshot, upload_id));
 
@@ -157,11 +160,16 @@ Task<Status> upload_snapshot(EtcdClient& client, Snapshot snapshot) {
 
 Task<Result<Snapshot>> download_snapshot(EtcdClient& client) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
-                        co_await run_transaction(client, {.on_success = {make_get(kManifestKey)}}));
+    CO_ASSIGN_OR_RETURN(
+        TransactionOutcome outcome,
+        co_await run_transaction(
+            client, {.on_success = {make_get(kManifestKey), make_get(kJournalIdKey)}}));
+    CO_ASSIGN_OR_RETURN(const uint64_t journal_id, parse_number(outcome.get_first_pair(1)));
     CO_ASSIGN_OR_RETURN(std::optional<Snapshot> snapshot,
                         co_await download_chunks(client, outcome.get_first_pair(0)));
-    if (snapshot) co_return std::move(*snapshot);
+    if (!snapshot) continue;
+    snapshot->journal_id = journal_id;
+    co_return std::move(*snapshot);
   }
 }
 

@@ -1,7 +1,5 @@
 #include "etcd/store/store.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "etcd/store/keys.h"
@@ -17,31 +15,38 @@ using journal::Snapshot;
 constexpr uint64_t kPageSize = 4 * kMiB;
 constexpr uint64_t kMaxPageEntryCount = 256;
 constexpr Duration kPollInterval = 40ms;
+constexpr Duration kMemberTimeout = 2s;
 
 template <typename T>
 Task<> fulfil_promise(Task<T> task, Promise<T> promise) {
   promise.set_value(co_await task);
 }
 
-Task<Result<bool>> append_at_head(EtcdClient& client, uint64_t index, std::string entry) {
-  CO_ASSIGN_OR_RETURN(
-      TransactionOutcome outcome,
-      co_await run_transaction(
-          client, {.conditions = {index == 1 ? has_revision(kHeadKey, 0)
-                                             : has_value(kHeadKey, format_number(index - 1))},
-                   .on_success = {make_put(kHeadKey, format_number(index)),
-                                  make_put(get_entry_key(index), entry)},
-                   .on_failure = {make_get(get_entry_key(index))}}));
+Task<Result<bool>> append_at_head(EtcdClient& client, std::optional<uint64_t> journal_id,
+                                  uint64_t index, std::string entry) {
+  const auto has_number = [](const char* key, uint64_t number) {
+    return number == 0 ? has_revision(key, 0) : has_value(key, format_number(number));
+  };
+  TransactionRequest append{.conditions = {has_number(kHeadKey, index - 1)},
+                            .on_success = {make_put(kHeadKey, format_number(index)),
+                                           make_put(get_entry_key(index), entry)},
+                            .on_failure = {make_get(get_entry_key(index))}};
+  if (journal_id) append.conditions.push_back(has_number(kJournalIdKey, *journal_id));
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
+                      co_await run_transaction(client, std::move(append)));
   co_return outcome.has_succeeded ||
       (!outcome.pairs[0].empty() && outcome.get_first_pair(0).value() == entry);
 }
 
-Task<Result<std::vector<std::string>>> read_page(EtcdClient& client, uint64_t first_index,
-                                                 uint64_t entry_count) {
+Task<Result<std::vector<std::string>>> read_page(EtcdClient& client,
+                                                 std::optional<uint64_t> journal_id,
+                                                 uint64_t first_index, uint64_t entry_count) {
   TransactionRequest read{
-      .on_success = {make_get(kHeadKey), make_get(get_entry_key(first_index),
-                                                  get_entry_key(first_index + entry_count))}};
+      .on_success = {make_get(kHeadKey),
+                     make_get(get_entry_key(first_index), get_entry_key(first_index + entry_count)),
+                     make_get(kJournalIdKey)}};
   CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client, read));
+  CO_RETURN_IF_ERROR(check_journal_id(outcome.get_first_pair(2), journal_id));
   if (outcome.get_first_pair(0).value() >= format_number(first_index) &&
       outcome.get_first_pair(1).key() != get_entry_key(first_index)) {
     co_return make_error(ErrorCode::kTrimmed, "journal entry {} has been trimmed", first_index);
@@ -66,7 +71,7 @@ Future<T> Store::start_task(Task<T> task) {
 
 Future<Result<bool>> Store::append_entry(uint64_t index, std::string entry) {
   LEASEFS_CHECK(index > 0 && entry.size() <= kMaxEntrySize);
-  return start_task(append_at_head(client_, index, std::move(entry)));
+  return start_task(append_at_head(client_, journal_id_, index, std::move(entry)));
 }
 
 Future<Result<std::vector<std::string>>> Store::read_entries(uint64_t first_index, Duration wait) {
@@ -78,7 +83,13 @@ Future<Status> Store::save_snapshot(Snapshot snapshot) {
 }
 
 Future<Result<Snapshot>> Store::load_snapshot() {
-  return start_task(download_snapshot(client_));
+  return start_task(adopt_snapshot());
+}
+
+Task<Result<Snapshot>> Store::adopt_snapshot() {
+  Result<Snapshot> snapshot = co_await download_snapshot(client_);
+  if (snapshot) journal_id_ = snapshot->journal_id;
+  co_return snapshot;
 }
 
 Task<Result<journal::SnapshotInfo>> Store::describe_snapshot() {
@@ -89,12 +100,21 @@ Task<Result<journal::SnapshotInfo>> Store::describe_snapshot() {
 }
 
 Task<Result<uint64_t>> Store::read_last_index() {
-  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
-                      co_await run_transaction(client_, {.on_success = {make_get(kHeadKey)}}));
-  uint64_t index = 0;
-  if (outcome.pairs[0].empty() || absl::SimpleAtoi(outcome.get_first_pair(0).value(), &index)) {
-    co_return index;
+  api::GetRange::Request request;
+  request.set_key(kHeadKey);
+  std::vector<Result<api::GetRange::Reply>> replies = {
+      co_await client_.call<api::GetRange>(request)};
+  CO_RETURN_IF_ERROR(replies[0]);
+  for (size_t index = 0; index < client_.get_addresses().size(); ++index) {
+    replies.push_back(co_await client_.call_member<api::GetRange>(index, request, kMemberTimeout));
   }
+  std::optional<uint64_t> last_index;
+  for (const auto& reply : replies) {
+    if (!reply) continue;
+    const Result<uint64_t> index = reply->pairs().empty() ? 0 : parse_number(reply->pairs(0));
+    if (index) last_index = std::max(*index, last_index.value_or(0));
+  }
+  if (last_index) co_return *last_index;
   co_return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", kHeadKey);
 }
 
@@ -104,9 +124,11 @@ Task<Status> Store::erase_all() {
                       co_await run_transaction(client_, {.on_success = {make_get(kUploadKey)}}));
   TransactionRequest erase{
       .conditions = {has_revision(kUploadKey, current.get_first_pair(0).mod_revision())},
-      .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, "")},
+      .on_success = {make_erase(kFirstKey, kUploadKey), make_put(kUploadKey, ""),
+                     make_put(kJournalIdKey, format_number(runtime_.generate_random() | 1))},
       .on_failure = {make_get(kHeadKey), make_get(kManifestKey)}};
   CO_ASSIGN_OR_RETURN(TransactionOutcome outcome, co_await run_transaction(client_, erase));
+  journal_id_.reset();
   if (outcome.has_succeeded || (outcome.pairs[0].empty() && outcome.pairs[1].empty())) co_return {};
   co_return make_error(ErrorCode::kRetryLater, "a concurrent write prevented erasing the journal");
 }
@@ -120,7 +142,7 @@ Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index,
   while (true) {
     const Duration delay = std::min(next_poll_time_, deadline) - runtime_.get_time();
     if (delay > 0s) co_await sleep_for(runtime_, delay);
-    auto entries = co_await read_page(client_, first_index, page_entry_count_);
+    auto entries = co_await read_page(client_, journal_id_, first_index, page_entry_count_);
     // A standby that read after each append would cost etcd more than the appends do.
     if (entries && entries->size() < page_entry_count_) {
       next_poll_time_ = runtime_.get_time() + kPollInterval;

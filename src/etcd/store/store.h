@@ -29,18 +29,20 @@ class Store final : public journal::Store {
   // outside the runtime's callbacks.
   void start_quota_monitor();
 
-  // Returns 0 for an empty journal.
+  // Returns 0 for an empty journal. Asks every member, because a damaged one may apply no appends.
   Task<Result<uint64_t>> read_last_index();
-  // Deletes every entry and snapshot.
+  // Deletes every entry and snapshot, and gives the journal a new id.
   Task<Status> erase_all();
 
  private:
   template <typename T>
   Future<T> start_task(Task<T> task);
   Task<Result<std::vector<std::string>>> poll_entries(uint64_t first_index, Duration wait);
+  Task<Result<journal::Snapshot>> adopt_snapshot();
 
   EtcdClient& client_;
   RealRuntime& runtime_;
+  std::optional<uint64_t> journal_id_;  // Of the snapshot that was loaded last.
   uint64_t page_entry_count_ = 1;
   LocalTime next_poll_time_;
   QuotaMonitor quota_monitor_{client_};
