@@ -1,6 +1,6 @@
-# Stores into a mapping vanished, failed, or undid a truncate
+# Stores into a mapping vanished, failed, or undid a truncate or a write
 
-Independent testers (models) found all four, with no fault. The tests are in `tests/applications/test_mapped_stores.py`.
+Independent testers (models) found all five, with no fault. The tests are in `tests/applications/test_mapped_stores.py`.
 
 ## Beside `copy_file_range`
 
@@ -33,3 +33,15 @@ A write-back compared the pages with the file and then wrote the differences. A 
 zeros before the stores. The write now has a precondition, checked when it takes its stamp, that the view has not changed since the comparison.
 After a truncate it needs a new layout, which brings the new view, and the comparison is repeated. After eight attempts only the size must still
 fit, so that commits to other ranges cannot starve it. Each repetition costs a read.
+
+## Beside another machine's write
+
+That write came between the comparison and the write of the stores, which took the later stamp and replaced it, with no error on either machine. The
+precondition does not help, because an uncommitted write changes no view. The write-back now takes its stamps first, waits until they have passed,
+and then reads. A write that the read does not see has a later stamp and wins.
+
+| Option | Verdict |
+| --- | --- |
+| An exclusive layout of the pages | Each write-back recalls every other writer and splits its layout, up to the limit of segments. |
+| An exclusive layout of the file | Machines that store into their own pages would recall each other between comparison and write. |
+| Stamps before the read | Chosen. No request is added; the ordering wait moves before the read and grows by 0.5 ms per MiB, for one stamp per possible run. |

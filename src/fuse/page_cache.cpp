@@ -69,20 +69,18 @@ class StoreCheck final : public Precondition {
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read_padded(handle_, offset, content));
     change_count_ = handle_.file->get_attributes().change_count();
     end_ = offset + byte_count;
-    is_outdated_ = false;
     ++read_count_;
     co_return byte_count;
   }
   Status check_attempt(bool is_resend) override {
     const pb::Attributes attributes = handle_.file->get_attributes();
     // Continuous commits to other ranges must not starve the write-back.
-    is_outdated_ = attributes.size() < end_ ||
-                   (attributes.change_count() != change_count_ && read_count_ < kMaxReadCount);
-    if (is_outdated_) return make_error(ErrorCode::kWouldBlock, "the file has changed");
+    if (attributes.size() < end_ ||
+        (attributes.change_count() != change_count_ && read_count_ < kMaxReadCount)) {
+      return make_error(ErrorCode::kWouldBlock, "the file must be read again");
+    }
     return caller_check_.check_attempt(is_resend);
   }
-  // True if the write was refused, and the file must be read again.
-  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
 
  private:
   static constexpr int kMaxReadCount = 8;
@@ -92,7 +90,6 @@ class StoreCheck final : public Precondition {
   uint64_t change_count_ = 0;
   uint64_t end_ = 0;
   int read_count_ = 0;
-  bool is_outdated_ = false;
 };
 
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
@@ -100,6 +97,11 @@ class StoreCheck final : public Precondition {
 Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
                      client::WritePiece pages, std::span<char> content, StoreCheck& check,
                      std::vector<client::WritePiece>& changes) {
+  // A write that the comparison does not see must outrank the stores. At most every second byte
+  // starts a run of them.
+  ASSIGN_OR_RETURN(const client::ReservedStamps stamps,
+                   request.run_task(handle.file->reserve_stamps(
+                       {pages.offset, pages.offset + content.size()}, content.size() / 2)));
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    request.run_task(check.read_content(pages.offset, content)));
   // Another machine's truncate has discarded the stores past the end of the file.
@@ -119,7 +121,7 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   if (store_count > 0) {
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
     RETURN_IF_ERROR(request.get_file_system().context.run_task(
-        handle.file->write(std::span(changes).first(store_count)), &check));
+        handle.file->write_with_stamps(std::span(changes).first(store_count), stamps), &check));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
   }
   std::ranges::copy(pages.bytes, content.begin());
@@ -188,7 +190,7 @@ Status write_back_pages(const Request& request, FuseHandle& handle, client::Writ
   do {
     status = commit_stores(request, handle, handles, pages, {buffer.data(), buffer.size()}, check,
                            changes);
-  } while (has_error(status, ErrorCode::kWouldBlock) && check.is_outdated());
+  } while (has_error(status, ErrorCode::kWouldBlock));
   if (status || request.must_restart()) return status;
   // The kernel reports the error to only one close(), and munmap() reports none.
   for (const auto& other_handle : handles) other_handle->has_lost_stores = true;

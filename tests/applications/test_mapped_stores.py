@@ -129,3 +129,21 @@ def test_write_back_does_not_undo_a_truncate(paths: list[Path]) -> None:
         with contextlib.suppress(OSError):
             os.close(descriptor)
         assert other_path.stat().st_size == 0
+
+
+def test_write_back_does_not_replace_a_later_write(paths: list[Path]) -> None:
+    size = 1 << 20
+    for index in range(40):
+        path, other_path = [path.with_name(str(index)) for path in paths]
+        path.write_bytes(b"a" * size)
+        descriptor = os.open(path, os.O_RDWR)
+        with open_descriptor(other_path) as writer, mmap.mmap(descriptor, size) as mapping:
+            mapping[:] = b"b" * size
+            write = threading.Timer(0.0005 * (index % 20), os.pwrite, (writer, b"later", 0))
+            write.start()
+            ctypes.CDLL(None).fsync(descriptor)  # It fails if the write precedes the comparison.
+            write.join()
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+        with open_descriptor(other_path) as reader:
+            assert os.pread(reader, 5, 0) == b"later"

@@ -187,6 +187,14 @@ Task<Status> Handle::write(std::span<const WritePiece> pieces, ByteRange range,
   co_return status;
 }
 
+Task<Status> Handle::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
+                                       ReservedStamps stamps) {
+  own_writes_.begin_change();
+  const Status status = co_await writer_.write_with_stamps(pieces, range, stamps);
+  own_writes_.finish_unknown_change();  // An earlier call may outrank this one.
+  co_return status;
+}
+
 Task<Result<uint64_t>> Handle::append(std::string_view bytes, AppendOptions options) {
   const OwnWrites::Change change = own_writes_.begin_change();
   const std::optional<uint64_t> required_offset = options.required_offset;

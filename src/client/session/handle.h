@@ -63,6 +63,8 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces, ByteRange range);
   // As the Writer's functions, and keeps copies for later reads.
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
+  Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
+                                 ReservedStamps stamps);
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
   Task<Status> sync();

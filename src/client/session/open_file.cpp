@@ -91,6 +91,24 @@ class OpenFile final : public File {
     co_return status;
   }
 
+  Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    co_return co_await run_on_handle<Result<ReservedStamps>>([&](Handle& handle) {
+      return handle.get_writer().reserve_stamps(range.intersect(kWholeFile), piece_count);
+    });
+  }
+
+  Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
+                                 ReservedStamps stamps) override {
+    CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
+    if (range.is_empty()) co_return Status();
+    ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
+    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>(
+        [&](Handle& handle) { return handle.write_with_stamps(pieces, range, stamps); }));
+    for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
+    co_return Status();
+  }
+
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
@@ -252,6 +270,8 @@ class OpenFile final : public File {
                            "cannot reopen file {}: {}", get_file_id(), error.message);
     }
     handle_ = std::move(opened->handle);
+    // The reply to an OPEN whose layout had ended has only the file id.
+    if (attributes_.mode() == 0) attributes_ = std::move(opened->attributes);
     co_return Status();
   }
 

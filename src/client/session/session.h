@@ -8,6 +8,7 @@
 #include <span>
 
 #include "common/async.h"
+#include "common/cluster_clock.h"
 #include "protocol/layout.pb.h"
 #include "protocol/segments.h"
 #include "rpc/network.h"
@@ -38,6 +39,16 @@ struct AppendOptions {
   std::optional<uint64_t> required_offset;
 };
 
+// The stamps for one later write call, which then loses to every write that has started since.
+struct ReservedStamps {
+  LayoutId layout_id = 0;
+  uint64_t term = 0;
+  ClusterTime first_time = 0;
+  size_t count = 0;
+  uint64_t clock_violation_count = 0;
+  bool depends_on_clock = false;
+};
+
 enum class SeekTarget { kData, kHole };
 
 // One open handle, with its own layout and write transaction. Calls may overlap. Once writes are
@@ -60,6 +71,12 @@ class File {
   // With `return_time`, returns before that and stores there the time until which to wait.
   virtual Task<Status> write(std::span<const WritePiece> pieces,
                              LocalTime* return_time = nullptr) = 0;
+  // For a write that depends on a read of `range`. A read after this call sees the writes that the
+  // stamps outrank, so no write can come between the two unnoticed and be replaced.
+  virtual Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) = 0;
+  // Fails with kWouldBlock, and writes nothing, if the layout of `stamps` has ended.
+  virtual Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
+                                         ReservedStamps stamps) = 0;
   // Writes `bytes` at the end of the file, atomically across clients. Returns the previous end.
   virtual Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options = {}) = 0;
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.

@@ -22,6 +22,7 @@ struct Writer::WriteCall {
   LocalTime* return_time = nullptr;
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
   AppendOptions append_options;
+  const ReservedStamps* reserved_stamps = nullptr;
   std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
   Stamp return_stamp;                  // Once it has passed, any later write outranks the call.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
@@ -70,6 +71,38 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
 Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
                            LocalTime* return_time) {
   WriteCall call{.pieces = pieces, .range = range, .return_time = return_time};
+  co_return co_await run_call(call);
+}
+
+Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t count) {
+  Backoff backoff = layout_.create_backoff();
+  std::optional<Stamp> first;
+  while (!layout_.permits(range, pb::IOMODE_WRITE) || !(first = layout_.take_stamps(count))) {
+    CO_RETURN_IF_ERROR(
+        co_await layout_.request_segment(range, kWholeFile, pb::IOMODE_WRITE, backoff));
+  }
+  StampClock& clock = layout_.get_lease()->get_clock();
+  const ReservedStamps stamps{.layout_id = layout_.get_id(),
+                              .term = first->term,
+                              .first_time = first->time,
+                              .count = count,
+                              .clock_violation_count = clock.get_violation_count(),
+                              .depends_on_clock = !layout_.is_only_writer()};
+  last_call_time_ = first->advance_by(count - 1).advance_by(layout_.get_stamp_margin().count());
+  last_stamp_ = std::max(last_stamp_, last_call_time_);
+  only_writer_version_.reset();  // A merge must not raise an earlier write above these stamps.
+  if (stamps.depends_on_clock) co_await clock.wait_until_passed(last_call_time_);
+  co_return stamps;
+}
+
+Task<Status> Writer::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
+                                       ReservedStamps stamps) {
+  LEASEFS_CHECK(pieces.size() <= stamps.count);
+  if (stamps.layout_id != layout_.get_id()) {
+    co_return make_error(ErrorCode::kWouldBlock, "layout {} of the reserved stamps has ended",
+                         stamps.layout_id);
+  }
+  WriteCall call{.pieces = pieces, .range = range, .reserved_stamps = &stamps};
   co_return co_await run_call(call);
 }
 
@@ -146,19 +179,29 @@ bool Writer::try_admit_call(WriteCall& call) {
        (!layout_.is_only_writer() && !layout_.permits(kWholeFile, pb::IOMODE_EXCLUSIVE)))) {
     return false;
   }
+  const ReservedStamps* reserved = call.reserved_stamps;
   if (!call.first_stamp) {
     if (!has_space(call) || !take_stamps(call)) return false;
     call.space_charges = space_grant_.charge_call(call.space_requirement);
-    call.clock_violation_count = layout_.get_lease()->get_clock().get_violation_count();
+    call.clock_violation_count = reserved != nullptr
+                                     ? reserved->clock_violation_count
+                                     : layout_.get_lease()->get_clock().get_violation_count();
     call.merge_floor = get_merge_floor(call);
   } else {
     only_writer_version_.reset();
   }
-  if (!layout_.is_only_writer()) open_->depend_on_clock(call.clock_violation_count);
+  if (!layout_.is_only_writer() || (reserved != nullptr && reserved->depends_on_clock)) {
+    open_->depend_on_clock(call.clock_violation_count);
+  }
   return true;
 }
 
 bool Writer::take_stamps(WriteCall& call) {
+  if (const ReservedStamps* reserved = call.reserved_stamps) {
+    call.first_stamp = Stamp{reserved->term, reserved->first_time};
+    call.return_stamp = call.first_stamp->advance_by(reserved->count - 1);
+    return true;
+  }
   const bool may_use_lease =
       !options_.relaxed_ordering && !layout_.is_only_writer() && call.appended_piece == nullptr;
   if (may_use_lease) call.first_stamp = stamp_lease_.take_stamps(call.pieces);
@@ -210,7 +253,8 @@ Task<Status> Writer::admit_call(WriteCall& call) {
 
 // Returns the lowest stamp that may be raised to one of `call` without changing which write wins.
 ClusterTime Writer::get_merge_floor(const WriteCall& call) {
-  if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0) {
+  if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0 ||
+      call.reserved_stamps != nullptr) {
     only_writer_version_.reset();
     return call.first_stamp->time;
   }
