@@ -18,12 +18,14 @@ from history.events import HistoryLog, load_operations
 from history.name_workload import NameWorkload
 from history.overwrite_workload import OverwriteWorkload
 from history.row_workload import RowWorkload
+from history.size_workload import SizeWorkload
 from history.workload import LibraryWorkload, Workload
 from support.client import Client
 from support.protocol import Protocol
 
 WORKLOADS = {"mixed": Workload, "checkpoint": CheckpointWorkload, "descriptors": DescriptorWorkload,
-             "rows": RowWorkload, "names": NameWorkload, "overwrites": OverwriteWorkload}
+             "rows": RowWorkload, "names": NameWorkload, "overwrites": OverwriteWorkload,
+             "sizes": SizeWorkload}
 
 
 def parse_address(text):

@@ -63,7 +63,12 @@ class PosixFile:
         buffers = [data for _, data in pieces]
         _check_length(os.pwritev(self._descriptor, buffers, pieces[0][0]), sum(map(len, buffers)))
 
-    def append(self, data):
+    def get_descriptor(self) -> int:
+        return self._descriptor
+
+    def append(self, data, uses_call_flag=False):
+        if uses_call_flag:
+            return _check_length(os.pwritev(self._descriptor, [data], 0, os.RWF_APPEND), len(data))
         flags = fcntl.fcntl(self._descriptor, fcntl.F_GETFL)
         fcntl.fcntl(self._descriptor, fcntl.F_SETFL, flags | os.O_APPEND)
         _check_length(os.write(self._descriptor, data), len(data))

@@ -53,9 +53,10 @@ class RecordedFile:
             self._file.write_pieces(pieces)
             self._finish_transfer(results)
 
-    def append(self, length):
+    def append(self, length, **options):
         with self._record_call("append", length=length) as results:
-            results["offset"] = self._file.append(content.encode_record(results["id"], length))
+            results["offset"] = self._file.append(content.encode_record(results["id"], length),
+                                                  **options)
             results["client_id"] = self._client.client_id
 
     def read(self, offset, length):
@@ -114,6 +115,16 @@ class RecordedFile:
     def truncate(self, size):
         with self._record_call("truncate", size=size):
             self._file.truncate(size)
+
+    def truncate_by_opening(self) -> None:
+        """Only on a mount. It commits this handle first, as truncate() does."""
+        with self._record_call("truncate", size=0):
+            self._file.sync()
+            self._client.open_file(self.path, "w", truncate=True).close()
+
+    def get_descriptor(self) -> int:
+        """Only on a mount."""
+        return self._file.get_descriptor()
 
     def call(self, method, **options):
         """`method` is "sync", "close", "abort", "lock", "unlock" or, on a mount, "fstat"."""

@@ -36,6 +36,7 @@ REQUIRED_COVERAGE = {
     ("descriptors", "mount"): ["open:threaded", "open:unchecked",
                                *(["read:mapped", "write:mapped"] if HAS_SHARED_MAPPINGS else [])],
     ("names", "mount"): ["fetch:held"],
+    ("sizes", "mount"): ["stat", "append", "truncate"],
     ("overwrites", "mount"): ["write", "read"],
 }
 
