@@ -232,7 +232,7 @@ Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inod
   pb::Attributes attributes;
   const auto send_changes = [&]() -> Status {
     ASSIGN_OR_RETURN(auto reply, request.call(encode_changes(inode, values, fields)));
-    attributes = std::move(*reply.mutable_attributes());
+    attributes = complete_attributes(request, std::move(*reply.mutable_attributes()), inode);
     return {};
   };
   RETURN_IF_ERROR(is_resize ? truncate_pages(request, inode, values.st_size, send_changes)

@@ -94,13 +94,6 @@ Status check_not_executing(const Request& request, FileId file_id) {
   return {};
 }
 
-// For a CREATE whose name has appeared since the lookup. The kernel then resolves the path again.
-Status reply_stale_name(const Request& request) {
-  request.get_file_system().stale_retries.begin_retry(request.get_thread_id());
-  fuse_reply_err(request.get_raw(), ESTALE);
-  return {};
-}
-
 Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
@@ -130,14 +123,15 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   // The name is a symbolic link or a special file, which only the kernel can open.
   if (has_error(opened, ErrorCode::kSymlinkLoop) ||
       (has_error(opened, ErrorCode::kInvalidArgument) && !message.must_create())) {
-    return reply_stale_name(request);
+    return request.reply_stale_name();
   }
-  ASSIGN_OR_RETURN(const auto attributes, opened);
+  RETURN_IF_ERROR(opened);
+  const pb::Attributes attributes = complete_attributes(request, *opened, /*inode=*/0, mode);
   // The kernel would cache this size even after a newer one, which the other handles may need.
   if (get_handle(info).inode->handle_count > 1 && !message.must_create() &&
       !request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
     close_handle(request.get_file_system(), get_handle(info));
-    return reply_stale_name(request);
+    return request.reply_stale_name();
   }
   request.get_file_system().path_prefetcher.record_change(get_file_id(parent), name);
   // A permission check of the file follows, as after a lookup.

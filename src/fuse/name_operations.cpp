@@ -80,7 +80,12 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
     fuse_reply_entry(request.get_raw(), &entry);
     return {};
   }
-  ASSIGN_OR_RETURN(const auto attributes, resolve_name(request, parent, name));
+  const Result<pb::Attributes> resolved = resolve_name(request, parent, name);
+  request.get_file_system().directory_lookups.record_lookup(
+      request.get_thread_id(), {parent, name},
+      resolved && S_ISDIR(resolved->mode()) ? resolved->file_id() : 0);
+  RETURN_IF_ERROR(resolved);
+  const pb::Attributes& attributes = *resolved;
   request.store_lookup(attributes);
   return reply_entry(request, parent, name, attributes);
 }
@@ -91,7 +96,8 @@ Status create_inode(const Request& request, fuse_ino_t parent, const char* name,
   message.set_mode(mode);
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
   record_entry_change(request, parent, name);
-  return reply_entry(request, parent, name, reply.attributes());
+  return reply_entry(request, parent, name,
+                     complete_attributes(request, reply.attributes(), /*inode=*/0, mode));
 }
 
 Status make_node(const Request& request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -120,8 +126,14 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
       begin_size_overwrite(request, get_file_id(inode), /*is_resize=*/false)));
   ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
   record_entry_change(request, parent, name);
-  if (!finish_size_overwrite(request, reply.attributes())) return {};
-  return reply_entry(request, parent, name, reply.attributes());
+  const pb::Attributes attributes = complete_attributes(request, reply.attributes(), inode);
+  if (!finish_size_overwrite(request, attributes)) return {};
+  return reply_entry(request, parent, name, attributes);
+}
+
+FileId find_looked_up_directory(const Request& request, fuse_ino_t parent, const char* name) {
+  return request.get_file_system().directory_lookups.find_directory(request.get_thread_id(),
+                                                                    {parent, name});
 }
 
 template <bool is_directory>
@@ -129,7 +141,10 @@ Status remove_name(const Request& request, fuse_ino_t parent, const char* name) 
   pb::Remove::Request message;
   *message.mutable_location() = make_location(parent, name);
   message.set_is_directory(is_directory);
-  RETURN_IF_ERROR(request.call(std::move(message)));
+  message.set_expected_file_id(find_looked_up_directory(request, parent, name));
+  const auto reply = request.call(std::move(message));
+  if (has_error(reply, ErrorCode::kWouldBlock)) return request.reply_stale_name();
+  RETURN_IF_ERROR(reply);
   record_entry_change(request, parent, name);
   return request.reply_status();
 }
@@ -144,7 +159,10 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   *message.mutable_target() = make_location(target_parent, target_name);
   message.set_no_replace(flags == RENAME_NOREPLACE);
   message.set_flushes_own_writers(true);
-  RETURN_IF_ERROR(request.call(std::move(message)));
+  message.set_expected_target_id(find_looked_up_directory(request, target_parent, target_name));
+  const auto reply = request.call(std::move(message));
+  if (has_error(reply, ErrorCode::kWouldBlock)) return request.reply_stale_name();
+  RETURN_IF_ERROR(reply);
   record_entry_change(request, source_parent, source_name);
   record_entry_change(request, target_parent, target_name);
   request.get_file_system().nodes.apply_rename({source_parent, source_name},

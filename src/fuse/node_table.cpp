@@ -27,7 +27,8 @@ NodeId NodeTable::select_directory_node(pid_t thread_id, const Name& name, uint6
     const auto previous = node.moving_threads.find(thread_id);
     const bool is_repeated =
         node.new_name == name && previous != node.moving_threads.end() && previous->second == call;
-    if (!is_retrying && !is_repeated) {
+    // The kernel cannot move a directory below itself, and does not repeat the call after ELOOP.
+    if (!is_retrying && !is_repeated && !is_cached_ancestor(node_id, name.parent_id)) {
       if (node.moving_threads.empty()) ++moving_node_count_;
       if (std::exchange(node.new_name, name) != name) node.moving_threads.clear();
       node.moving_threads[thread_id] = call;
@@ -43,6 +44,16 @@ NodeId NodeTable::select_directory_node(pid_t thread_id, const Name& name, uint6
   }
   set_name(node_id, name);
   return node_id;
+}
+
+bool NodeTable::is_cached_ancestor(NodeId ancestor_id, NodeId node_id) const {
+  // Outdated names can form a cycle.
+  for (size_t depth = 0; depth <= nodes_.size() && node_id != ancestor_id; ++depth) {
+    const auto position = nodes_.find(node_id);
+    if (position == nodes_.end()) break;
+    node_id = position->second.name.parent_id;
+  }
+  return node_id == ancestor_id;
 }
 
 void NodeTable::set_name(NodeId node_id, Name name) {

@@ -70,6 +70,8 @@ class NodeTable {
 
   NodeId select_directory_node(pid_t thread_id, const Name& name, uint64_t file_id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool is_cached_ancestor(NodeId ancestor_id, NodeId node_id) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_name(NodeId node_id, Name name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;

@@ -83,6 +83,12 @@ void Request::fill_credentials(pb::RequestContext& context) const {
   }
 }
 
+Status Request::reply_stale_name() const {
+  file_system_.stale_retries.begin_retry(get_thread_id());
+  fuse_reply_err(raw_, ESTALE);
+  return {};
+}
+
 void Request::reply_error(const Error& error) const {
   int error_number = convert_to_errno(error.code);
   // A directory that has been removed is empty, and accepts no new name.
@@ -101,6 +107,19 @@ pb::Location make_location(fuse_ino_t inode, std::string_view name) {
   location.set_base_id(get_file_id(inode));
   location.set_path(std::string(name));
   return location;
+}
+
+pb::Attributes complete_attributes(const Request& request, pb::Attributes attributes,
+                                   fuse_ino_t inode, mode_t mode) {
+  if (attributes.mode() != 0) return attributes;
+  if (auto last_attributes = request.get_file_system().nodes.get_last_attributes(inode)) {
+    last_attributes->set_link_count(0);
+    return std::move(*last_attributes);
+  }
+  attributes.set_mode(mode);
+  attributes.set_user_id(fuse_req_ctx(request.get_raw())->uid);
+  attributes.set_group_id(fuse_req_ctx(request.get_raw())->gid);
+  return attributes;
 }
 
 fuse_entry_param make_entry(const pb::Attributes& attributes) {

@@ -12,6 +12,7 @@
 #include "fuse/access_proofs.h"
 #include "fuse/active_request.h"
 #include "fuse/crash_watchdog.h"
+#include "fuse/directory_lookups.h"
 #include "fuse/inode_barrier.h"
 #include "fuse/job_cache.h"
 #include "fuse/lost_locks.h"
@@ -47,6 +48,7 @@ struct FileSystem {
   // The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
   // GETATTR.
   NextRequestCache<CachedLookup> lookup_cache{2ms};
+  DirectoryLookups directory_lookups;
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
@@ -124,6 +126,8 @@ class Request {
     fuse_reply_err(raw_, 0);
     return {};
   }
+  // For a name that has changed since its lookup. The kernel then resolves the path again, once.
+  [[nodiscard]] Status reply_stale_name() const;
   void reply_error(const Error& error) const;
 
  private:
@@ -153,6 +157,11 @@ void dispatch_request(fuse_req_t raw, Arguments... arguments) {
 // An empty `name` selects the inode itself.
 pb::Location make_location(fuse_ino_t inode, std::string_view name = {});
 fuse_entry_param make_entry(const pb::Attributes& attributes);
+// The reply to a resent request has only a file id if its inode has been removed or its layout has
+// ended meanwhile. The kernel would reject that, so this adds the last attributes of the node, or
+// else `mode` and the caller's ids.
+pb::Attributes complete_attributes(const Request& request, pb::Attributes attributes,
+                                   fuse_ino_t inode, mode_t mode = S_IFREG);
 
 // For a request that names an inode: if another client has removed it since the lookup, ESTALE
 // makes the kernel resolve the path again.

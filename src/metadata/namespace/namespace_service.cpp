@@ -11,6 +11,12 @@
 namespace leasefs::metadata {
 namespace {
 
+Status check_expected_inode(const ResolvedPath& path, FileId expected_id) {
+  if (expected_id == 0 || (path.inode != nullptr && path.inode->get_id() == expected_id)) return {};
+  return make_error(ErrorCode::kWouldBlock, "\"{}\" no longer names inode {}", path.name,
+                    expected_id);
+}
+
 constexpr int kDirectoryPageSize = 1024;
 
 // Checks that `path` can be removed by a call that expects a directory, or any other type.
@@ -114,6 +120,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
   if (caller.outcome) return {};
   ASSIGN_OR_RETURN(const ResolvedPath path, resolve_existing_path(term_.state, caller.credentials,
                                                                   request.location(), false));
+  RETURN_IF_ERROR(check_expected_inode(path, request.expected_file_id()));
   RETURN_IF_ERROR(check_removal(caller.credentials, path, request.is_directory()));
   RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
   stored::Record record;
@@ -133,6 +140,7 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
   if (source.directory == nullptr || target.directory == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "the root, \".\" and \"..\" cannot be renamed");
   }
+  RETURN_IF_ERROR(check_expected_inode(target, request.expected_target_id()));
   if (request.no_replace() && target.inode != nullptr) {
     return make_error(ErrorCode::kExists, "\"{}\" exists", target.name);
   }
