@@ -42,6 +42,33 @@ StripeList StripeMap::find_stripes(ServerId server_id) const {
   return stripes;
 }
 
+std::vector<ServerId> StripeMap::list_servers() const {
+  std::vector<uint32_t> counts = count_writable_replicas();
+  for (const auto& entry : get_explicit_stripes()) {
+    for (const ReplicaPlacement& replica : entry.value.replicas) {
+      if (replica.server_id >= counts.size()) counts.resize(replica.server_id + 1);
+      ++counts[replica.server_id];
+    }
+  }
+  std::vector<ServerId> server_ids;
+  for (ServerId server_id = 0; server_id < counts.size(); ++server_id) {
+    if (counts[server_id] > 0) server_ids.push_back(server_id);
+  }
+  return server_ids;
+}
+
+bool StripeMap::has_server(ServerId server_id) const {
+  if (ring_ == nullptr) return !find_stripes(server_id).empty();
+  // Every round names each of the ring's servers, and one of these rounds has no explicit stripe.
+  const uint64_t stripe_count = (get_explicit_stripes().size() + 1) * ring_->get_slot_count();
+  if (size() <= stripe_count) return !find_stripes(server_id).empty();
+  return !ring_->find_stripes(window_, ring_->get_slot_count(), server_id).empty() ||
+         std::ranges::any_of(get_explicit_stripes(), [&](const auto& entry) {
+           return std::ranges::count(entry.value.replicas, server_id,
+                                     &ReplicaPlacement::server_id) > 0;
+         });
+}
+
 std::vector<uint32_t> StripeMap::count_writable_replicas() const {
   std::vector<uint32_t> counts;
   const auto get_count = [&](ServerId id) -> uint32_t& {

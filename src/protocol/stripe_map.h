@@ -71,6 +71,10 @@ class StripeMap {
 
   // Returns the stripes that have a replica on `server_id`.
   [[nodiscard]] StripeList find_stripes(ServerId server_id) const;
+  // Returns the servers that have a replica, in ascending order, without visiting each stripe.
+  [[nodiscard]] std::vector<ServerId> list_servers() const;
+  // As !find_stripes().empty(), without visiting each stripe.
+  [[nodiscard]] bool has_server(ServerId server_id) const;
   // Returns the number of writable replicas by server id, without visiting each stripe.
   [[nodiscard]] std::vector<uint32_t> count_writable_replicas() const;
   // Every other stripe has get_window().replica_count replicas in sync, and a changed_epoch of 1.

@@ -37,7 +37,7 @@ bool State::is_drained(ServerId id) const {
 std::vector<FileId> State::list_written_files(ServerId id) const {
   std::vector<FileId> file_ids;
   const auto add_if_placed = [&](FileId file_id) {
-    if (!files.at(file_id).placement.stripes.find_stripes(id).empty()) file_ids.push_back(file_id);
+    if (files.at(file_id).placement.stripes.has_server(id)) file_ids.push_back(file_id);
   };
   std::ranges::for_each(written_file_ids, add_if_placed);
   file_ids_with_aborts.visit_ids(add_if_placed);
