@@ -16,8 +16,7 @@ mount has processed the RELEASE, and the next `open` reuses it. The RELEASE then
 lock, the caller's system call tells `F_OFD_SETLK` from `F_SETLK`. If the mount may not trace the caller, the mark from the
 earlier `close` does. A release keeps the handle's mutex until its unlock has returned, so the new lock cannot overtake it.
 
-**Remains.** With a caller that cannot be traced, an `F_OFD_SETLK` lock is not recognized if the mount cannot identify
-the process that closed its predecessor, as from outside the mount's PID namespace.
+If neither shows a description, the owner moves to the new handle with its locks, which may then last too long but never end early.
 
 **Cost.** A lock request visits the mount's other handles of the file.
 

@@ -76,22 +76,27 @@ bool is_description_request(const Request& request, const LockOwnerState& state)
   return command == F_OFD_SETLK || command == F_OFD_SETLKW;
 }
 
-// The owner id of a description's locks derives from its address in the kernel, which the next
-// open() can reuse before the RELEASE has arrived. That would end the locks of `handle`.
-void release_predecessor_locks(const Request& request, const FuseHandle& handle,
-                               const LockOwner& owner) {
+// Keeps the RELEASE of another handle from ending the locks that `owner` sets through `handle`.
+// The id of a description derives from its address in the kernel, which the next open() can reuse
+// before that RELEASE has arrived. A process stays listed if a failed write-back suppresses FLUSH.
+void take_over_owner(const Request& request, FuseHandle& handle, const LockOwner& owner) {
   FileSystem& file_system = request.get_file_system();
   if (handle.inode->handle_count == 1) return;
   for (const auto& other : file_system.open_files.list_handles(handle.file_id)) {
     if (other.get() == &handle) continue;
     acquire_lock_mutex(*other);
-    const MutexLock guard(other->lock_mutex, std::adopt_lock);
-    const auto entry = other->lock_owners.find(owner);
-    if (entry == other->lock_owners.end()) continue;
-    if (!owner.is_flock && !is_description_request(request, entry->second)) return;
-    other->lock_owners.erase(entry);
-    // After a timeout the client repeats the unlock, before any new lock of this owner.
-    std::ignore = set_without_waiting(file_system, *other, make_unlock(owner));
+    MutexLock guard(other->lock_mutex, std::adopt_lock);
+    auto entry = other->lock_owners.extract(owner);
+    if (!entry) continue;
+    if (owner.is_flock || is_description_request(request, entry.mapped())) {
+      // After a timeout the client repeats the unlock, before any new lock of this owner.
+      std::ignore = set_without_waiting(file_system, *other, make_unlock(owner));
+      continue;
+    }
+    guard.unlock();
+    acquire_lock_mutex(handle);
+    const MutexLock own_guard(handle.lock_mutex, std::adopt_lock);
+    handle.lock_owners.insert(std::move(entry));
   }
 }
 
@@ -100,7 +105,7 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
   if (lock.type() != pb::LOCK_TYPE_UNLOCKED) {
-    release_predecessor_locks(request, handle, {lock.owner(), lock.is_flock()});
+    take_over_owner(request, handle, {lock.owner(), lock.is_flock()});
   }
   Status status = request.run_task(handle.file->set_lock(lock, wait, [&] {
     return fuse_req_interrupted(request.get_raw()) != 0 ||
@@ -190,7 +195,7 @@ Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint
 }
 
 Status release_handle_locks(FileSystem& file_system, FuseHandle& handle) {
-  // Each process has removed itself with its close(), so only the description's locks remain.
+  // A process removes itself with its close(), unless the kernel has suppressed that FLUSH.
   acquire_lock_mutex(handle);
   const MutexLock guard(handle.lock_mutex, std::adopt_lock);
   Status result;

@@ -11,6 +11,7 @@ import pytest
 
 from applications.interpreter import (execute_line, execute_successfully, read_result, send_line,
                                       start_interpreter)
+from applications.marks import needs_shared_mappings
 from support.processes import wait_until
 
 HEADER_LOCK = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 100, 0)
@@ -55,6 +56,24 @@ def test_record_locks_through_two_descriptors_both_hold(cluster):
         execute_successfully(holder, "fcntl.lockf(descriptor, fcntl.LOCK_EX, 100)",
                              "fcntl.lockf(os.open(sys.argv[1], os.O_RDWR), fcntl.LOCK_EX, 1, 200)")
         assert not is_lock_free(other_path, "ofd")
+
+
+@needs_shared_mappings
+def test_removal_of_an_old_mapping_keeps_a_later_record_lock(cluster):
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
+    path.write_bytes(bytes(4096))
+    with start_interpreter(path) as holder:
+        # The mmap module would keep a duplicate of the descriptor.
+        execute_successfully(holder, LOCK_CALLS["posix"], "libc.mmap.restype = ctypes.c_void_p",
+                             "address = libc.mmap(None, 4096, 3, 1, descriptor, ctypes.c_long())",
+                             "ctypes.memset(address, 1, 100)")
+        with open(other_path, "r+b") as file:
+            file.write(b"conflicts with the stores")
+        assert execute_line(holder, "os.close(descriptor)") == "EIO"
+        execute_successfully(holder, "descriptor = os.open(sys.argv[1], os.O_RDWR)",
+                             LOCK_CALLS["posix"], "libc.munmap(ctypes.c_void_p(address), 4096)")
+        time.sleep(1)
+        assert not is_lock_free(other_path, "posix")
 
 
 @pytest.fixture
