@@ -26,7 +26,7 @@ find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name 
 CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
 
 .PHONY: build demo test test-unit test-system test-cluster test-applications soak fuzz lint \
-	format install package build-all release-libraries clean
+	format install package build-all release-libraries releases clean
 .NOTPARALLEL:
 
 build:
@@ -46,6 +46,11 @@ ifneq ($(PRESET),release)
 	$(MAKE) PRESET=release build
 endif
 
+# The earlier releases, from which the tests upgrade.
+releases:
+	@$(INSTALL_PACKAGES) build test
+	packaging/build-releases build/releases
+
 demo: build
 	@packaging/run-demo $(BUILD_DIRECTORY)/bin/leasefs
 
@@ -56,10 +61,10 @@ test-unit: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
 
 # Both of the following in one run, so that the short tests overlap the long ones.
-test-system: build-all release-libraries
+test-system: build-all release-libraries releases
 	$(PYTEST) $(CLUSTER_TESTS) $(APPLICATION_TESTS)
 
-test-cluster: build-all release-libraries
+test-cluster: build-all release-libraries releases
 	$(PYTEST) $(CLUSTER_TESTS)
 
 test-applications: build-all release-libraries

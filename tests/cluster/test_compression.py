@@ -2,7 +2,6 @@
 
 import os
 import random
-from pathlib import Path
 
 import numpy
 import pytest
@@ -11,8 +10,8 @@ from cluster.workloads import MIB, ExpectedFiles, assert_same_bytes, run_benchma
 from support.build import BINARY
 from support.metrics import fetch_metrics
 from support.processes import wait_until
+from support.releases import FIRST_RELEASE, get_release_binary
 
-PREVIOUS_BUILD = os.environ.get("LEASEFS_PREVIOUS_BUILD")
 FILE_SIZE = 12 * MIB
 
 
@@ -109,9 +108,8 @@ def test_benchmark_verifies_a_data_file(cluster, work_directory, pattern):
     assert result["stored_bytes"] == pytest.approx(result["size_bytes"] / ratio, rel=0.25)
 
 
-@pytest.mark.skipif(not PREVIOUS_BUILD, reason="LEASEFS_PREVIOUS_BUILD is not set")
 def test_previous_release_gets_only_original_bytes(start_cluster, work_directory):
-    previous_binary = Path(PREVIOUS_BUILD).resolve() / "bin" / BINARY.name
+    previous_binary = get_release_binary(FIRST_RELEASE)
     cluster = start_cluster(data_servers=4, binary=previous_binary)
     cluster.binary = BINARY
     for node in [*cluster.list_nodes("mds"), "ds0", "ds1", "ds2"]:

@@ -31,6 +31,7 @@ class FileHistory:
 
     With `includes_previous_release`, the rules of that release apply: a read-only handle need not
     see later commits, and a truncate that does not shrink need not affect uncommitted writes.
+    The kernel answers SEEK_DATA for its mounts, from the committed size.
     """
 
     def __init__(self, operations, evictions, healthy_periods=(), includes_previous_release=False):
@@ -247,3 +248,5 @@ def _assign_views(handle_operations, includes_previous_release):
             operation.is_writable = "w" in opening.access
             may_be_stale = includes_previous_release and not operation.is_writable
             operation.view_time = view_time if may_be_stale else operation.start
+            if includes_previous_release and operation.is_hole:
+                operation.is_writable = False

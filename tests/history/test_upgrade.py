@@ -1,17 +1,15 @@
-"""Records a history during a rolling upgrade from the release in LEASEFS_PREVIOUS_BUILD."""
+"""Records a history during a rolling upgrade from each earlier release."""
 
 import itertools
-import os
 import time
-from pathlib import Path
 
 import pytest
 
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
+from support.releases import FIRST_RELEASE, RELEASES, get_release_binary
 
-PREVIOUS_BUILD = os.environ.get("LEASEFS_PREVIOUS_BUILD")
 STEP_DURATION = 3  # Seconds of history for each combination of versions.
 KEPT_CHECKPOINT_INTERVAL = 5
 
@@ -35,10 +33,9 @@ def upgrade_servers(cluster):
     assert all(map(is_upgraded, servers))
 
 
-@pytest.mark.skipif(not PREVIOUS_BUILD, reason="LEASEFS_PREVIOUS_BUILD is not set")
-def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
-    previous_build = Path(PREVIOUS_BUILD).resolve()
-    previous_binary = previous_build / "bin" / BINARY.name
+@pytest.mark.parametrize("release", RELEASES)
+def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster, release):
+    previous_binary = get_release_binary(release)
     cluster = start_cluster(data_servers=SERVER_COUNT, binary=previous_binary)
     recording = Recording(cluster, lease=10, may_evict=False)
     seeds = itertools.count(KEPT_CHECKPOINT_INTERVAL)
@@ -68,7 +65,7 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster):
             upgrade_servers(cluster)
             time.sleep(STEP_DURATION)
     cluster.run_command("scrub", "--wait")
-    report = recording.finish_history(includes_previous_release=True)
+    report = recording.finish_history(includes_previous_release=release == FIRST_RELEASE)
     for binary, seed in itertools.product([previous_binary, BINARY], kept_seeds):
         recording.run_checkpoint(binary, f"--seed={seed}", "--verify-only")
     assert not list_application_errors(report), report.format_text()
