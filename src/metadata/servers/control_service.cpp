@@ -21,6 +21,15 @@ bool matches_placement(const State& state, ServerId server_id, const pb::StoredR
   return replica != nullptr && replica->state == stored.state();
 }
 
+// Without a listing, it would count as a mirror of all that was stored under its name meanwhile.
+Status check_new_owner(const pb::Register::Request& request) {
+  if (request.needs_listing()) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "another process has had the name {}, or the metadata was restored, since the "
+                    "data server at {} last registered; stop or restart that server",
+                    request.name(), request.address());
+}
+
 }  // namespace
 
 Task<Status> ControlService::check_server_name(const pb::Register::Request& request) {
@@ -31,24 +40,25 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
   // During a probe, a third process may take the name.
   for (rpc::ChannelPointer probed_channel;;) {
     const stored::Server stored = term_.state.get_server(*server_id);
-    if (stored.boot_id() == request.boot_id()) {
-      if (!stored.is_removed()) co_return {};
+    // A process also draws a new boot id when its disks change.
+    const bool is_same_boot = stored.boot_id() == request.boot_id();
+    if (stored.is_removed() && (is_same_boot || request.has_applied_updates())) {
       co_return make_error(ErrorCode::kNotPermitted,
                            "data server {} was removed; stop it, or restart it to add it again",
                            request.name());
     }
+    if (is_same_boot) co_return {};
     if (!server.is_connected()) {
-      // A restart keeps the disk or the address. Any other process must not overtake the owner of
-      // the name while that reconnects, as after a failover.
-      const bool is_restart = request.needs_listing() &&
-                              (request.cluster_id() != 0 || request.address() == stored.address());
-      if (is_restart || server.health != Health::kConnecting) co_return {};
+      // A process at another address must not overtake the owner of the name while that reconnects,
+      // as after a failover. It may be the machine that the owner has replaced.
+      const bool is_restart = request.address() == stored.address();
+      if (is_restart || server.health != Health::kConnecting) co_return check_new_owner(request);
       co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
                            request.name(), stored.address());
     }
     if (probed_channel == server.channel ||
         term_.runtime.get_time() - server.channel->get_last_receive_time() >= timeout) {
-      co_return {};
+      co_return check_new_owner(request);
     }
     probed_channel = server.channel;
     if (co_await probe_data_server(probed_channel, timeout)) {
@@ -105,8 +115,10 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   // The reports come first: once the server is up, its in-sync replicas are relied on.
   for (const pb::ReplicaReport& report : request.reports()) {
     tracker_.process_report(server_id, report);
-    if (report.has_failed()) repair_.schedule_file(report.file_id());
+    repair_.process_report(report);
   }
+  for (FileId file_id : repair_.take_report_requests(server_id))
+    updates_.queue_file(server_id, file_id);
   // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
   const auto is_issued = [this](FileId file_id) { return file_id < term_.state.next_id; };
   for (FileId file_id : request.stored_file_ids()) {
