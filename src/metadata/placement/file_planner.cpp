@@ -7,6 +7,9 @@
 namespace leasefs::metadata {
 namespace {
 
+// The true size of a smaller replica is not worth a query.
+constexpr uint64_t kMinQueriedBytes = 4 * kMiB;
+
 uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
   const uint32_t* count = find_value(counts, server_id);
   return count != nullptr ? *count : 0;
@@ -170,18 +173,51 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   }
   if (placement != file_.placement.stripes[stripe])
     plan.placement.stripes.set_stripe(stripe, placement);
-  for (const ReplicaPlacement& replica : placement.replicas) {
-    if (replica.is_writable() && term_.state.get_server(replica.server_id).is_draining()) {
-      plan.draining_server_ids.insert(replica.server_id);
+  record_obstacles(stripe, result.lacks_target, plan);
+}
+
+void FilePlanner::record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const {
+  const auto& replicas = plan.placement.stripes[stripe].replicas;
+  const auto* awaited = std::ranges::find_if(replicas, [&](const ReplicaPlacement& replica) {
+    return replica.is_writable() &&
+           get_availability(stripe, replica.server_id) == ServerAvailability::kAbsent &&
+           get_remaining_maintenance(term_, replica.server_id) > 0s;
+  });
+  for (const ReplicaPlacement& replica : replicas) {
+    const ServerId id = replica.server_id;
+    if (term_.state.get_server(id).is_draining()) {
+      if (replica.is_writable()) plan.draining_server_ids.insert(id);
+      if (awaited != replicas.end() &&
+          count_syncing_replicas(plan.placement.stripes[stripe]) == 0) {
+        plan.awaited_server_ids[id] = awaited->server_id;
+      }
+    }
+    if (!lacks_target) continue;
+    if (has_refused_for_size_) plan.oversized_server_ids.insert(id);
+    if (replica.is_writable() && get_availability(stripe, id) != ServerAvailability::kHealthy) {
+      plan.blocked_server_ids.insert(id);
     }
   }
-  if (!result.lacks_target) return;
-  for (const ReplicaPlacement& replica : placement.replicas) {
-    if (replica.is_writable() &&
-        get_availability(stripe, replica.server_id) != ServerAvailability::kHealthy) {
-      plan.blocked_server_ids.insert(replica.server_id);
-    }
+}
+
+uint64_t FilePlanner::estimate_copy_bytes(uint32_t stripe) const {
+  // Overwrites of a sparse file count as data, but no replica exceeds what its server stores.
+  uint64_t max_bytes = 0;
+  for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
+    max_bytes = std::max(max_bytes, servers_.get_server(replica.server_id).report.used_bytes());
   }
+  const uint64_t* stored_bytes = find_value(hints_.stored_bytes, stripe);
+  if (stored_bytes != nullptr && hints_.sized_change_count == file_.change_count) {
+    max_bytes = std::min(max_bytes, *stored_bytes);
+  }
+  uint64_t bytes = estimate_replica_bytes(file_, stripe);
+  if (bytes > 0 && file_.allocation.hole_bytes > 0) {
+    // The data of a sparse file may lie in few stripes.
+    bytes = std::max(
+        bytes, file_.allocation.get_stored_bytes(file_.size) / file_.stripes.get_entries().size());
+  }
+  return std::max(std::min(max_bytes, bytes),
+                  term_.space_ledger.get_replica_bytes(file_.id, stripe));
 }
 
 std::vector<Candidate>& FilePlanner::get_candidates() {
@@ -208,15 +244,8 @@ std::vector<Candidate>& FilePlanner::get_candidates() {
 
 std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePlacement& placement,
                                                  std::span<const uint32_t> excluded_domains) {
-  // A sparse file is smaller than its size, but no replica exceeds what its server stores.
-  uint64_t max_used_bytes = 0;
-  for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
-    max_used_bytes =
-        std::max(max_used_bytes, servers_.get_server(replica.server_id).report.used_bytes());
-  }
-  const uint64_t needed_bytes =
-      std::max(std::min(max_used_bytes, estimate_replica_bytes(file_, stripe)),
-               term_.space_ledger.get_replica_bytes(file_.id, stripe));
+  const uint64_t needed_bytes = estimate_copy_bytes(stripe);
+  has_refused_for_size_ = false;
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
   const bool is_for_space = is_move_for_space(stripe);
@@ -232,8 +261,12 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
     }
     const uint64_t* planned_bytes = find_value(planned_bytes_, candidate.server_id);
     if (is_for_space && available_bytes == 0) return false;
-    return needed_bytes == 0 ||
-           needed_bytes + (planned_bytes != nullptr ? *planned_bytes : 0) <= available_bytes;
+    const bool fits =
+        needed_bytes == 0 ||
+        (needed_bytes + (planned_bytes != nullptr ? *planned_bytes : 0) <= available_bytes &&
+         needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)));
+    has_refused_for_size_ |= !fits && needed_bytes >= kMinQueriedBytes;
+    return fits;
   };
 
   // The first choice is the target of a rebalance, or a retired replica, which lacks little.

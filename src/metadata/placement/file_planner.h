@@ -17,6 +17,9 @@ struct PlacementHints {
 
   std::map<uint32_t, Move> moves;                // By stripe, from a rebalance.
   std::map<ServerId, LocalTime> rejected_until;  // From LAYOUTERROR.
+  // The stored sizes of replicas whose estimates fit no target, as of sized_change_count.
+  std::optional<uint64_t> sized_change_count;
+  std::map<uint32_t, uint64_t> stored_bytes;  // By stripe.
 };
 
 struct FilePlan {
@@ -24,6 +27,10 @@ struct FilePlan {
   // Servers with a replica that should move but has no target.
   absl::btree_set<ServerId> blocked_server_ids;
   absl::btree_set<ServerId> draining_server_ids;  // Those that keep a writable replica.
+  // By draining server, one in maintenance without which a replica cannot leave it.
+  std::map<ServerId, ServerId> awaited_server_ids;
+  // Those of the stripes that have no target only because of their estimated size.
+  absl::btree_set<ServerId> oversized_server_ids;
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -71,6 +78,8 @@ class FilePlanner {
   // True if the stripe has a replica on a full server, and none that has failed.
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
+  void record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const;
+  [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;
   std::vector<Candidate>& get_candidates();
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
                                       std::span<const uint32_t> excluded_domains);
@@ -84,6 +93,7 @@ class FilePlanner {
   const LocalTime now_;
   std::optional<std::vector<Candidate>> candidates_;
   absl::flat_hash_map<ServerId, uint64_t> planned_bytes_;  // Of the targets chosen so far.
+  bool has_refused_for_size_ = false;                      // In the last find_target().
 };
 
 }  // namespace leasefs::metadata

@@ -25,6 +25,16 @@ uint64_t get_move_budget(const State& state, const RegisteredServer& server) {
   return bytes - limit_bytes(state.replicas.get_replicas(server.id).syncing_bytes, bytes);
 }
 
+uint64_t get_max_replica_bytes(const RegisteredServer& server) {
+  if (server.report.disks_size() <= 1) return UINT64_MAX;
+  // Directories on one file system each report a share of its free space, and may use all of it.
+  uint64_t max_bytes = 0;
+  for (const pb::DiskStatus& disk : server.report.disks()) {
+    if (disk.state() == pb::DISK_UP) max_bytes = std::max(max_bytes, disk.free_bytes());
+  }
+  return max_bytes;
+}
+
 // A sparse file is smaller than its size, but no server stores more than it uses.
 uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& server) {
   return limit_bytes(state.replicas.get_replicas(server.id).estimated_bytes,

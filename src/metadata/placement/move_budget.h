@@ -8,6 +8,8 @@ namespace leasefs::metadata {
 
 // Returns how many bytes may still move to `server`, beyond the copies that it is receiving.
 uint64_t get_move_budget(const State& state, const RegisteredServer& server);
+// Returns the free space of the server's emptiest disk, since a replica lies on one.
+uint64_t get_max_replica_bytes(const RegisteredServer& server);
 
 // Estimates the size of the replicas on `server`.
 uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& server);

@@ -26,11 +26,21 @@ constexpr Duration kCopyAccountingTimeout = 10min;
 
 constexpr Duration kFullDuration = 1s;  // Until heartbeats say the same.
 
-size_t compute_copy_cost(const File& file) {
-  size_t cost = 0;
+struct CopyCost {
+  size_t total = 0;
+  size_t urgent = 0;
+};
+
+CopyCost compute_copy_cost(const DataServers& servers, const File& file) {
+  CopyCost cost;
   for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
-    cost += count_syncing_replicas(placement) *
-            std::min(kMaxCopyCost, estimate_replica_bytes(file, stripe) / kBytesPerCopyCost + 1);
+    const size_t syncing_count = count_syncing_replicas(placement);
+    if (syncing_count == 0) continue;
+    const size_t stripe_cost =
+        syncing_count *
+        std::min(kMaxCopyCost, estimate_replica_bytes(file, stripe) / kBytesPerCopyCost + 1);
+    cost.total += stripe_cost;
+    if (servers.count_available_replicas(placement) < file.mirror_count) cost.urgent += stripe_cost;
   }
   return cost;
 }
@@ -98,12 +108,39 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   return {};
 }
 
+void Repair::process_report(const pb::ReplicaReport& report) {
+  if (report.has_failed()) schedule_file(report.file_id());
+  PlacementHints* hints = find_value(hints_, report.file_id());
+  if (hints == nullptr || !hints->sized_change_count || report.stored_bytes() == 0) return;
+  const File& file = term_.state.files.at(report.file_id());
+  if (report.stripe() >= file.stripes.size() || report.is_incomplete() || report.has_failed() ||
+      report.durable_version() < file.stripes[report.stripe()].version) {
+    return;
+  }
+  uint64_t& bytes = hints->stored_bytes[report.stripe()];
+  bytes = std::max(bytes, report.stored_bytes());
+}
+
+absl::btree_set<FileId> Repair::take_report_requests(ServerId server_id) {
+  auto node = report_requests_.extract(server_id);
+  return node ? std::move(node.mapped()) : absl::btree_set<FileId>();
+}
+
+void Repair::request_stored_sizes(const File& file, const absl::btree_set<ServerId>& server_ids) {
+  if (server_ids.empty() || !file.writer_ids.empty()) return;
+  PlacementHints& hints = hints_[file.id];
+  if (std::exchange(hints.sized_change_count, file.change_count) == file.change_count) return;
+  hints.stored_bytes.clear();
+  for (const ServerId server_id : server_ids) report_requests_[server_id].insert(file.id);
+}
+
 void Repair::forget_rejections(ServerId server_id) {
   for (auto& [file_id, hints] : hints_) hints.rejected_until.erase(server_id);
 }
 
 void Repair::handle_drain_change() {
   blocked_passes_.clear();
+  awaited_servers_.clear();
   drain_pass_ = {};
   request_planning();
 }
@@ -119,9 +156,20 @@ void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Mo
   plan_background_file(file);
 }
 
-bool Repair::can_start_copy() const {
-  return copy_cost_ < kMaxCopiesPerServer * kMaxCopyCost * servers_.get_servers().size() &&
-         copying_files_.size() < kMaxCopyingFileCount;
+void Repair::CopyLoad::add_file(size_t file_cost) {
+  cost += file_cost;
+  file_count += file_cost > 0 ? 1 : 0;
+}
+
+bool Repair::CopyLoad::has_room(const DataServers& servers) const {
+  return cost < kMaxCopiesPerServer * kMaxCopyCost * servers.get_servers().size() &&
+         file_count < kMaxCopyingFileCount;
+}
+
+std::optional<ServerId> Repair::find_awaited_server(ServerId server_id) const {
+  const AwaitedServer* awaited = find_value(awaited_servers_, server_id);
+  if (awaited == nullptr || awaited->pass_number + 1 < drain_pass_.number) return std::nullopt;
+  return awaited->server_id;
 }
 
 bool Repair::is_move_blocked(ServerId server_id) const {
@@ -150,6 +198,10 @@ FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
   }
   remove_finished_moves(file);
   if (!plan) return {};
+  request_stored_sizes(file, plan->oversized_server_ids);
+  for (const auto& [server_id, awaited_id] : plan->awaited_server_ids) {
+    awaited_servers_[server_id] = {awaited_id, drain_pass_.number};
+  }
   for (ServerId server_id : plan->blocked_server_ids)
     blocked_passes_[server_id] = drain_pass_.number;
   plan->placement = {};
@@ -157,15 +209,16 @@ FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
 }
 
 void Repair::plan_background_file(const File& file) {
-  const size_t previous_cost = compute_copy_cost(file);
+  const CopyCost previous = compute_copy_cost(servers_, file);
   const PlacementHints* hints = find_value(hints_, file.id);
   const bool has_space = has_drain_space_ || (hints != nullptr && !hints->moves.empty());
   plan_file(file, {.is_written = !file.writer_ids.empty(),
-                   .may_start_moves = has_space && admit_moves(file)});
-  const size_t cost = compute_copy_cost(file);
-  if (cost <= previous_cost) return;
-  copy_cost_ += cost - previous_cost;
-  copying_files_[file.id] = {cost, term_.runtime.get_time()};
+                   .may_start_moves = has_space && can_start_copy() && admit_moves(file)});
+  const CopyCost cost = compute_copy_cost(servers_, file);
+  if (cost.total <= previous.total) return;
+  all_copies_.add_file(cost.total - previous.total);
+  urgent_copies_.add_file(cost.urgent - std::min(cost.urgent, previous.urgent));
+  copying_files_[file.id] = term_.runtime.get_time();
 }
 
 void Repair::remove_finished_moves(const File& file) {
@@ -174,7 +227,13 @@ void Repair::remove_finished_moves(const File& file) {
   std::erase_if(hints->moves, [&](const auto& entry) {
     return file.placement.stripes[entry.first].replicas.size() <= file.mirror_count;
   });
-  if (hints->moves.empty() && hints->rejected_until.empty()) hints_.erase(file.id);
+  if (count_syncing_replicas(file) > 0 || hints->sized_change_count != file.change_count) {
+    hints->sized_change_count.reset();
+    hints->stored_bytes.clear();
+  }
+  if (hints->moves.empty() && hints->rejected_until.empty() && !hints->sized_change_count) {
+    hints_.erase(file.id);
+  }
 }
 
 void Repair::request_planning() {
@@ -254,9 +313,13 @@ Task<> Repair::plan_backlog() {
   }
 }
 
+bool Repair::has_room(const BacklogPass& pass) const {
+  return (&pass == &repair_pass_ ? urgent_copies_ : all_copies_).has_room(servers_);
+}
+
 bool Repair::is_pass_due(const BacklogPass& pass) const {
   return pass.last_file_id == 0 && term_.runtime.get_time() >= pass.next_start_time &&
-         can_start_copy();
+         has_room(pass);
 }
 
 Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
@@ -268,7 +331,7 @@ Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const>
   ScanPacer pacer(term_.runtime);
   size_t stripe_count = 0;
   for (size_t file_count = term_.runtime.get_size_limit(kFilesPerInterval);
-       file_count > 0 && can_start_copy() && stripe_count < kMaxStripesPerInterval; --file_count) {
+       file_count > 0 && has_room(pass) && stripe_count < kMaxStripesPerInterval; --file_count) {
     FileId next_id = 0;
     for (const FileIdSet* file_ids : file_id_sets) {
       const FileId file_id = file_ids->find_next(pass.last_file_id);
@@ -286,14 +349,15 @@ Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const>
 
 void Repair::update_copying_files() {
   const LocalTime now = term_.runtime.get_time();
-  copy_cost_ = 0;
-  for (auto& [file_id, copying] : copying_files_) {
-    const File* file = term_.state.find_file(file_id);
-    const bool is_counted = file != nullptr && now - copying.start_time < kCopyAccountingTimeout;
-    copying.copy_cost = is_counted ? compute_copy_cost(*file) : 0;
-    copy_cost_ += copying.copy_cost;
-  }
-  std::erase_if(copying_files_, [](const auto& entry) { return entry.second.copy_cost == 0; });
+  all_copies_ = urgent_copies_ = {};
+  std::erase_if(copying_files_, [&](const auto& entry) {
+    const File* file = term_.state.find_file(entry.first);
+    if (file == nullptr || now - entry.second >= kCopyAccountingTimeout) return true;
+    const CopyCost cost = compute_copy_cost(servers_, *file);
+    all_copies_.add_file(cost.total);
+    urgent_copies_.add_file(cost.urgent);
+    return cost.total == 0;
+  });
 }
 
 void Repair::remove_expired_rejections() {

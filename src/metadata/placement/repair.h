@@ -19,6 +19,9 @@ class Repair {
   Status prepare_for_writing(const File& file);
   // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
   Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
+  void process_report(const pb::ReplicaReport& report);
+  // Returns the files on whose replicas the server should report, for their stored sizes.
+  absl::btree_set<FileId> take_report_requests(ServerId server_id);
   // Discards what clients have reported about the previous process of a server.
   void forget_rejections(ServerId server_id);
   // Starts or stops moving replicas after a change of Server::is_draining.
@@ -29,14 +32,24 @@ class Repair {
   bool admit_moves(const File& file);
   // Starts rebalance moves, by stripe.
   void start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves);
-  [[nodiscard]] bool can_start_copy() const;
+  // For a drain or a rebalance, which share the budget of repairs.
+  [[nodiscard]] bool can_start_copy() const { return all_copies_.has_room(servers_); }
   // True if a replica on the server has recently found no target.
   [[nodiscard]] bool is_move_blocked(ServerId server_id) const;
+  // Returns a server in maintenance whose return the drain of `server_id` waits for.
+  [[nodiscard]] std::optional<ServerId> find_awaited_server(ServerId server_id) const;
 
  private:
-  struct CopyingFile {
-    size_t copy_cost = 0;
-    LocalTime start_time;
+  struct CopyLoad {
+    size_t cost = 0;
+    size_t file_count = 0;
+
+    void add_file(size_t file_cost);
+    [[nodiscard]] bool has_room(const DataServers& servers) const;
+  };
+  struct AwaitedServer {
+    ServerId server_id = 0;
+    uint64_t pass_number = 0;
   };
   // A repeated iteration over files in the order of their ids.
   struct BacklogPass {
@@ -50,10 +63,12 @@ class Repair {
   // Journals the plan and returns it, without its placement.
   FilePlan plan_file(const File& file, FilePlanner::Options options);
   void plan_background_file(const File& file);
+  void request_stored_sizes(const File& file, const absl::btree_set<ServerId>& server_ids);
   void remove_finished_moves(const File& file);
   void request_planning();
   Task<> plan_scheduled_files();
   Task<> plan_backlog();
+  [[nodiscard]] bool has_room(const BacklogPass& pass) const;
   [[nodiscard]] bool is_pass_due(const BacklogPass& pass) const;
   // Plans the next members of `file_id_sets`, and starts over at the end.
   Task<> advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
@@ -75,8 +90,13 @@ class Repair {
   bool has_drain_space_ = false;
   std::map<ServerId, uint64_t>
       blocked_passes_;  // The last drain pass in which a server was blocked.
-  std::map<FileId, CopyingFile> copying_files_;  // Started from the backlog or by a rebalance.
-  size_t copy_cost_ = 0;
+  std::map<ServerId, AwaitedServer> awaited_servers_;  // By draining server.
+  std::map<ServerId, absl::btree_set<FileId>> report_requests_;
+  // The start times of the copies from the backlog or a rebalance.
+  std::map<FileId, LocalTime> copying_files_;
+  CopyLoad all_copies_;
+  // Of degraded stripes. Rate-limited moves do not count, so that they never delay a repair.
+  CopyLoad urgent_copies_;
   std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.
 
   std::map<FileId, PlacementHints> hints_;

@@ -14,6 +14,13 @@ struct Allocation {
   uint64_t hole_bytes = 0;   // A lower bound.
   uint64_t saved_bytes = 0;  // By compression; an estimate.
 
+  bool operator==(const Allocation&) const = default;
+  // Estimates what one mirror of a file of `size` bytes stores.
+  [[nodiscard]] uint64_t get_stored_bytes(uint64_t size) const {
+    const uint64_t data_bytes = size - std::min(hole_bytes, size);
+    return data_bytes - std::min(saved_bytes, data_bytes);
+  }
+
   // The file goes from `old_size` to `new_size` bytes, and gains `written_bytes` of data.
   void record_change(uint64_t old_size, uint64_t new_size, uint64_t written_bytes = 0,
                      uint64_t compressed_bytes = 0) {

@@ -7,29 +7,42 @@
 namespace leasefs::metadata {
 namespace {
 
+constexpr uint64_t kMinReplicaBytes = 4 * kKiB;
+
+// A negative value wraps around.
+struct ReplicaSize {
+  absl::uint128 logical_bytes;
+  absl::uint128 stored_bytes;
+};
+
 // Divides once for all stripes of a file.
 class SizeEstimator {
  public:
   explicit SizeEstimator(const File& file)
       : unit_(file.placement.stripe_unit),
         round_bytes_(file.size / (unit_ * file.stripes.size()) * unit_),
-        remainder_(file.size - round_bytes_ * file.stripes.size()) {}
+        remainder_(file.size - round_bytes_ * file.stripes.size()),
+        stored_fraction_((absl::uint128(file.allocation.get_stored_bytes(file.size)) << 64) /
+                         std::max<uint64_t>(file.size, 1)) {}
 
-  [[nodiscard]] uint64_t estimate_bytes(uint32_t stripe) const {
+  [[nodiscard]] ReplicaSize estimate_size(uint32_t stripe) const {
     const uint64_t tail = std::min(unit_, remainder_ - std::min(remainder_, stripe * unit_));
-    return std::max(4 * kKiB, round_bytes_ + tail);
+    const uint64_t bytes = round_bytes_ + tail;
+    return {std::max(kMinReplicaBytes, bytes),
+            std::max(kMinReplicaBytes, absl::Uint128High64(stored_fraction_ * bytes))};
   }
 
  private:
   uint64_t unit_;
   uint64_t round_bytes_;
   uint64_t remainder_;
+  absl::uint128 stored_fraction_;  // With 64 fractional bits.
 };
 
-// A negative `bytes` wraps around.
-void add_bytes(ServerReplicas& server, const ReplicaPlacement& replica, absl::uint128 bytes) {
-  server.estimated_bytes += bytes;
-  if (replica.state == pb::REPLICA_SYNCING) server.syncing_bytes += bytes;
+void add_size(ServerReplicas& server, const ReplicaPlacement& replica, ReplicaSize size) {
+  server.logical_bytes += size.logical_bytes;
+  server.estimated_bytes += size.stored_bytes;
+  if (replica.state == pb::REPLICA_SYNCING) server.syncing_bytes += size.stored_bytes;
 }
 
 bool accept_server(ServerId /*id*/) {
@@ -39,7 +52,8 @@ bool accept_server(ServerId /*id*/) {
 }  // namespace
 
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe) {
-  return file.stripes[stripe].version == 0 ? 0 : SizeEstimator(file).estimate_bytes(stripe);
+  if (file.stripes[stripe].version == 0) return 0;
+  return absl::Uint128Low64(SizeEstimator(file).estimate_size(stripe).stored_bytes);
 }
 
 void ReplicaIndex::set_failure_domain(ServerId id, const std::string& name) {
@@ -88,18 +102,20 @@ void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
   }
 }
 
-void ReplicaIndex::resize_file(File& file, uint64_t size) {
-  if (size == file.size) return;
+void ReplicaIndex::resize_file(File& file, uint64_t size, Allocation allocation) {
+  if (size == file.size && allocation == file.allocation) return;
   const SizeEstimator previous(file);
   file.size = size;
+  file.allocation = allocation;
   const SizeEstimator current(file);
   for (const auto& entry : file.stripes.get_entries()) {
-    const uint32_t stripe = entry.index;
-    const absl::uint128 growth =
-        absl::uint128(current.estimate_bytes(stripe)) - previous.estimate_bytes(stripe);
-    if (growth == 0) continue;
-    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
-      add_bytes(servers_[replica.server_id - 1].replicas, replica, growth);
+    const ReplicaSize old_size = previous.estimate_size(entry.index);
+    const ReplicaSize new_size = current.estimate_size(entry.index);
+    const ReplicaSize growth{new_size.logical_bytes - old_size.logical_bytes,
+                             new_size.stored_bytes - old_size.stored_bytes};
+    if (growth.logical_bytes == 0 && growth.stored_bytes == 0) continue;
+    for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
+      add_size(servers_[replica.server_id - 1].replicas, replica, growth);
     }
   }
 }
@@ -110,13 +126,13 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
   const int64_t syncing_count =
       std::ranges::count(replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state);
   syncing_replica_count_ += sign * syncing_count;
-  const uint64_t bytes = estimate_replica_bytes(file, stripe);
-  if (bytes == 0) return;
+  if (file.stripes[stripe].version == 0) return;
+  const ReplicaSize size = SizeEstimator(file).estimate_size(stripe);
   MirrorSet set{file.mirror_count, {}};
   for (const ReplicaPlacement& replica : replicas) {
     ServerReplicas& server = servers_[replica.server_id - 1].replicas;
     server.replica_count += sign;
-    add_bytes(server, replica, absl::uint128(bytes) * sign);
+    add_size(server, replica, {size.logical_bytes * sign, size.stored_bytes * sign});
     if (replica.state == pb::REPLICA_IN_SYNC) set.second.push_back(replica.server_id);
   }
   count_mirror_set(std::move(set), sign);

@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "metadata/state/allocation.h"
 #include "metadata/state/file_id_set.h"
 #include "protocol/stripe_map.h"
 
@@ -16,12 +17,14 @@ namespace leasefs::metadata {
 
 struct File;
 
-// Estimates the size of one replica from the size of its file; 0 for a stripe without data.
+// Estimates the stored size of one replica from the size and the allocation of its file, as if
+// holes were spread evenly; 0 for a stripe without data.
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
 struct ServerReplicas {
   FileIdSet file_ids;          // The files with a used stripe on this server; see is_stripe_used().
   uint64_t replica_count = 0;  // With data.
+  absl::uint128 logical_bytes = 0;  // With holes, and before compression.
   absl::uint128 estimated_bytes = 0;
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
   // With data and mirror_count replicas in sync, which lie in fewer failure domains.
@@ -36,8 +39,8 @@ class ReplicaIndex {
   void remove_file(const File& file) { count_file(file, -1); }
   // Calls `change`, which may alter the stripe's version and the states of its replicas.
   void update_stripe(const File& file, uint32_t stripe, absl::FunctionRef<void()> change);
-  // Sets File::size.
-  void resize_file(File& file, uint64_t size);
+  // Sets File::size and File::allocation.
+  void resize_file(File& file, uint64_t size, Allocation allocation);
 
   [[nodiscard]] const ServerReplicas& get_replicas(ServerId id) const {
     return servers_[id - 1].replicas;

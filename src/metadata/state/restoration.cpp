@@ -205,8 +205,8 @@ Status RecordApplier::mark_diverged(const stored::MarkDiverged& change) {
 void RecordApplier::set_restored_view(File& file, uint64_t size, RangeSet lost_ranges,
                                       bool hides_lost_ranges) {
   const UsageUpdate update(state_, file.id);
-  file.allocation = {0, std::min(file.allocation.saved_bytes, size)};
-  state_.replicas.resize_file(file, size);
+  // The lost history may have filled the holes.
+  state_.replicas.resize_file(file, size, {0, std::min(file.allocation.saved_bytes, size)});
   file.hides_lost_ranges = hides_lost_ranges;
   replace_lost_ranges(file, std::move(lost_ranges));
   ++file.change_count;

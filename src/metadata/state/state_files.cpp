@@ -76,8 +76,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
-  // The data servers may have filled the holes of a restored file since its backup.
-  file.allocation = {message.is_restored() ? 0 : message.hole_bytes(), message.saved_bytes()};
+  file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
@@ -86,6 +85,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   if (file.is_restored && file.restorations.empty()) {
     // Format version 2 has only the flag.
     file.is_restored = false;
+    file.allocation.hole_bytes = 0;
     start_restoration(file, state_.next_id, state_.next_id, /*epoch_gap=*/0);
   }
   add_stripes(file);
@@ -172,13 +172,12 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   layout->last_transaction = commit.transaction();
   const UsageUpdate update(state_, file.id);
   const uint64_t size = std::max(file.size, commit.end_offset());
+  Allocation allocation;
   if (commit.has_written_bytes()) {
-    file.allocation.record_change(file.size, size, commit.written_bytes(),
-                                  commit.compressed_bytes());
-  } else {
-    file.allocation = {};
+    allocation = file.allocation;
+    allocation.record_change(file.size, size, commit.written_bytes(), commit.compressed_bytes());
   }
-  state_.replicas.resize_file(file, size);
+  state_.replicas.resize_file(file, size, allocation);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
@@ -239,9 +238,10 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
-  file->allocation.record_change(file->size, change.size());
-  if (file->is_restored) file->allocation.hole_bytes = 0;
-  state_.replicas.resize_file(*file, change.size());
+  Allocation allocation = file->allocation;
+  allocation.record_change(file->size, change.size());
+  if (file->is_restored) allocation.hole_bytes = 0;
+  state_.replicas.resize_file(*file, change.size(), allocation);
   ++file->change_count;
   return {};
 }
