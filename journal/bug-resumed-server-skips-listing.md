@@ -1,0 +1,33 @@
+# A process that resumed counted as a mirror of files that it lacked
+
+## Found
+
+By three independent testers, models. A data server was paused during a restore, or while another process had its name.
+Afterwards it was up, `degraded_stripe_count` was 0, and the loss of one other disk lost files. Likewise, a removed
+server joined again when one of its disks was unmounted, and an old machine took its name from its replacement after a
+failover.
+
+## Cause
+
+The metadata server sent a listing only if the process asked, which it does once. It recognized a removed process by a
+boot id that changes with the disks, and took any disk of the cluster for a restart of the name's owner.
+
+## Fix
+
+A process that would get a new incarnation without a listing is refused until it is restarted. So is a removed one that
+has applied an update. While the owner of a name is connecting, only its address may take the name.
+
+## What failed
+
+A forced listing is not enough after a restore: the process still has assignments and queued records of the lost history
+in memory.
+
+## Cost
+
+A server that restarts at another address during a failover waits up to four seconds.
+
+## Test
+
+`tests/cluster/test_restore.py`: `test_server_that_was_paused_during_a_restore_is_no_mirror`.
+`tests/unit/metadata/placement/placement_safety_test.cpp`: `ReplacedProcessNeverGetsItsNameBack`,
+`OldMachineDoesNotOvertakeItsReplacementAfterAFailover`, `RemovedProcessStaysRemovedAfterAChangeOfDisks`.
