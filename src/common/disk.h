@@ -32,6 +32,7 @@ class DiskFile {
 struct DiskEntry {
   std::string name;
   uint64_t size = 0;
+  Status status;  // Of the query for `size`.
 };
 
 struct OpenedFile {
@@ -49,7 +50,11 @@ struct DiskSpace {
 // Creating, renaming and removing are durable after sync_directory().
 class Disk {
  public:
-  enum class OpenMode { kExisting, kCreateIfMissing };
+  enum class OpenMode {
+    kExisting,
+    kCreateIfMissing,
+    kUncached,  // An existing file, only for reads, which go to the device.
+  };
 
   virtual ~Disk() = default;
 

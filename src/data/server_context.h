@@ -22,6 +22,7 @@ struct SharedContext {
   TransferScheduler local_write_scheduler{runtime, &write_load, TransferScheduler::Path::kLoopback};
   Condition heartbeat_urgent{runtime};  // Notified when the next heartbeat should not wait.
   uint64_t loaded_index_bytes = 0;      // Of the replicas of all disks, as last measured.
+  bool has_missing_disk = false;        // A configured directory is not in use.
 };
 
 // The server as the replicas of one disk see it.

@@ -31,7 +31,11 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_client_count(leases_.count_clients());
   reply.set_layout_count(term_.state.layouts.size() + term_.soft_layouts.get_count());
   reply.set_inode_count(term_.state.inodes.size());
-  reply.set_degraded_stripe_count(count_degraded_stripes(term_.state, is_up));
+  // Only a server knows the disk of each of its replicas.
+  const auto is_reliable = [&](ServerId id) {
+    return is_up(id) && !probes_.has_unverified_disk(id);
+  };
+  reply.set_degraded_stripe_count(count_degraded_stripes(term_.state, is_reliable));
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
@@ -100,13 +104,20 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
     return server.is_connected() ? "it is reporting its replicas after the restore"
                                  : "it has not reported since the restore; start or restart it";
   }
+  const auto& disks = server.report.disks();
+  if (server.is_connected() && !disks.empty() &&
+      std::ranges::count(disks, pb::DISK_FAILED, &pb::DiskStatus::state) == disks.size()) {
+    return "it has no disk that works";
+  }
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
   if (!is_up) return "it does not answer";
   for (const pb::DiskStatus& disk : server.report.disks()) {
     if (disk.state() == pb::DISK_FAILED) return "one of its disks has failed";
     if (disk.state() == pb::DISK_STALLED) return "one of its disks has stalled";
+    if (disk.unreadable_replica_count() > 0) return "one of its disks gives read errors";
   }
+  if (probes_.has_unverified_disk(server.id)) return "one of its disks has failed a check";
   if (server.report.is_full()) return "it is full";
   if (term_.runtime.get_time() < server.slow_until) return "its disk is far slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";

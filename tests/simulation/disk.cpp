@@ -181,7 +181,7 @@ std::optional<std::string> SimulatedDisk::flip_random_bit() {
 Future<Result<OpenedFile>> SimulatedDisk::open_file(std::string name, OpenMode mode) {
   return start_operation<OpenedFile>([=, this](Outcome) -> Result<OpenedFile> {
     if (!directory_.contains(name)) {
-      if (mode == OpenMode::kExisting) return make_not_found_error(name);
+      if (mode != OpenMode::kCreateIfMissing) return make_not_found_error(name);
       change_directory({"", name, std::make_shared<FileImage>()});
     }
     const ImagePointer& image = directory_[name];

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "data/copy/local_repair.h"
 #include "data/log/state_codec.h"
+#include "data/replica/compaction.h"
+#include "data/replica/data_verification.h"
 
 namespace leasefs::data {
 namespace {
@@ -37,13 +40,15 @@ struct Copier::Round {
   std::deque<Source> opened_sources;
   size_t uncopied_peer_count = 0;  // Peers whose batches were not copied,
   size_t uncopied_up_count = 0;    // and those of them that are up.
+  // Empty once the batches of one of them have been copied.
+  absl::InlinedVector<ServerId, 2> required_source_ids;
 
   [[nodiscard]] bool is_done() const {
     return result.has_enough_sources && !target.replica.is_behind() &&
            target.store.get_corrupt_chunk_count() == 0 && !target.replica.has_unconfirmed_batches();
   }
   void update_result() {
-    result.has_enough_sources |= uncopied_up_count == 0;
+    result.has_enough_sources |= uncopied_up_count == 0 && required_source_ids.empty();
     result.has_all_sources = uncopied_peer_count == 0;
   }
 };
@@ -147,6 +152,9 @@ Task<> Copier::run_job(ReplicaKey key, size_t& running_count) {
 Task<Status> Copier::run_round(Replica& replica, Job& job) {
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
   if (std::exchange(job.staged_store, store).lock() != store) job.staged = {};
+  if (store->needs_verification()) {
+    co_await verify_file_data(server_.runtime, *store, [](uint64_t) -> Task<> { co_return; });
+  }
   StoredExtents corrupt_extents = co_await store->find_corrupt_extents();
   const Assignment assignment = replica.get_assignment();
   job.epoch = assignment.epoch;
@@ -155,6 +163,8 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
       CopySession::Target{server_, transfer_budget_, replica, *store}, job,
       Condition(server_.runtime), replica.start_copy_round(), std::move(corrupt_extents));
   round->has_extents = replica.is_behind() || !round->corrupt_extents.empty();
+  round->required_source_ids = assignment.required_source_ids;
+  round->result.may_have_missed_bytes = server_.shared.has_missing_disk;
 
   pb::OpenCopy::Request request;
   request.set_file_id(replica.get_key().file_id);
@@ -180,6 +190,10 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
       ++exhausted_peer_count;
     }
   }
+  if (!round->corrupt_extents.empty()) {
+    std::ignore = co_await repair_locally(*store, std::move(round->corrupt_extents), *store);
+    std::ignore = co_await store->find_corrupt_extents();
+  }
   round->result.has_exhausted_peers = exhausted_peer_count == assignment.peer_ids.size();
   if (store == replica.get_store()) replica.finish_copy_round(round->result);
   co_return round->is_done() ? Status() : status;
@@ -192,7 +206,7 @@ Task<> Copier::open_source(ServerId peer_id, pb::OpenCopy::Request request,
     peer.channel = rpc::Channel::create(server_.runtime,
                                         server_.network.connect(peer.address.address()), nullptr);
   }
-  Source source{peer.address.name(), peer.address.is_up(), peer.channel};
+  Source source{peer_id, peer.address.name(), peer.address.is_up(), peer.channel};
   ++round.lock()->uncopied_peer_count;
   if (source.is_up) ++round.lock()->uncopied_up_count;
   request.set_server_name(source.server_name);
@@ -219,6 +233,10 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
   if (has_replica) CO_RETURN_IF_ERROR(co_await session.copy_batches());
   --round.uncopied_peer_count;
   if (source.is_up) --round.uncopied_up_count;
+  if (std::ranges::count(round.required_source_ids, source.server_id) > 0) {
+    round.required_source_ids.clear();
+  }
+  round.result.may_have_missed_bytes |= reply.has_missing_disk();
   round.result.has_enough_sources |= has_replica && !reply.is_incomplete();
   round.update_result();
   Replica& replica = round.target.replica;
@@ -228,13 +246,24 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
 
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
   if (replica.is_behind() && summary.version > store.get_version()) {
+    if (round.job.staged.get_extent_count() == 0) {
+      co_await free_abandoned_segments(round.job.staged_store.lock());
+    }
     CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));
     round.corrupt_extents = co_await store.find_corrupt_extents();
   }
   if (round.corrupt_extents.empty()) co_return Status();
   const Status status = co_await session.repair_extents(std::move(round.corrupt_extents));
+  round.result.may_have_missed_bytes |= session.may_have_missed_bytes();
   round.corrupt_extents = co_await store.find_corrupt_extents();
   co_return status;
+}
+
+Task<> Copier::free_abandoned_segments(StorePointer store) {
+  // A replica without committed data has little to relocate.
+  const auto mode = store->get_version() == 0 ? CompactionMode::kBusy : CompactionMode::kDeadOnly;
+  // After a failure the copy needs more space, and may still succeed.
+  std::ignore = co_await compact_replica(server_, std::move(store), mode);
 }
 
 }  // namespace leasefs::data

@@ -34,6 +34,7 @@ class Copier {
   };
   // A peer's reply to OpenCopy.
   struct Source {
+    ServerId server_id = 0;
     std::string server_name;
     bool is_up = false;
     rpc::ChannelPointer channel;
@@ -50,6 +51,8 @@ class Copier {
   Task<Status> run_round(Replica& replica, Job& job);
   Task<> open_source(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
   Task<Status> copy_from_peer(Round& round, Source source);
+  // Frees what an earlier attempt, of which only the bytes remain, has fetched into `store`.
+  Task<> free_abandoned_segments(StorePointer store);
 
   DiskContext& server_;
   Semaphore transfer_budget_;

@@ -93,6 +93,11 @@ Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<S
   }
 }
 
+void CopySession::count_copied_bytes(uint64_t byte_count) const {
+  target_.server.metrics.copied_bytes.Increment(byte_count);
+  if (target_.replica.is_copy_urgent()) ++target_.server.replicas.get_context().urgent_copy_count;
+}
+
 Task<Status> CopySession::copy_batches() {
   CO_ASSIGN_OR_RETURN(auto transfers, co_await plan_batch_transfers());
   TaskGroup pipeline(target_.server.runtime, kPipelineDepth);
@@ -161,7 +166,7 @@ Task<Status> CopySession::store_batch(pb::Batch batch, Buffer payload) {
   CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(payload.size()));
   CO_RETURN_IF_ERROR(
       co_await target_.store.append_batch(std::move(batch), std::move(extents), payload));
-  target_.server.metrics.copied_bytes.Increment(payload.size());
+  count_copied_bytes(payload.size());
   co_return Status();
 }
 
@@ -250,6 +255,7 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
                                            request, get_total_length(extents)));
     CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
     if (parts.empty()) co_return response;
+    may_have_missed_bytes_ |= !response.reply.is_loss_permanent();
     ExtentIndex unavailable;
     for (const StoredExtent& part : parts) unavailable.insert(part);
     StoredExtents lost;
@@ -280,7 +286,7 @@ Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& f
   CO_ASSIGN_OR_RETURN(extents,
                       co_await target_.store.append_extents(std::move(extents), std::move(data)));
   for (const StoredExtent& extent : extents) fetched.insert(extent);
-  target_.server.metrics.copied_bytes.Increment(byte_count);
+  count_copied_bytes(byte_count);
   co_return Status();
 }
 

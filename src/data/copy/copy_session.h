@@ -30,6 +30,9 @@ class CopySession {
   // Replaces visible extents whose stored bytes are corrupt, as far as the peer has them.
   Task<Status> repair_extents(StoredExtents extents);
 
+  // True if the peer has refused bytes that it might supply later.
+  [[nodiscard]] bool may_have_missed_bytes() const { return may_have_missed_bytes_; }
+
   // Ends a session that was opened and not used.
   static void close_session(rpc::Channel& channel, uint64_t session_id);
 
@@ -47,6 +50,7 @@ class CopySession {
   Task<Result<rpc::Response<M>>> fetch_from_source(typename M::Request request,
                                                    uint64_t byte_count);
   [[nodiscard]] uint64_t get_transfer_size() const;
+  void count_copied_bytes(uint64_t byte_count) const;
   // Waits for the rate limit and for memory, and repeats `attempt` while the source defers it.
   Task<Status> run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt);
   Task<Result<std::vector<BatchTransfer>>> plan_batch_transfers();
@@ -67,6 +71,7 @@ class CopySession {
   rpc::ChannelPointer channel_;
   uint64_t session_id_;
   Status fetch_status_;
+  bool may_have_missed_bytes_ = false;
   FetchWindow fetch_window_{target_.server.runtime};
 };
 

@@ -1,5 +1,6 @@
 #include "data/copy/copy_source.h"
 
+#include "data/copy/batch_matching.h"
 #include "data/log/state_codec.h"
 #include "protocol/compression/batch_compression.h"
 
@@ -12,36 +13,6 @@ constexpr Duration kVersionTimeout = 200ms;
 constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
 constexpr size_t kPageSize = 65536;
-
-// Moves the parts of `missing` that `batches` hold to `present`. A replica that has missed a commit
-// record may have the only intact copy of its bytes.
-void move_matching_parts(const std::vector<BatchPointer>& batches, StoredExtents& present,
-                         StoredExtents& missing) {
-  ExtentIndex needed;
-  for (const StoredExtent& extent : missing) needed.insert(extent);
-  StoredExtents matches;
-  for (const BatchPointer& batch : batches) {
-    for (const auto& extent : batch->get_stored_extents())
-      needed.find_matching_parts(extent, matches);
-  }
-  ExtentIndex found;
-  for (const StoredExtent& extent : matches) found.insert(extent);
-  for (const auto& extent : std::exchange(missing, {}))
-    found.match_extent(extent, present, missing);
-  std::ranges::sort(present, {}, &StoredExtent::offset);
-}
-
-Task<> match_batches(Storage& storage, std::vector<BatchPointer> batches, StoredExtents& present,
-                     StoredExtents& missing) {
-  uint64_t extent_count = present.size() + missing.size();
-  for (const BatchPointer& batch : batches) extent_count += batch->extents.size();
-  const auto lists = std::make_shared<std::pair<StoredExtents, StoredExtents>>(std::move(present),
-                                                                               std::move(missing));
-  co_await storage.process_extents(extent_count, [lists, batches = std::move(batches)] {
-    move_matching_parts(batches, lists->first, lists->second);
-  });
-  std::tie(present, missing) = std::move(*lists);
-}
 
 // Replaces the batches of `response` with their original form.
 Task<Status> decompress_batches(Storage& storage, std::vector<uint32_t> stored_sizes,
@@ -100,6 +71,7 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   co_await server_.admission.drain_writes(fence);
 
   pb::OpenCopy::Reply reply;
+  reply.set_has_missing_disk(server_.has_missing_disk);
   const RoutedReplica source = router_.find_replica({request.file_id(), request.stripe()});
   const ReplicaPointer& replica = source.replica;
   if (!replica) co_return reply;
@@ -249,6 +221,7 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
     if (missing.empty()) co_return tl::unexpected(std::move(data.error()));
   }
   *reply.mutable_unavailable() = encode_extents(missing);
+  reply.set_is_loss_permanent(!store->has_unreadable_chunks());
   co_return reply;
 }
 

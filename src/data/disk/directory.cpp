@@ -75,6 +75,12 @@ bool is_temporary(std::string_view name) {
 Task<Result<DirectoryContents>> open_directory(Storage& storage, std::string server_name) {
   DirectoryContents contents;
   CO_ASSIGN_OR_RETURN(contents.files, co_await storage.get_disk().list_files());
+  for (const DiskEntry& file : contents.files) {
+    // Recovery would take the file for missing, and discard what depends on it.
+    if (!file.status && is_log(file)) {
+      co_return make_error(ErrorCode::kIo, "{}", file.status.error().message);
+    }
+  }
   const Result<pb::DiskIdentity> identity = co_await load_identity(storage);
   if (identity) {
     contents.identity = *identity;
@@ -102,6 +108,19 @@ Task<Result<DirectoryContents>> open_directory(Storage& storage, std::string ser
   // A killed process may have left names that are only in the page cache.
   CO_RETURN_IF_ERROR(co_await storage.sync_directory());
   co_return contents;
+}
+
+Task<Result<bool>> verify_identity(Storage& storage) {
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await storage.get_disk().open_file(std::string(kIdentityName), Disk::OpenMode::kUncached));
+  for (size_t copy = 0;; ++copy) {
+    const Result<Buffer> block = co_await opened.file->read(copy * kBlockSize, kBlockSize);
+    const auto identity =
+        block.and_then([](const Buffer& bytes) { return decode_identity(bytes.get_view()); });
+    if (identity) co_return copy == 0;
+    if (copy + 1 == kIdentityCopyCount) co_return tl::unexpected(identity.error());
+  }
 }
 
 Task<Status> save_identity(Storage& storage, pb::DiskIdentity identity) {

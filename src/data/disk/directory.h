@@ -17,6 +17,9 @@ struct DirectoryContents {
 // and one that has logs but no intact identity.
 Task<Result<DirectoryContents>> open_directory(Storage& storage, std::string server_name);
 
+// Reads the identity from the device. Returns false if only its second copy is intact.
+Task<Result<bool>> verify_identity(Storage& storage);
+
 // Replaces the stored identity atomically. Calls must not overlap.
 Task<Status> save_identity(Storage& storage, pb::DiskIdentity identity);
 

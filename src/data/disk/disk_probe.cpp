@@ -26,39 +26,50 @@ Duration DiskProbe::get_running_time() const {
 
 Task<> DiskProbe::run_probes(const pb::DiskIdentity& identity) {
   Runtime& runtime = storage_.get_runtime();
-  for (size_t error_count = 0;;) {
-    co_await sleep_for(runtime, error_count > 0 ? kRetryDelay : kProbeInterval);
+  while (true) {
+    co_await sleep_for(runtime, consecutive_error_count_ > 0 ? kRetryDelay : kProbeInterval);
     start_time_ = runtime.get_time();
     Status status = co_await probe_disk(identity);
     start_time_.reset();
     const bool has_failed = !status && !has_error(status, ErrorCode::kNoSpace);
-    error_count = has_failed ? error_count + 1 : 0;
-    if (error_count == kMaxConsecutiveErrorCount || has_error(status, ErrorCode::kNotFound)) {
+    consecutive_error_count_ = has_failed ? consecutive_error_count_ + 1 : 0;
+    if (consecutive_error_count_ == kMaxConsecutiveErrorCount ||
+        has_error(status, ErrorCode::kNotFound)) {
       status_ = std::move(status);
       co_return;
     }
   }
 }
 
-// Reads bypass Storage::await_operation(): one from the cache would hide a stall of the writes.
+Task<Status> DiskProbe::check_directory() {
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await storage_.get_disk().get_space());
+  if (!space.is_unlinked) co_return Status();
+  co_return make_error(ErrorCode::kNotFound, "the directory was removed, replaced or unmounted");
+}
+
+// It bypasses Storage::await_operation(): a read would hide a stall of the writes.
+Task<Status> DiskProbe::check_device() {
+  if (stored_identity_.cluster_id() == 0) co_return Status();
+  const Result<bool> is_intact = co_await verify_identity(storage_);
+  is_identity_damaged_ |= !is_intact.value_or(false);
+  CO_RETURN_IF_ERROR(is_intact);
+  co_return Status();
+}
+
 Task<Status> DiskProbe::probe_disk(const pb::DiskIdentity& identity) {
-  Disk& disk = storage_.get_disk();
-  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk.get_space());
-  if (space.is_unlinked) {
-    co_return make_error(ErrorCode::kNotFound, "the directory was removed, replaced or unmounted");
-  }
-  if (stored_identity_.cluster_id() != 0) {
-    CO_RETURN_IF_ERROR(
-        co_await disk.open_file(std::string(kIdentityName), Disk::OpenMode::kExisting));
-  }
+  CO_RETURN_IF_ERROR(co_await check_directory());
+  const Status read_status = co_await check_device();
+  if (has_error(read_status, ErrorCode::kNotFound)) co_return read_status;
   const uint64_t error_count = storage_.get_error_count();
   const bool is_current = identity.SerializeAsString() == stored_identity_.SerializeAsString();
-  if (identity.cluster_id() == 0 || (is_current && error_count == checked_error_count_)) {
-    co_return Status();
+  if (identity.cluster_id() != 0 &&
+      (!is_current || is_identity_damaged_ || error_count != checked_error_count_)) {
+    const Status status = co_await store_identity(identity);
+    if (!status) co_return read_status ? status : read_status;
+    checked_error_count_ = error_count;
+    is_identity_damaged_ = false;
   }
-  CO_RETURN_IF_ERROR(co_await store_identity(identity));
-  checked_error_count_ = error_count;
-  co_return Status();
+  co_return read_status;
 }
 
 }  // namespace leasefs::data

@@ -17,6 +17,12 @@ class DiskProbe {
 
   // Probes the disk each second, and stores `identity` whenever it has changed.
   void start_probes(const pb::DiskIdentity& identity) { scope_.spawn(run_probes(identity)); }
+  // Fails with kNotFound if the configured path no longer leads to the directory.
+  Task<Status> check_directory();
+  // Reads the identity from the device. Fails with kNotFound if it is gone.
+  Task<Status> check_device();
+  // True from a failed probe until the next successful one.
+  [[nodiscard]] bool is_failing() const { return !status_ || consecutive_error_count_ > 0; }
   // An error once the disk has failed for good.
   [[nodiscard]] const Status& get_status() const { return status_; }
   // How long the present probe has been running.
@@ -31,6 +37,8 @@ class DiskProbe {
   pb::DiskIdentity stored_identity_;
   Semaphore mutex_;
   uint64_t checked_error_count_ = 0;  // Of the storage, before the last successful write.
+  bool is_identity_damaged_ = false;
+  size_t consecutive_error_count_ = 0;
   std::optional<LocalTime> start_time_;
   Status status_;
   TaskScope scope_;

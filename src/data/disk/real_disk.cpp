@@ -41,6 +41,8 @@ struct DiskWorkers {
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
+  // A check of the directory must not wait for a busy journal, as the other calls may.
+  asio::thread_pool status_thread{1};
   asio::thread_pool transfer_threads{ring ? 0 : kTransferThreadCount};
 
   void submit_operation(std::unique_ptr<IoRing::Operation> operation) {
@@ -100,6 +102,7 @@ struct Descriptors {
   std::string name;
   int buffered = -1;
   int direct = -1;
+  bool is_uncached = false;  // `buffered` has O_DIRECT.
 };
 
 template <typename T>
@@ -165,8 +168,11 @@ class ReadOperation final : public FileOperation<Buffer> {
   ReadOperation(std::shared_ptr<const Descriptors> file, Promise<Result<Buffer>> promise,
                 uint64_t offset, size_t length)
       : FileOperation(std::move(file), std::move(promise)),
-        offset_(offset),
-        buffer_(Buffer::allocate(length)) {}
+        alignment_(get_file().is_uncached ? kBlockSize : 1),
+        head_size_(offset % alignment_),
+        length_(length),
+        offset_(offset - head_size_),
+        buffer_(Buffer::allocate(round_up(head_size_ + length, alignment_))) {}
 
   void prepare_entry(io_uring_sqe& entry) override {
     io_uring_prep_read(&entry, get_file().buffered, buffer_.data() + read_size_,
@@ -180,12 +186,16 @@ class ReadOperation final : public FileOperation<Buffer> {
   bool handle_completion(int result) override {
     if (result < 0) return fail_with(-result, "read");
     read_size_ += result;
-    if (result > 0 && read_size_ < buffer_.size()) return false;
-    buffer_.resize(read_size_);
+    if (result > 0 && read_size_ < buffer_.size() && read_size_ % alignment_ == 0) return false;
+    buffer_.resize(std::clamp(read_size_, head_size_, head_size_ + length_));
+    if (head_size_ > 0) buffer_ = buffer_.get_slice(head_size_, buffer_.size() - head_size_);
     return complete_with(std::move(buffer_));
   }
 
  private:
+  size_t alignment_;
+  size_t head_size_;  // Read only for alignment.
+  size_t length_;
   uint64_t offset_;
   Buffer buffer_;
   size_t read_size_ = 0;
@@ -283,6 +293,7 @@ class RealDisk final : public Disk {
         directory_file_(*workers_, directory_) {}
   ~RealDisk() override {
     workers_->metadata_threads.join();
+    workers_->status_thread.join();
     workers_->transfer_threads.join();
     workers_->ring.reset();
     workers_->reclaim_thread.join();
@@ -317,7 +328,7 @@ class RealDisk final : public Disk {
   }
 
   Future<Result<DiskSpace>> get_space() override {
-    return workers_->run_blocking(workers_->metadata_threads, [this]() -> Result<DiskSpace> {
+    return workers_->run_blocking(workers_->status_thread, [this]() -> Result<DiskSpace> {
       struct statvfs status{};
       RETURN_IF_ERROR(
           check_call(fstatvfs(directory_->buffered, &status), "measure", directory_->name));
@@ -341,7 +352,11 @@ class RealDisk final : public Disk {
     file->buffered =
         openat(directory_->buffered, name.c_str(), O_RDWR | O_CLOEXEC | create_flag, 0600);
     RETURN_IF_ERROR(check_call(file->buffered, "open", name));
-    if (options_.use_direct_writes) {
+    if (mode == OpenMode::kUncached) {
+      file->is_uncached = fcntl(file->buffered, F_SETFL, O_DIRECT) == 0;
+      // The file system has no direct I/O.
+      if (!file->is_uncached) posix_fadvise(file->buffered, 0, 0, POSIX_FADV_DONTNEED);
+    } else if (options_.use_direct_writes) {
       file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
       // EINVAL: the file system has no direct I/O, as tmpfs before Linux 6.6.
       if (file->direct < 0 && errno != EINVAL)
@@ -360,9 +375,11 @@ class RealDisk final : public Disk {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(options_.directory, error), end;
          !error && entry != end; entry.increment(error)) {
-      std::error_code size_error;  // Set for a subdirectory, or a file removed meanwhile.
-      const uint64_t size = entry->file_size(size_error);
-      if (!size_error) entries.push_back({entry->path().filename(), size});
+      struct stat file{};
+      const Status status = check_call(stat(entry->path().c_str(), &file), "stat", entry->path());
+      if (status ? S_ISREG(file.st_mode) : !has_error(status, ErrorCode::kNotFound)) {
+        entries.push_back({entry->path().filename(), static_cast<uint64_t>(file.st_size), status});
+      }
     }
     if (error) return make_system_error(error.value(), "cannot list " + directory_->name);
     std::ranges::sort(entries, {}, &DiskEntry::name);

@@ -35,6 +35,12 @@ LogFile LogFile::make_empty(Runtime& runtime, ReplicaKey key) {
           .segments = {{0, std::make_shared<LogSegment>(SegmentId{identity})}}};
 }
 
+uint64_t LogFile::sum_segment_sizes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [start, segment] : segments) byte_count += segment->size;
+  return byte_count;
+}
+
 Task<Result<OpenedLog>> open_log(Storage& storage, ReplicaKey key) {
   CO_ASSIGN_OR_RETURN(const OpenedFile first,
                       co_await storage.await_operation(storage.get_disk().open_file(
@@ -61,7 +67,7 @@ Task<Result<OpenedLog>> open_log(Storage& storage, ReplicaKey key) {
   log.size = log.get_last()->get_end();
   if (log.header.sealed_size > log.size) {
     opened.is_header_intact = false;
-    log.header = {.identity = log.header.identity};
+    log.header = {.identity = log.header.identity, .has_damage = log.header.has_damage};
   }
   co_return opened;
 }

@@ -14,6 +14,7 @@ struct LogFile {
   // Describes a log that the first append creates.
   static LogFile make_empty(Runtime& runtime, ReplicaKey key);
 
+  [[nodiscard]] uint64_t sum_segment_sizes() const;
   [[nodiscard]] std::string get_name() const { return header.identity.key.get_log_name(); }
   [[nodiscard]] const SegmentPointer& get_first() const { return segments.begin()->second; }
   [[nodiscard]] const SegmentPointer& get_last() const { return segments.rbegin()->second; }
@@ -26,10 +27,12 @@ struct OpenedLog {
   bool is_header_intact = false;
   bool has_identity = false;
 
-  // True if the log has not changed, and has lost no file, since its header was sealed.
+  // True if the log has not changed, and has lost no file or tail of one, since its header was
+  // sealed.
   [[nodiscard]] bool is_sealed() const {
     return is_header_intact && log.header.sealed_size == log.size &&
-           log.header.segment_count == log.segments.size();
+           log.header.segment_count == log.segments.size() &&
+           log.header.stored_bytes <= log.sum_segment_sizes();
   }
 };
 

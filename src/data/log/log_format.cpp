@@ -33,6 +33,16 @@ struct StoredSegmentSummary {
   uint64_t max_reclaimable_bytes;
 };
 
+// Follows StoredSegmentSummary. Earlier programs ignore it, and omit it when they write the header.
+struct StoredCondition {
+  static constexpr uint32_t kMagic = make_magic("LFSC");
+  static constexpr size_t kOffset = 128;
+
+  HeaderPrefix prefix;
+  uint32_t has_damage;
+  uint64_t stored_bytes;
+};
+
 struct StoredGroupHeader {
   static constexpr uint32_t kMagic = make_magic("LFSG");
 
@@ -117,6 +127,9 @@ Buffer encode_log_header(const LogHeader& header) {
   write_header(StoredSegmentSummary{.segment_count = static_cast<uint32_t>(header.segment_count),
                                     .max_reclaimable_bytes = header.max_reclaimable_bytes},
                block.data() + StoredSegmentSummary::kOffset);
+  write_header(StoredCondition{.has_damage = header.has_damage ? 1U : 0U,
+                               .stored_bytes = header.stored_bytes},
+               block.data() + StoredCondition::kOffset);
   return block;
 }
 
@@ -133,12 +146,17 @@ Result<LogHeader> decode_log_header(std::string_view bytes) {
           bytes.substr(std::min(bytes.size(), StoredSegmentSummary::kOffset)))
           .value_or(StoredSegmentSummary{.segment_count = 1,
                                          .max_reclaimable_bytes = stored.sealed_size});
+  const StoredCondition condition =
+      read_header<StoredCondition>(bytes.substr(std::min(bytes.size(), StoredCondition::kOffset)))
+          .value_or(StoredCondition{});
   return LogHeader{.identity = {{stored.file_id, stored.stripe}, stored.salt},
                    .sealed_size = stored.sealed_size,
                    .sealed_version = stored.sealed_version,
                    .replay_position = stored.replay_position,
                    .segment_count = summary.segment_count,
-                   .max_reclaimable_bytes = summary.max_reclaimable_bytes};
+                   .max_reclaimable_bytes = summary.max_reclaimable_bytes,
+                   .stored_bytes = condition.stored_bytes,
+                   .has_damage = condition.has_damage != 0};
 }
 
 BufferList encode_group(Group& group, std::span<const Buffer> payloads) {

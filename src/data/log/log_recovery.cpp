@@ -45,9 +45,11 @@ void replay_records(const pb::StripeRecords& message, RecoveredReplica& replica)
   if (!records) return;
   uint64_t version = message.first_version();
   for (const StripeRecord& record : *records) {
-    if (version++ == replica.state.get_version() + 1) {
+    if (version == replica.state.get_version() + 1) {
       replica.state.apply_record(record, replica.index_changes);
     }
+    if (version > replica.state.get_version()) replica.blocked_records[version] = record;
+    ++version;
   }
 }
 
@@ -72,6 +74,8 @@ void apply_groups(const std::vector<Group>& groups, RecoveredReplica& replica) {
     }
   }
   for (const pb::StripeRecords* records : record_entries) replay_records(*records, replica);
+  auto& blocked = replica.blocked_records;
+  blocked.erase(blocked.begin(), blocked.upper_bound(replica.state.get_version()));
 }
 
 Task<> replay_groups(Storage& storage, std::vector<Group> groups, RecoveredReplica& replica) {
@@ -103,6 +107,7 @@ Task<Result<bool>> replay_log(Storage& storage, RecoveredReplica& replica) {
   }
   replica.corrupt_region_count = log.count_corrupt_regions(replica.manifest.replay_position) +
                                  search.skipped_count + (search.has_missing_bytes ? 1 : 0);
+  replica.has_missing_bytes = search.has_missing_bytes;
   co_await replay_groups(storage, std::move(log.groups), replica);
   // Only a manifest makes copied or relocated data visible, and its read error may be transient.
   const bool is_proved_complete = log.end_position == header.sealed_size &&
@@ -123,9 +128,7 @@ Task<Status> sync_header(Storage& storage, const LogFile& log) {
   co_return co_await storage.await_operation(file.sync());
 }
 
-}  // namespace
-
-Task<Result<RecoveredReplica>> recover_replica(Storage& storage, ReplicaKey key) {
+Task<Result<RecoveredReplica>> recover_listed_segments(Storage& storage, ReplicaKey key) {
   CO_ASSIGN_OR_RETURN(OpenedLog opened, co_await open_log(storage, key));
   const bool is_sealed = opened.is_sealed();
   RecoveredReplica replica{.log = std::move(opened.log)};
@@ -154,6 +157,15 @@ Task<Result<RecoveredReplica>> recover_replica(Storage& storage, ReplicaKey key)
                   replica.corrupt_region_count, replica.state.get_version());
   }
   co_return replica;
+}
+
+}  // namespace
+
+Task<Result<RecoveredReplica>> recover_replica(Storage& storage, ReplicaKey key) {
+  Result<RecoveredReplica> replica = co_await recover_listed_segments(storage, key);
+  if (!has_error(replica, ErrorCode::kNotFound)) co_return replica;
+  CO_RETURN_IF_ERROR(co_await storage.get_segment_pool().refresh_segments(key));
+  co_return co_await recover_listed_segments(storage, key);
 }
 
 }  // namespace leasefs::data

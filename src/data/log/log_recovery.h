@@ -14,6 +14,9 @@ struct RecoveredReplica {
   uint64_t replayed_entry_count = 0;  // After manifest.replay_position.
   SegmentStarts record_segments;      // Those that hold replayed records.
   size_t corrupt_region_count = 0;
+  bool has_missing_bytes = false;  // See DecodedImage.
+  // By version: the stored records that corruption keeps from being applied.
+  absl::btree_map<uint64_t, StripeRecord> blocked_records;
 };
 
 // Removes the torn tail and makes the rest durable. Corruption is not an error: the state stops at

@@ -11,6 +11,10 @@ constexpr size_t kSmallGroupReadahead = 256 * kKiB;
 constexpr size_t kLargeGroupReadahead = 8 * kKiB;
 constexpr size_t kSearchReadahead = 2 * kMiB;
 
+size_t get_readahead_size(const Group& previous) {
+  return previous.header.size <= kMaxSmallGroupSize ? kSmallGroupReadahead : kLargeGroupReadahead;
+}
+
 }  // namespace
 
 size_t ScannedLog::count_corrupt_regions(uint64_t start_position) const {
@@ -86,12 +90,25 @@ Task<Result<ScannedLog>> LogScanner::scan_groups(LogHeader header) {
     if (!group) co_return tl::unexpected(group.error());
     durable_size = std::max(durable_size, group->header.durable_size);
     position += group->header.size;
-    readahead_size =
-        group->header.size <= kMaxSmallGroupSize ? kSmallGroupReadahead : kLargeGroupReadahead;
+    readahead_size = get_readahead_size(*group);
     log.groups.push_back(std::move(*group));
   }
   CO_RETURN_IF_ERROR(co_await remove_torn_tail(log, durable_size));
   co_return log;
+}
+
+Task<Status> LogScanner::verify_groups(ByteRange range) {
+  for (size_t readahead_size = kLargeGroupReadahead; !range.is_empty();) {
+    CO_ASSIGN_OR_RETURN(const Group group,
+                        co_await read_group(log_.header.identity, range.offset, readahead_size));
+    for (int i = 0; i < group.descriptor.entries_size(); ++i) {
+      if (group.descriptor.entries(i).has_manifest())
+        CO_RETURN_IF_ERROR(co_await read_payload(group, i));
+    }
+    range.offset += group.header.size;
+    readahead_size = get_readahead_size(group);
+  }
+  co_return Status();
 }
 
 Task<Status> LogScanner::remove_torn_tail(ScannedLog& log, uint64_t durable_size) {

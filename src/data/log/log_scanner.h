@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/log/log_file.h"
+#include "protocol/segments.h"
 
 namespace leasefs::data {
 
@@ -27,6 +28,8 @@ class LogScanner {
   Task<Result<ScannedLog>> scan_groups(LogHeader header);
   // Returns the payload of entry `entry_index`. Fails with kCorrupt on a checksum mismatch.
   Task<Result<Buffer>> read_payload(const Group& group, int entry_index);
+  // Fails unless intact groups fill `range`, and each manifest in them is intact. Changes nothing.
+  Task<Status> verify_groups(ByteRange range);
 
  private:
   // Returns up to `length` bytes of one segment. A disk read, if one is needed, covers

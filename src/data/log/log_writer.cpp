@@ -43,8 +43,7 @@ LogWriter::LogWriter(Storage& storage, LogFile log, std::function<void()> on_cha
 }
 
 void LogWriter::count_released_bytes() {
-  released_bytes_ = size_;
-  for (const auto& [start, segment] : log_.segments) released_bytes_ -= segment->size;
+  released_bytes_ = size_ - log_.sum_segment_sizes();
 }
 
 void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_durable) {
@@ -303,7 +302,9 @@ LogHeader LogWriter::make_header(SealedState state) const {
           .sealed_version = state.version,
           .replay_position = state.replay_position,
           .segment_count = log_.segments.size(),
-          .max_reclaimable_bytes = state.max_reclaimable_bytes};
+          .max_reclaimable_bytes = state.max_reclaimable_bytes,
+          .stored_bytes = subtract_saturating(log_.size, released_bytes_),
+          .has_damage = state.has_damage};
 }
 
 Task<Status> LogWriter::write_header(LogHeader header) {
@@ -334,6 +335,24 @@ Task<Status> LogWriter::sync_header(SealedState state) {
   // The error may concern a group, whose own sync would then not report it.
   if (!status) handle_failure(status.error());
   co_return status;
+}
+
+Task<Status> LogWriter::restore_header(SealedState state) {
+  const LogHeader header = make_header(state);
+  const auto permit = co_await resize_mutex_.acquire();
+  CO_RETURN_IF_ERROR(status_);
+  // The open file of a removed first segment stays in use, since its bytes are still readable.
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await storage_.await_operation(storage_.get_disk().open_file(
+                          get_name(), Disk::OpenMode::kCreateIfMissing)));
+  CO_RETURN_IF_ERROR(
+      co_await storage_.await_operation(opened.file->write(0, {encode_log_header(header)})));
+  log_.header = header;
+  if (Status status = co_await storage_.await_operation(opened.file->sync()); !status) {
+    handle_failure(status.error());
+    co_return status;
+  }
+  co_return co_await storage_.sync_directory();
 }
 
 void LogWriter::close() {

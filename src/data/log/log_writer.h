@@ -20,6 +20,7 @@ class LogWriter {
     uint64_t version = 0;
     uint64_t replay_position = 0;
     uint64_t max_reclaimable_bytes = 0;
+    bool has_damage = false;
   };
 
   // All of `log` must be durable. `on_change` is invoked after a size or the status has changed.
@@ -42,11 +43,15 @@ class LogWriter {
   Task<> seal(SealedState state);
   // Durably records `state` in the header. That needs no free space.
   Task<Status> sync_header(SealedState state);
+  // Like sync_header(), for a header that is damaged or whose file has been removed.
+  Task<Status> restore_header(SealedState state);
   // Fails all unfinished and future appends with kNotReady. The segments stay readable.
   void close();
   // Waits until no disk operation of a closed writer is running.
   Task<> wait_until_stopped();
 
+  // As far as it is durable; its segments may extend further.
+  [[nodiscard]] const LogFile& get_file() const { return log_; }
   [[nodiscard]] const SegmentMap& get_segments() const { return log_.segments; }
   [[nodiscard]] bool has_files() const { return log_.get_first()->file != nullptr; }
   [[nodiscard]] std::string get_name() const { return log_.get_name(); }

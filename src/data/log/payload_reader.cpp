@@ -43,6 +43,7 @@ struct DiskRead {
   size_t first_part = 0;
   size_t end_part = 0;
   Buffer bytes;  // Shorter than `range` at the end of the file.
+  bool has_error = false;
 };
 
 // The state of one plan. Parallel work shares its ownership.
@@ -85,6 +86,7 @@ class PlanExecution {
   void process_reads() {
     if (std::exchange(has_holes_, false)) std::memset(output_.data(), 0, size_);
     for (const DiskRead& read : reads_) {
+      outcome_.has_read_error |= read.has_error;
       for (size_t i = read.first_part; i < read.end_part; ++i) {
         verify_chunks(parts_[i], read);
         if (get_chunk_range(parts_[i]).offset >= corrupt_end_) collect_part(parts_[i], read);
@@ -204,7 +206,7 @@ class PlanExecution {
 
 // Reads the file offsets `range` block by block after a read error, so that a bad sector affects
 // only its own chunks. An unreadable block is left as zeros, which the checksums detect.
-Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
+Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range, bool& has_error) {
   Buffer bytes = Buffer::allocate(range.end - range.offset);
   std::memset(bytes.data(), 0, bytes.size());
   size_t error_count = 0;
@@ -214,13 +216,22 @@ Task<Buffer> salvage_range(Storage& storage, DiskFile& file, ByteRange range) {
         co_await storage.await_operation(file.read(position, end - position));
     if (block) block->get_view().copy(bytes.data() + (position - range.offset), block->size());
     error_count = block ? 0 : error_count + 1;
+    has_error |= !block;
     position = end;
   }
   co_return bytes;
 }
 
+Task<Result<std::shared_ptr<DiskFile>>> open_segment(Storage& storage, SegmentPointer segment,
+                                                     ReadSource source) {
+  SegmentPool& pool = storage.get_segment_pool();
+  if (source == ReadSource::kCache) co_return co_await pool.open_segment(std::move(segment));
+  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await pool.open_uncached(segment->id));
+  co_return std::move(opened.file);
+}
+
 // Returns the number of bytes read. The bytes of a segment that cannot be opened stay empty.
-Task<uint64_t> run_reads(Storage& storage, std::vector<DiskRead>& reads) {
+Task<uint64_t> run_reads(Storage& storage, std::vector<DiskRead>& reads, ReadSource source) {
   struct RunningRead {
     DiskRead& read;
     std::shared_ptr<DiskFile> file;
@@ -229,20 +240,24 @@ Task<uint64_t> run_reads(Storage& storage, std::vector<DiskRead>& reads) {
   };
   std::vector<RunningRead> running_reads;
   running_reads.reserve(reads.size());
-  const LogSegment* failed_segment = nullptr;
+  const LogSegment* last_segment = nullptr;
+  Result<std::shared_ptr<DiskFile>> last_file;
   for (DiskRead& read : reads) {
-    if (!read.segment || read.segment.get() == failed_segment) continue;
-    Result<std::shared_ptr<DiskFile>> file = read.segment->file;
-    if (!*file) file = co_await storage.get_segment_pool().open_segment(read.segment);
-    if (!file) {
-      spdlog::error("cannot read log position {}: {}", read.range.offset, file.error().message);
-      failed_segment = read.segment.get();
-      continue;
+    if (!read.segment) continue;
+    if (std::exchange(last_segment, read.segment.get()) != read.segment.get()) {
+      last_file = source == ReadSource::kCache ? read.segment->file : nullptr;
+      if (!*last_file) last_file = co_await open_segment(storage, read.segment, source);
+      if (!last_file) {
+        spdlog::error("cannot read log position {}: {}", read.range.offset,
+                      last_file.error().message);
+        read.has_error = !has_error(last_file, ErrorCode::kNotFound);
+      }
     }
+    if (!last_file) continue;
     const uint64_t start = read.segment->id.start;
     const ByteRange range{read.range.offset - start, read.range.end - start};
     running_reads.push_back(
-        {read, *file, range, (*file)->read(range.offset, range.end - range.offset)});
+        {read, *last_file, range, (*last_file)->read(range.offset, range.end - range.offset)});
   }
   uint64_t byte_count = 0;
   for (auto& [read, file, file_range, future] : running_reads) {
@@ -252,7 +267,7 @@ Task<uint64_t> run_reads(Storage& storage, std::vector<DiskRead>& reads) {
       byte_count += read.bytes.size();
     } else {
       spdlog::error("cannot read log position {}: {}", read.range.offset, bytes.error().message);
-      read.bytes = co_await salvage_range(storage, *file, file_range);
+      read.bytes = co_await salvage_range(storage, *file, file_range, read.has_error);
     }
   }
   co_return byte_count;
@@ -287,7 +302,8 @@ void DiskReadPlan::add_range(const ExtentIndex& index, ByteRange range) {
   size_ += range.end - range.offset;
 }
 
-Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan, OutputForm form) {
+Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan, OutputForm form,
+                                    ReadSource source) {
   const auto execution =
       std::make_shared<PlanExecution>(resolve_stored_parts(std::exchange(plan, {}), form));
   do {
@@ -297,11 +313,29 @@ Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan, OutputF
       permit = co_await storage.get_read_buffer_budget().acquire(execution->get_buffer_bytes());
     }
     uint64_t byte_count = 0;
-    if (!reads.empty()) byte_count = co_await run_reads(storage, reads);
+    if (!reads.empty()) byte_count = co_await run_reads(storage, reads, source);
     byte_count += execution->get_decompressed_bytes() * kWorkBytesPerDecompressedByte;
     co_await storage.run_computation(byte_count, [execution] { execution->process_reads(); });
   } while (execution->has_unread_parts());
   co_return execution->take_outcome();
+}
+
+Task<Status> verify_blocks(Storage& storage, Buffer payload, const pb::BlockTable& message) {
+  CO_ASSIGN_OR_RETURN(BlockTable blocks, BlockTable::decode(message, payload.size()));
+  const uint64_t work_bytes =
+      blocks.get_original_size(payload.size()) * kWorkBytesPerDecompressedByte;
+  const auto status = std::make_shared<Status>();
+  co_await storage.run_computation(work_bytes, [status, payload, blocks = std::move(blocks)] {
+    std::vector<char> original;
+    for (size_t index = 0; index < blocks.get_block_count() && *status; ++index) {
+      const PayloadBlock block = blocks.get_block(index);
+      if (!block.is_compressed()) continue;
+      original.resize(block.original_size);
+      *status = decompress_block(payload.get_view().substr(block.stored_offset, block.stored_size),
+                                 original);
+    }
+  });
+  co_return *status;
 }
 
 Task<Status> verify_payload(Storage& storage, Buffer payload,

@@ -57,10 +57,20 @@ struct ReadOutcome {
   // The log positions of the chunks that failed their checksum or could not be read, and
   // those from get_invalid_block_position().
   std::vector<uint64_t> corrupt_chunks;
+  bool has_read_error = false;  // Some of those chunks may be intact.
+};
+
+enum class ReadSource {
+  kCache,   // The open files, through the page cache.
+  kDevice,  // What the server would find after a restart of its machine.
 };
 
 Task<ReadOutcome> execute_read_plan(Storage& storage, DiskReadPlan plan,
-                                    OutputForm form = OutputForm::kOriginal);
+                                    OutputForm form = OutputForm::kOriginal,
+                                    ReadSource source = ReadSource::kCache);
+
+// Fails with kCorrupt unless every block of `payload` can be decompressed.
+Task<Status> verify_blocks(Storage& storage, Buffer payload, const pb::BlockTable& message);
 
 // Fails with kCorrupt unless `checksums` are the chunk checksums of `payload`.
 Task<Status> verify_payload(Storage& storage, Buffer payload, absl::Span<const uint32_t> checksums);

@@ -100,6 +100,25 @@ Task<Result<std::shared_ptr<DiskFile>>> SegmentPool::open_segment(SegmentPointer
   co_return segment->file;
 }
 
+Task<Result<OpenedFile>> SegmentPool::open_uncached(SegmentId id) {
+  return storage_.await_operation(
+      storage_.get_disk().open_file(id.get_file_name(), Disk::OpenMode::kUncached));
+}
+
+Task<Status> SegmentPool::refresh_segments(ReplicaKey key) {
+  for (const SegmentPointer& segment : list_segments(key)) {
+    const Result<OpenedFile> opened = co_await storage_.await_operation(
+        storage_.get_disk().open_file(segment->id.get_file_name(), Disk::OpenMode::kExisting));
+    if (has_error(opened, ErrorCode::kNotFound)) {
+      file_sizes_.erase(segment->id);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(opened);
+    set_file_size(*segment, opened->size);
+  }
+  co_return Status();
+}
+
 void SegmentPool::retain_file(const SegmentPointer& segment, std::shared_ptr<DiskFile> file) {
   if (open_segments_.size() >= storage_.get_runtime().get_size_limit(kMaxOpenSegmentCount)) {
     if (const SegmentPointer oldest = open_segments_.front().lock()) oldest->file = nullptr;

@@ -25,6 +25,8 @@ class SegmentPool {
   void add_stored_files(const std::vector<DiskEntry>& files);
   // Returns new objects for the stored segments of `key` in ascending order, without the first.
   [[nodiscard]] std::vector<SegmentPointer> list_segments(ReplicaKey key) const;
+  // Corrects the list after a loss of files or of their tails. The log must not be loaded.
+  Task<Status> refresh_segments(ReplicaKey key);
   // Records that the file of `segment` has at most `file_size` bytes, and all that are durable.
   void set_file_size(LogSegment& segment, uint64_t file_size);
 
@@ -36,6 +38,8 @@ class SegmentPool {
   // durable, and may exist even after a failure.
   Task<Status> create_segment(SegmentPointer segment);
   Task<Result<std::shared_ptr<DiskFile>>> open_segment(SegmentPointer segment);
+  // Opens the file by its name, for reads from the device.
+  Task<Result<OpenedFile>> open_uncached(SegmentId id);
   // Frees the part of the file beyond segment->size.
   Task<Status> trim_segment(SegmentPointer segment);
 

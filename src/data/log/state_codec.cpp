@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "common/checksum.h"
+#include "data/log/stored_parts.h"
 
 namespace leasefs::data {
 namespace {
@@ -96,16 +97,35 @@ class ImageDecoder {
   }
 
  private:
-  // Returns null unless the file of the listed segment holds the whole payload.
+  // Returns null unless the file of the listed segment holds the start of the payload.
   SegmentPointer find_payload_segment(const pb::PayloadLocation& location) {
     if (location.position() == StoredPayload::kLostPosition) return nullptr;
     const auto found = segments_.find(*std::prev(listed_starts_.upper_bound(location.position())));
-    if (found != segments_.end() &&
-        location.position() + location.size() <= found->second->get_end()) {
+    if (found != segments_.end() && location.position() < found->second->get_end()) {
       return found->second;
     }
     result_.has_missing_bytes = true;
     return nullptr;
+  }
+
+  static bool is_cut_off(const StoredPayload& payload) {
+    return payload.position + payload.size > payload.segment->get_end();
+  }
+
+  // Returns the file offset from which `extent` needs bytes beyond the end of its segment.
+  static uint64_t find_stored_end(const StoredExtent& extent) {
+    const StoredPayload& payload = *extent.payload;
+    if (!payload.segment) return extent.offset;
+    if (!is_cut_off(payload)) return extent.get_range().end;
+    absl::btree_set<uint64_t> missing_chunks;
+    const uint64_t stored_size = payload.segment->get_end() - payload.position;
+    for (uint64_t offset = stored_size - stored_size % kChecksumChunkSize; offset < payload.size;
+         offset += kChecksumChunkSize) {
+      missing_chunks.insert(payload.position + offset);
+    }
+    StoredExtents parts;
+    find_dependent_parts(missing_chunks, extent, parts);
+    return parts.empty() ? extent.get_range().end : parts.front().offset;
   }
 
   Status add_batches(const pb::Manifest& message) {
@@ -116,7 +136,11 @@ class ImageDecoder {
           BatchPointer batch,
           StoredBatch::decode(entry.batch(), {find_payload_segment(location), location.position()},
                               location.size()));
-      if (batch->payload->segment) result_.image.state.add_batch(std::move(batch));
+      if (batch->payload->segment && !is_cut_off(*batch->payload)) {
+        result_.image.state.add_batch(std::move(batch));
+      } else {
+        result_.has_missing_bytes = true;
+      }
     }
     return {};
   }
@@ -138,7 +162,7 @@ class ImageDecoder {
 
   // Inserts in offset order, which is several times faster when the segments interleave. A segment
   // index may list extents that were overwritten since; their lower ranks hide them.
-  static Result<std::shared_ptr<ExtentIndex>> merge_extents(std::vector<ExtentReader>& readers) {
+  Result<std::shared_ptr<ExtentIndex>> merge_extents(std::vector<ExtentReader>& readers) {
     using Entry = std::pair<uint64_t, size_t>;  // The extent's offset and the reader's index.
     std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
     const auto advance_reader = [&](size_t reader_index) -> Status {
@@ -155,7 +179,14 @@ class ImageDecoder {
       const size_t reader_index = queue.top().second;
       queue.pop();
       const StoredExtent& extent = readers[reader_index].extent;
-      extent.payload->segment ? index->insert(extent) : lost_extents.push_back(extent);
+      const uint64_t stored_end = find_stored_end(extent);
+      if (stored_end == extent.get_range().end) {
+        index->insert(extent);
+      } else {
+        if (stored_end > extent.offset) index->insert(extent.get_slice({0, stored_end}));
+        lost_extents.push_back(extent.get_slice({stored_end, kMaxFileSize}));
+        result_.has_missing_bytes |= !extent.is_lost();
+      }
       RETURN_IF_ERROR(advance_reader(reader_index));
     }
     // Last, so that stored bytes of the same rank take precedence.

@@ -5,7 +5,7 @@
 namespace leasefs::data {
 namespace {
 
-// A complete replica lets the metadata server delete its sources, so a read error at a source must
+// A complete replica lets the metadata server delete its sources, so wrong bytes at a source must
 // first have time to prove transient.
 constexpr Duration kLossConfirmationDelay = 30s;
 
@@ -59,6 +59,8 @@ Task<Status> Replica::open_store() {
     publish_state();
     co_return error;
   }
+  // The header may have been unwritable when the last store was unloaded.
+  recovered->log.header.has_damage |= has_pending_damage_;
   store_ = std::make_shared<ReplicaStore>(
       storage, std::move(*recovered), [this] { refresh(); }, std::move(permit));
   context_.loaded.insert(key_);
@@ -97,13 +99,17 @@ void Replica::schedule_maintenance() {
   context_.unmaintained.insert(key_);
 }
 
-Task<> Replica::remove() {
-  // The mutex is FIFO, so an update or a write that comes after this call outlives the removal.
+void Replica::forget_assignment() {
   assignment_ = {};
   queued_records_.clear();
   needs_copy_round_ = false;
   last_round_ = {};
   unrepairable_since_.reset();
+}
+
+Task<> Replica::remove() {
+  // The mutex is FIFO, so an update or a write that comes after this call outlives the removal.
+  forget_assignment();
   const StorePointer store_at_call = store_;
   release_store();
   const auto permit = co_await file_mutex_.acquire();
@@ -118,6 +124,8 @@ Task<> Replica::remove() {
   }
   state_ = State::kAbsent;
   version_ = durable_version_ = end_offset_ = 0;
+  has_pending_damage_ = has_corrupt_chunks_ = false;
+  context_.unreadable.erase(key_);
   set_stored_bytes(0);
   set_max_reclaimable_bytes(0);
 }
@@ -147,7 +155,7 @@ Task<> Replica::read_sealed_header() {
   const auto permit = co_await file_mutex_.acquire();
   if (state_ != State::kUnread) co_return;
   const Result<OpenedLog> opened = co_await open_log(context_.storage, key_);
-  if (!opened || !opened->is_sealed()) co_return;
+  if (!opened || !opened->is_sealed() || opened->log.header.has_damage) co_return;
   state_ = State::kUnloaded;
   version_ = durable_version_ = opened->log.header.sealed_version;
   set_max_reclaimable_bytes(opened->log.header.max_reclaimable_bytes);
@@ -178,6 +186,17 @@ void Replica::refresh() {
       schedule_maintenance();
       last_use_time_ = last_change_time_;
     }
+    // The next seal records the change.
+    if (has_pending_damage_ != store_->has_pending_damage()) {
+      has_pending_damage_ = store_->has_pending_damage();
+      schedule_maintenance();
+    }
+    has_corrupt_chunks_ = store_->get_corrupt_chunk_count() > 0;
+    if (store_->has_unreadable_chunks()) {
+      context_.unreadable.insert(key_);
+    } else {
+      context_.unreadable.erase(key_);
+    }
     if (version_ != store_->get_version()) version_changed_.notify_all();
     version_ = store_->get_version();
     durable_version_ = store_->get_durable_version();
@@ -192,6 +211,12 @@ void Replica::refresh() {
 }
 
 void Replica::apply_queued_records() {
+  // The records of the metadata server take precedence over the stored ones.
+  if (assignment_.epoch > 0 && assignment_.state != pb::REPLICA_RETIRED) {
+    const uint64_t max_version =
+        queued_records_.empty() ? assignment_.version : queued_records_.begin()->first - 1;
+    store_->apply_blocked_records(max_version);
+  }
   auto next = queued_records_.upper_bound(store_->get_version());
   while (next != queued_records_.end() && next->first == store_->get_version() + 1 &&
          store_->apply_record(next->second)) {
@@ -202,10 +227,11 @@ void Replica::apply_queued_records() {
 
 void Replica::publish_state() {
   if (!is_reconciled_) return;
-  const ReportedState state{durable_version_, is_incomplete(), has_failed()};
+  const ReportedState state{durable_version_, !is_intact(), has_failed()};
   if (state != reported_state_) {
     context_.unreported.insert(key_);
-    if (reported_state_.is_incomplete && !state.is_incomplete) context_.report_urgent.notify_all();
+    const bool has_become_complete = reported_state_.is_incomplete && !state.is_incomplete;
+    if (has_become_complete || has_pending_damage_) context_.report_urgent.notify_all();
     reported_state_ = state;
   }
   if (needs_copy()) context_.start_copy(key_);
@@ -242,7 +268,7 @@ std::optional<pb::ReplicaReport> Replica::make_report() const {
   report.set_stripe(key_.stripe);
   report.set_epoch(assignment_.epoch);
   report.set_durable_version(durable_version_);
-  report.set_is_incomplete(is_incomplete());
+  report.set_is_incomplete(!is_intact());
   report.set_has_failed(has_failed());
   report.set_stored_bytes(stored_bytes_);
   if (is_ahead()) report.set_end_offset(end_offset_);
@@ -291,7 +317,7 @@ bool Replica::needs_copy() const {
   if (assignment_.epoch == 0 || !is_reconciled_ || assignment_.state == pb::REPLICA_RETIRED) {
     return false;
   }
-  return is_behind() || needs_copy_round_ || !confirm_requests_.empty() ||
+  return is_behind() || needs_copy_round_ || has_pending_damage_ || !confirm_requests_.empty() ||
          (store_ && store_->get_corrupt_chunk_count() > 0);
 }
 
@@ -311,15 +337,20 @@ bool Replica::is_next_version_lost(uint64_t epoch) const {
 }
 
 bool Replica::confirm_loss(const CopyRound& round) {
-  if (!store_->has_lost_extents() || !round.has_exhausted_peers) {
+  if (store_->get_corrupt_chunk_count() == 0 || !round.has_exhausted_peers ||
+      round.may_have_missed_bytes) {
     unrepairable_since_.reset();
     return false;
   }
-  if (!unrepairable_since_) unrepairable_since_ = get_time();
+  const size_t count = store_->get_corrupt_chunk_count();
+  if (std::exchange(unrepairable_count_, count) < count || !unrepairable_since_) {
+    unrepairable_since_ = get_time();
+  }
   if (get_time() - *unrepairable_since_ < kLossConfirmationDelay) return false;
-  if (needs_copy_round_) {
+  if (!is_intact()) {
     spdlog::error("log {} lacks bytes that are corrupt on every replica", key_.get_log_name());
   }
+  store_->accept_damage();
   return true;
 }
 

@@ -23,6 +23,8 @@ struct ReplicaContext {
   absl::btree_set<ReplicaKey> loaded;
   absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
   absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
+  absl::btree_set<ReplicaKey> unreadable;    // See ReplicaStore::has_unreadable_chunks().
+  uint64_t urgent_copy_count = 0;            // The completed transfers of urgent copies.
   // Loaded or not, with more than min_garbage_bytes that reclaiming might free.
   absl::btree_set<ReplicaKey> reclaimable;
   uint64_t min_garbage_bytes = kMiB;
@@ -39,6 +41,7 @@ struct Assignment {
   uint64_t version = 0;
   absl::InlinedVector<ServerId, 2> peer_ids;
   bool is_urgent = false;
+  absl::InlinedVector<ServerId, 2> required_source_ids;  // See pb::ReplicaUpdate.
 };
 
 // Exists for every replica that the server knows of; its store is loaded on demand. A task that
@@ -66,6 +69,8 @@ class Replica {
   bool try_unload();
   // Asks for maintenance as if the replica had just changed.
   void schedule_maintenance();
+  // The replica then neither copies nor reports until its next update.
+  void forget_assignment();
   // Deletes the log and forgets the assignment. The replica is then as if it were new.
   Task<> remove();
 
@@ -93,12 +98,14 @@ class Replica {
     uint64_t number = 0;
     uint64_t epoch = 0;
     uint64_t version = 0;  // Of the assignment.
-    // The batches of a complete peer, or of every peer that the metadata server deems up, were
-    // copied.
+    // The batches of a complete peer were copied; or those of every peer that the metadata server
+    // deems up, among them one of Assignment::required_source_ids.
     bool has_enough_sources = false;
     bool has_all_sources = false;  // The batches of every peer were copied.
     // Every needed extent that any peer has intact was copied too.
     bool has_exhausted_peers = false;
+    // An I/O error or a disk that is not in use may hide further bytes.
+    bool may_have_missed_bytes = false;
   };
   [[nodiscard]] bool needs_copy() const;
   [[nodiscard]] bool is_copy_urgent() const;
@@ -120,6 +127,12 @@ class Replica {
   [[nodiscard]] bool has_log() const;
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_incomplete() const;
+  // False if it must not count as a mirror, nor justify the removal of another copy.
+  [[nodiscard]] bool is_intact() const { return !is_incomplete() && !has_pending_damage_; }
+  // Also true for damage that no replica can repair.
+  [[nodiscard]] bool has_corrupt_chunks() const {
+    return has_corrupt_chunks_ || has_pending_damage_;
+  }
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
   // What a copy of the replica would store: as far as is known, without garbage.
@@ -148,7 +161,7 @@ class Replica {
     return assignment_.epoch > 0 && version_ > assignment_.version;
   }
   [[nodiscard]] bool has_batches(const ConfirmRequest& request) const;
-  // Returns true once the lost extents have been unrepairable for kLossConfirmationDelay.
+  // Returns true once the corrupt chunks have been unrepairable for kLossConfirmationDelay.
   bool confirm_loss(const CopyRound& round);
   Task<Status> open_store();
   // Moves from kUnread to kUnloaded if the log is sealed.
@@ -176,12 +189,16 @@ class Replica {
   bool is_reconciled_ = true;
   // A syncing replica is complete after a copy round, and at this durable version.
   bool needs_copy_round_ = false;
+  // Copies of the store's values that outlive it.
+  bool has_pending_damage_ = false;
+  bool has_corrupt_chunks_ = false;
   uint64_t required_version_ = 0;
   uint64_t copy_round_count_ = 0;
   CopyRound last_exhaustive_round_;
   CopyRound last_round_;
-  // The start of the series of rounds that have had has_exhausted_peers and left lost extents.
+  // The start of the series of rounds that have had has_exhausted_peers and left corrupt chunks.
   std::optional<LocalTime> unrepairable_since_;
+  size_t unrepairable_count_ = 0;  // Of those chunks, after the last round.
   std::list<ConfirmRequest> confirm_requests_;
   ReportedState reported_state_;
   LocalTime last_use_time_;

@@ -4,6 +4,7 @@
 
 #include "common/arithmetic.h"
 #include "common/checksum.h"
+#include "data/log/log_verification.h"
 #include "data/log/stored_parts.h"
 #include "protocol/compression/piece_map.h"
 
@@ -63,10 +64,13 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
                     state_.count_uncommitted_extents()),
       durable_version_(state_.get_version()),
       appended_version_(durable_version_),
+      blocked_records_(std::move(recovered.blocked_records)),
       manifest_(std::move(recovered.manifest)),
       entry_count_(recovered.replayed_entry_count),
       replay_segments_(std::move(recovered.record_segments)),
       corrupt_region_count_(recovered.corrupt_region_count),
+      has_new_damage_(recovered.has_missing_bytes && index_->has_lost_extents()),
+      needs_verification_(recovered.log.header.has_damage),
       index_mutex_(storage.get_runtime(), 1),
       manifest_mutex_(storage.get_runtime(), 1),
       records_flushed_(storage.get_runtime()),
@@ -136,6 +140,16 @@ bool ReplicaStore::apply_record(const StripeRecord& record) {
   unsynced_records_.push_back(record);
   schedule_record_flush();
   return true;
+}
+
+void ReplicaStore::apply_blocked_records(uint64_t max_version) {
+  blocked_records_.erase(blocked_records_.upper_bound(max_version), blocked_records_.end());
+  auto next = blocked_records_.upper_bound(get_version());
+  while (next != blocked_records_.end() && next->first == get_version() + 1 &&
+         apply_record(next->second)) {
+    ++next;
+  }
+  blocked_records_.erase(blocked_records_.begin(), next);
 }
 
 void ReplicaStore::record_committed_segments(size_t first_index) {
@@ -228,19 +242,41 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
   co_return image;
 }
 
-Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm form) {
-  ReadOutcome outcome = co_await execute_read_plan(storage_, std::move(plan), form);
+Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm form,
+                                                 ReadSource source) {
+  ReadOutcome outcome = co_await execute_read_plan(storage_, std::move(plan), form, source);
   if (outcome.corrupt_chunks.empty()) co_return std::move(outcome.data);
   const std::string message =
       fmt::format("log {} has {} corrupt chunks from position {}", log_.get_name(),
                   outcome.corrupt_chunks.size(), outcome.corrupt_chunks.front());
   const size_t known_count = corrupt_chunks_.size();
   corrupt_chunks_.insert(outcome.corrupt_chunks.begin(), outcome.corrupt_chunks.end());
+  has_unreadable_chunks_ |= outcome.has_read_error;
   if (corrupt_chunks_.size() > known_count) {
+    has_new_damage_ = true;
     spdlog::error("{}", message);
     on_change_();
   }
   co_return make_error(ErrorCode::kCorrupt, "{}", message);
+}
+
+Task<Status> ReplicaStore::retain_blocked_records() {
+  std::vector<pb::LogEntry> entries;
+  for (auto next = blocked_records_.begin(); next != blocked_records_.end();) {
+    pb::LogEntry entry;
+    uint64_t version = next->first;
+    entry.mutable_records()->set_first_version(version);
+    for (; next != blocked_records_.end() && next->first == version; ++next, ++version) {
+      append_stripe_record(next->second, *entry.mutable_records());
+    }
+    entries.push_back(std::move(entry));
+  }
+  for (pb::LogEntry& entry : entries) {
+    CO_ASSIGN_OR_RETURN(const PayloadPointer location,
+                        co_await log_.append_payload(std::move(entry), {}, {}));
+    replay_segments_.insert(get_segment_start(location));
+  }
+  co_return Status();
 }
 
 Task<Status> ReplicaStore::save_image(ReplicaImage image, uint64_t replay_position,
@@ -257,10 +293,12 @@ Task<Status> ReplicaStore::write_manifest(SegmentStarts evacuated) {
   const auto permit = co_await manifest_mutex_.acquire();
   const uint64_t replay_position = log_.get_durable_size();
   SegmentStarts superseded_segments = std::exchange(replay_segments_, {});
+  Status status = co_await retain_blocked_records();
   ReplicaImage image = co_await capture_image();
   const uint64_t version = image.state.get_version();
-  Status status =
-      co_await save_image(std::exchange(image, {}), replay_position, std::move(evacuated));
+  if (status) {
+    status = co_await save_image(std::exchange(image, {}), replay_position, std::move(evacuated));
+  }
   if (!status) {
     replay_segments_.merge(superseded_segments);
     co_return status;
@@ -280,7 +318,9 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
   // The revisions of `index` and index_ are unrelated.
   manifest_.forget_revisions();
   replay_segments_.insert(kNoSegment);
-  CO_RETURN_IF_ERROR(co_await save_image(std::move(image), log_.get_durable_size(), {}));
+  const uint64_t replay_position = log_.get_durable_size();
+  CO_RETURN_IF_ERROR(co_await retain_blocked_records());
+  CO_RETURN_IF_ERROR(co_await save_image(std::move(image), replay_position, {}));
   const auto index_permit = co_await index_mutex_.acquire();
   if (version >= get_version()) {
     state_.set_summary(std::move(summary));
@@ -318,15 +358,41 @@ Task<size_t> ReplicaStore::verify_indexes() {
     if (!next->second.payload) continue;
     DiskReadPlan plan;
     plan.add_payload(next->second.payload);
-    if ((co_await execute_read_plan(storage_, std::move(plan))).corrupt_chunks.empty()) continue;
+    const ReadOutcome outcome = co_await execute_read_plan(
+        storage_, std::move(plan), OutputForm::kOriginal, ReadSource::kDevice);
+    if (outcome.corrupt_chunks.empty()) continue;
     next->second.revision.reset();
     ++corrupt_region_count_;
     ++damaged_count;
   }
 }
 
+Task<size_t> ReplicaStore::verify_structure() {
+  const size_t known_count = corrupt_region_count_;
+  const size_t index_count = co_await verify_indexes();
+  const auto permit = co_await manifest_mutex_.acquire();
+  const Status status = co_await verify_log(storage_, log_.get_file(), manifest_.replay_position);
+  if (!status) {
+    spdlog::error("log {} is damaged: {}", log_.get_name(), status.error().message);
+    corrupt_region_count_ = std::max<size_t>(corrupt_region_count_, 1);
+  }
+  co_return index_count + std::max<size_t>(known_count, status ? 0 : 1);
+}
+
+Task<Status> ReplicaStore::repair_structure() {
+  // The file of the last segment may be the one that is missing or short.
+  CO_RETURN_IF_ERROR(co_await log_.finish_segment());
+  CO_RETURN_IF_ERROR(co_await write_manifest());
+  co_return co_await log_.restore_header(get_sealed_state());
+}
+
+void ReplicaStore::finish_verification() {
+  if (std::exchange(needs_verification_, false)) on_change_();
+}
+
 LogWriter::SealedState ReplicaStore::get_sealed_state() const {
-  return {durable_version_, manifest_.replay_position, get_max_reclaimable_bytes()};
+  return {durable_version_, manifest_.replay_position, get_max_reclaimable_bytes(),
+          has_pending_damage()};
 }
 
 Task<std::vector<SegmentUsage>> ReplicaStore::measure_segments() {
@@ -404,9 +470,17 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
         for (StoredExtent& part : needed) part.length = 1;
         plan->add_extents(needed);
       });
-  const auto outcome = co_await execute_read_plan(storage_, std::move(*plan));
+  const auto cached = co_await execute_read_plan(storage_, *plan);
+  const auto stored = co_await execute_read_plan(storage_, std::move(*plan), OutputForm::kOriginal,
+                                                 ReadSource::kDevice);
   for (const uint64_t chunk : suspects) corrupt_chunks_.erase(chunk);
-  corrupt_chunks_.insert(outcome.corrupt_chunks.begin(), outcome.corrupt_chunks.end());
+  has_unreadable_chunks_ &= !corrupt_chunks_.empty();
+  for (const ReadOutcome* outcome : {&cached, &stored}) {
+    corrupt_chunks_.insert(outcome->corrupt_chunks.begin(), outcome->corrupt_chunks.end());
+    has_unreadable_chunks_ |= outcome->has_read_error;
+  }
+  has_new_damage_ &= !corrupt_chunks_.empty();
+  on_change_();
   StoredExtents corrupt;
   for (const StoredExtent& extent : *visible) find_corrupt_parts(extent, corrupt);
   co_return corrupt;

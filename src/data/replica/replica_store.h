@@ -35,6 +35,10 @@ class ReplicaStore {
   Task<Result<StoredExtents>> append_extents(StoredExtents extents, ChecksummedData data);
   // See ReplicaState::apply_record().
   bool apply_record(const StripeRecord& record);
+  // Applies the records that recovery found but could not apply, as far as that has become
+  // possible. Forgets those above `max_version`, whose versions a restored metadata server assigns
+  // anew.
+  void apply_blocked_records(uint64_t max_version);
   // Starts to make the applied records durable.
   void flush_records();
   // Waits until the records applied so far are durable.
@@ -45,7 +49,8 @@ class ReplicaStore {
   Task<View> get_view();
   Task<ReplicaImage> capture_image();
   // Fails with kCorrupt, and remembers the chunks for repair, if the stored bytes are damaged.
-  Task<Result<ChecksummedData>> read(DiskReadPlan plan, OutputForm form = OutputForm::kOriginal);
+  Task<Result<ChecksummedData>> read(DiskReadPlan plan, OutputForm form = OutputForm::kOriginal,
+                                     ReadSource source = ReadSource::kCache);
 
   // Durably jumps to `summary` and `index`, unless the store is already at a later version.
   Task<Status> install_image(RecordSummary summary, std::shared_ptr<const ExtentIndex> index);
@@ -59,6 +64,10 @@ class ReplicaStore {
   // Reads the segment indexes of the last manifest, and returns the number of damaged ones. They
   // count as corrupt regions, and the next manifest writes them again.
   Task<size_t> verify_indexes();
+  // Checks everything but file data that a recovery would read from the device, and returns the
+  // number of damaged regions. repair_structure() replaces them with the state in memory.
+  Task<size_t> verify_structure();
+  Task<Status> repair_structure();
   // See LogWriter::seal().
   Task<> seal() { return log_.seal(get_sealed_state()); }
 
@@ -93,6 +102,16 @@ class ReplicaStore {
   [[nodiscard]] bool has_lost_extents() const {
     return corrupt_chunks_.contains(StoredPayload::kLostPosition);
   }
+  // True if some of the known corrupt chunks have given an I/O error, and so may be intact.
+  [[nodiscard]] bool has_unreadable_chunks() const { return has_unreadable_chunks_; }
+  // True from the discovery of damaged file data until its repair or accept_damage(). The header
+  // records it, but not the chunks: a loaded store then needs_verification() to find them again.
+  [[nodiscard]] bool has_pending_damage() const { return has_new_damage_ || needs_verification_; }
+  // For damage that no replica can repair.
+  void accept_damage() { has_new_damage_ = false; }
+  [[nodiscard]] bool needs_verification() const { return needs_verification_; }
+  // Records that all file data has been read since the store was loaded.
+  void finish_verification();
   // Appends the parts of `extent` that lie in known corrupt chunks to `parts`.
   void find_corrupt_parts(const StoredExtent& extent, StoredExtents& parts) const;
   // The corrupt regions that recovery found, until a manifest supersedes them.
@@ -106,6 +125,7 @@ class ReplicaStore {
   [[nodiscard]] const ReplicaState& get_state() const { return state_; }
   [[nodiscard]] uint64_t get_version() const { return state_.get_version(); }
   [[nodiscard]] uint64_t get_durable_version() const { return durable_version_; }
+  [[nodiscard]] Storage& get_storage() const { return storage_; }
   [[nodiscard]] LogWriter& get_log() { return log_; }
   [[nodiscard]] Prefetcher& get_prefetcher() { return prefetcher_; }
   // True if a recovery of the log would give the present state.
@@ -132,6 +152,8 @@ class ReplicaStore {
   Task<Status> save_image(ReplicaImage image, uint64_t replay_position, SegmentStarts evacuated);
   // Adds the segments of the commits in index_changes_, from `first_index` on, to replay_segments_.
   void record_committed_segments(size_t first_index);
+  // Appends blocked_records_ again, so that a manifest does not supersede them.
+  Task<Status> retain_blocked_records();
   // Makes the lost extents of index_ a known corrupt chunk, which has them repaired.
   void register_lost_extents();
 
@@ -145,6 +167,7 @@ class ReplicaStore {
   uint64_t durable_version_;
   uint64_t appended_version_;                  // The records up to it are in the log's queue.
   std::deque<StripeRecord> unsynced_records_;  // Those after durable_version_.
+  absl::btree_map<uint64_t, StripeRecord> blocked_records_;  // By version.
   Manifest manifest_;
   uint64_t entry_count_;  // Appended since manifest_.replay_position.
   // The segments with records, or with batches that were committed, since manifest_. It contains
@@ -153,6 +176,9 @@ class ReplicaStore {
   std::optional<Measurement> measurement_;
   size_t corrupt_region_count_;
   absl::btree_set<uint64_t> corrupt_chunks_;  // Log positions.
+  bool has_unreadable_chunks_ = false;
+  bool has_new_damage_;
+  bool needs_verification_;
   absl::btree_map<BatchId, absl::InlinedVector<Promise<Status>, 1>> appending_batches_;
   Semaphore index_mutex_;
   Semaphore manifest_mutex_;

@@ -13,6 +13,8 @@ Assignment decode_assignment(uint64_t epoch, const pb::ReplicaUpdate& update) {
   for (const pb::ServerAddress& peer : update.peers()) {
     assignment.peer_ids.push_back(peer.server_id());
   }
+  const auto& source_ids = update.required_source_ids();
+  assignment.required_source_ids.assign(source_ids.begin(), source_ids.end());
   return assignment;
 }
 
@@ -73,8 +75,9 @@ void ReplicaTable::encode_replicas(
   }
 }
 
-Status ReplicaTable::apply_update(const pb::FileUpdate& update, bool may_remove) {
-  absl::btree_set<uint32_t> listed_stripes;
+Status ReplicaTable::apply_update(const pb::FileUpdate& update, bool may_remove,
+                                  absl::btree_set<uint32_t> kept_stripes) {
+  absl::btree_set<uint32_t> listed_stripes = std::move(kept_stripes);
   for (const pb::ReplicaUpdate& replica_update : update.replicas()) {
     listed_stripes.insert(replica_update.stripe());
     RETURN_IF_ERROR(update_replica(update, replica_update));
@@ -92,7 +95,7 @@ Status ReplicaTable::apply_update(const pb::FileUpdate& update, bool may_remove)
        next != replicas_.end() && next->first.file_id == update.file_id(); ++next) {
     if (!listed_stripes.contains(next->first.stripe)) unlisted.push_back(next->second);
   }
-  for (ReplicaPointer& replica : unlisted) scope_.spawn(remove_replica(std::move(replica)));
+  for (ReplicaPointer& replica : unlisted) start_removal(std::move(replica));
   return {};
 }
 

@@ -26,8 +26,11 @@ class ReplicaTable {
   void encode_replicas(FileId file_id,
                        google::protobuf::RepeatedPtrField<pb::StoredReplica>& messages) const;
 
-  // Removes the file's unlisted replicas only if `may_remove`. Fails on malformed records.
-  Status apply_update(const pb::FileUpdate& update, bool may_remove);
+  // Removes the file's unlisted replicas, except for `kept_stripes`, only if `may_remove`. Fails on
+  // malformed records.
+  Status apply_update(const pb::FileUpdate& update, bool may_remove,
+                      absl::btree_set<uint32_t> kept_stripes = {});
+  void start_removal(ReplicaPointer replica) { scope_.spawn(remove_replica(std::move(replica))); }
   // True if every replica has been compared with its latest update.
   [[nodiscard]] bool is_reconciled() const {
     return unreconciled_.empty() && reconciler_count_ == 0;

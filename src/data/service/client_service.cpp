@@ -219,6 +219,9 @@ Task<Status> ClientService::store_batch(DiskContext& disk, Replica& replica,
                                         std::vector<Extent> extents) {
   pb::Batch& batch = *call.request.mutable_batch();
   CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
+  if (batch.has_blocks()) {
+    CO_RETURN_IF_ERROR(co_await verify_blocks(disk.storage, call.payload, batch.blocks()));
+  }
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
   if (!store->has_batch(get_batch_id(batch)) && !check_index_size(disk, *store)) {
     // Overwritten extents count until the index is built.

@@ -38,6 +38,10 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
       boot_id_(server.runtime.generate_random()),
       requested_scrub_id_(disks.get_identity().completed_scrub_id()),
       scrub_requested_(server.runtime) {
+  if (const pb::ScrubProgress& result = disks.get_identity().completed_scrub();
+      result.scrub_id() == requested_scrub_id_) {
+    scrub_progress_ = result;
+  }
   scrub_progress_.set_scrub_id(requested_scrub_id_);
   scrub_progress_.set_is_done(true);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_apply_fences);
@@ -84,6 +88,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   request.set_cluster_id(identity.cluster_id());
   *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
+  disks_.encode_directories(request);
   request.set_can_report_inventory(true);
   request.set_has_applied_updates(has_applied_updates_);
   request.set_has_unreported_disk(identity.has_unreported_disk());
@@ -137,7 +142,9 @@ ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(
   for (const pb::Fence& fence : call.request.fences()) {
     co_await server_.admission.drain_writes(fence);
   }
-  co_return pb::ApplyFences::Reply();
+  pb::ApplyFences::Reply reply;
+  if (call.request.fences().empty()) reply.set_has_unverified_disk(!co_await disks_.verify_disks());
+  co_return reply;
 }
 
 ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
@@ -314,11 +321,17 @@ void ControlLoop::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
 Task<> ControlLoop::run_scrubs() {
   while (true) {
     while (scrub_progress_.scrub_id() == requested_scrub_id_) co_await scrub_requested_.wait();
-    scrub_progress_ = {};
-    scrub_progress_.set_scrub_id(requested_scrub_id_);
-    for (const DiskPointer& disk : router_.list_disks()) disk->start_scrub();
-    while (!sum_scrub_progress()) co_await sleep_for(server_.runtime, kScrubPollInterval);
+    // A disk that leaves takes its findings along, and one that arrives has not been checked.
+    for (std::optional<uint64_t> boot_id; boot_id != boot_id_;) {
+      scrub_progress_ = {};
+      scrub_progress_.set_scrub_id(requested_scrub_id_);
+      while (!is_ready_) co_await sleep_for(server_.runtime, kScrubPollInterval);
+      boot_id = boot_id_;
+      for (const DiskPointer& disk : router_.list_disks()) disk->start_scrub();
+      while (!sum_scrub_progress()) co_await sleep_for(server_.runtime, kScrubPollInterval);
+    }
     pb::DiskIdentity changes;
+    *changes.mutable_completed_scrub() = scrub_progress_;
     changes.set_completed_scrub_id(scrub_progress_.scrub_id());
     // After a failure the scrub is merely repeated at the next start.
     std::ignore = co_await disks_.update_identity(changes);

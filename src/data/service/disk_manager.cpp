@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/checksum.h"
+#include "common/task_group.h"
 
 namespace leasefs::data {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
+// Well below the time for which the metadata server waits for a probe.
+constexpr Duration kVerificationTimeout = 500ms;
 // Each return of a disk makes the server register again.
 constexpr Duration kMaxReuseDelay = 10min;
 
@@ -21,6 +24,18 @@ constexpr Duration kMaxReuseDelay = 10min;
 bool is_configuration_error(const Status& status) {
   return !status && !has_error(status, ErrorCode::kIo) && !has_error(status, ErrorCode::kCorrupt) &&
          !has_error(status, ErrorCode::kNotFound) && !has_error(status, ErrorCode::kNoSpace);
+}
+
+uint32_t get_mount_depth(const pb::DiskIdentity& identity, const std::string& path) {
+  const auto record = std::ranges::find(identity.directories(), compute_crc32c(path),
+                                        &pb::DirectoryRecord::path_checksum);
+  return record != identity.directories().end() ? record->mount_depth() : 0;
+}
+
+Task<Status> verify_disk(DiskPointer disk, size_t& located_count) {
+  CO_RETURN_IF_ERROR(co_await disk->get_probe().check_directory());
+  ++located_count;
+  co_return co_await disk->get_probe().check_device();
 }
 
 bool is_same_cluster(const pb::DiskIdentity& left, const pb::DiskIdentity& right) {
@@ -47,6 +62,7 @@ Task<Status> DiskManager::open_disks() {
     co_return make_error(error.code, "cannot use the data directory {}: {}", failed->path,
                          error.message);
   }
+  advance_generation();
   // A directory that is added to the server must name the cluster before it stores a replica.
   if (identity_.cluster_id() != 0) CO_RETURN_IF_ERROR(co_await update_identity({}));
   durable_identity_ = identity_;
@@ -66,16 +82,14 @@ Task<> DiskManager::wait_for_slots(bool Slot::* is_done) {
 Task<> DiskManager::run_slot(Slot& slot) {
   while (true) {
     Status status = co_await attach_disk(slot);
-    if (!status && slots_.size() > 1 &&
+    if (!status && (slots_.size() > 1 || is_started_) &&
         (slot.open_status || slot.open_status.error().message != status.error().message)) {
       spdlog::error("cannot use the data directory {}: {}", slot.path, status.error().message);
     }
     slot.open_status = std::move(status);
     slot.is_identity_read = slot.is_attempted = true;
     slot_changed_.notify_all();
-    // With a single disk, the metadata server's failure detector is in charge.
-    if (slots_.size() == 1) co_return;
-    if (slot.disk) detach_disk(slot, co_await monitor_disk(*slot.disk));
+    if (slot.disk) detach_disk(slot, co_await monitor_disk(slot));
     co_await sleep_for(shared_.runtime, kRetryDelay);
   }
 }
@@ -87,7 +101,13 @@ Task<Result<DirectoryLocation>> DiskManager::locate_directory(Slot& slot) {
     co_return make_error(ErrorCode::kInvalidArgument, "data_dir also lists it as {}", other.path);
   }
   slot.canonical_path = location.canonical_path;
-  if (location.has_identity) co_return location;
+  if (location.has_identity) {
+    // The mount point may hide a directory that the server once used. At the start, that cannot be
+    // told from a moved directory without the metadata server.
+    location.configured_mount_depth = 0;
+    if (is_started_) CO_RETURN_IF_ERROR(check_mount_point(slot, location));
+    co_return location;
+  }
   // The other disks tell an empty disk from the empty mount point of a missing one.
   slot.is_identity_read = true;
   slot_changed_.notify_all();
@@ -98,11 +118,8 @@ Task<Result<DirectoryLocation>> DiskManager::locate_directory(Slot& slot) {
 }
 
 Status DiskManager::check_mount_point(const Slot& slot, const DirectoryLocation& location) const {
-  const auto record = std::ranges::find(identity_.directories(), compute_crc32c(slot.path),
-                                        &pb::DirectoryRecord::path_checksum);
   const uint32_t expected_depth =
-      std::max(location.configured_mount_depth,
-               record != identity_.directories().end() ? record->mount_depth() : 0);
+      std::max(location.configured_mount_depth, get_mount_depth(identity_, slot.path));
   if (expected_depth <= location.mount_depth) return {};
   std::filesystem::path mount_point = location.canonical_path;
   while (std::ranges::distance(mount_point.relative_path()) > expected_depth) {
@@ -121,6 +138,8 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   CO_RETURN_IF_ERROR(co_await disk->load_directory());
   DiskProbe& probe = disk->get_probe();
   CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
+  slot.mount.set_mount_depth(location.mount_depth);
+  slot.mount.set_stored_mount_depth(get_mount_depth(probe.get_stored_identity(), slot.path));
   record_mount_depth(compute_crc32c(slot.path), location.mount_depth);
   slot.is_identity_read = true;
   slot_changed_.notify_all();
@@ -139,7 +158,7 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   }
   slot.disk = disk;
   slot.failure = {};
-  if (slots_.size() > 1) probe.start_probes(identity_);
+  probe.start_probes(identity_);
   if (!is_started_) co_return Status();
   const size_t replica_count = disk->get_replicas().get_replica_count();
   spdlog::info("the data directory {} is in use, with {} replicas", slot.path, replica_count);
@@ -165,8 +184,11 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
   }
   identity_.set_cluster_id(stored.cluster_id());
   if (is_started_) return {};
-  identity_.set_completed_scrub_id(
-      std::max(identity_.completed_scrub_id(), stored.completed_scrub_id()));
+  identity_.set_generation(std::max(identity_.generation(), stored.generation()));
+  if (stored.completed_scrub_id() > identity_.completed_scrub_id()) {
+    identity_.set_completed_scrub_id(stored.completed_scrub_id());
+    *identity_.mutable_completed_scrub() = stored.completed_scrub();
+  }
   for (const pb::DirectoryRecord& record : stored.directories()) {
     const uint32_t checksum = record.path_checksum();
     const auto has_path = [&](const Slot& slot) { return compute_crc32c(slot.path) == checksum; };
@@ -180,7 +202,6 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
 }
 
 void DiskManager::record_mount_depth(uint32_t path_checksum, uint32_t mount_depth) {
-  if (slots_.size() == 1) return;
   auto& records = *identity_.mutable_directories();
   const auto found = std::ranges::find(records, path_checksum, &pb::DirectoryRecord::path_checksum);
   pb::DirectoryRecord& record = found != records.end() ? *found : *records.Add();
@@ -189,15 +210,22 @@ void DiskManager::record_mount_depth(uint32_t path_checksum, uint32_t mount_dept
   std::ranges::sort(records, {}, &pb::DirectoryRecord::path_checksum);
 }
 
+void DiskManager::advance_generation() {
+  if (slots_.size() > 1) identity_.set_generation(identity_.generation() + 1);
+}
+
 // Stalls are counted in checks, so that a pause of the process is not one.
-Task<Status> DiskManager::monitor_disk(DiskStore& disk) {
+Task<Status> DiskManager::monitor_disk(Slot& slot) {
+  DiskStore& disk = *slot.disk;
   Duration stall_duration{};
-  Duration probe_duration{};
+  Duration& probe_duration = slot.probe_duration = {};
   while (disk.get_probe().get_status()) {
     co_await sleep_for(shared_.runtime, kCheckInterval);
     stall_duration =
         std::min(stall_duration + kCheckInterval, disk.get_storage().get_stall_duration());
     probe_duration = std::min(probe_duration + kCheckInterval, disk.get_probe().get_running_time());
+    // The stall of a single disk is left to the metadata server's failure detector.
+    if (slots_.size() == 1) continue;
     if (const bool is_stalled = stall_duration >= kStallTimeout; is_stalled != disk.is_stalled()) {
       spdlog::warn("disk {} {}", disk.get_path(), is_stalled ? "has stalled" : "works again");
       disk.set_stalled(is_stalled);
@@ -223,6 +251,7 @@ void DiskManager::detach_disk(Slot& slot, Status failure) {
   slot.reuse_delay = std::clamp(2 * slot.reuse_delay, kRetryDelay, kMaxReuseDelay);
   slot.disk->set_stalled(true);
   router_.remove_disk(*slot.disk);
+  advance_generation();
   scope_.spawn(release_disk(std::move(slot.disk)));
   observer_();
 }
@@ -235,6 +264,7 @@ Task<> DiskManager::release_disk(DiskPointer disk) {
 }
 
 Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
+  if (changes.has_completed_scrub()) identity_.clear_completed_scrub();
   identity_.MergeFrom(changes);
   for (const DiskPointer& disk : router_.list_disks()) {
     DiskProbe& probe = disk->get_probe();
@@ -248,6 +278,33 @@ Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   }
   durable_identity_ = identity_;
   co_return Status();
+}
+
+Task<bool> DiskManager::verify_disks() {
+  const std::vector<DiskPointer> disks = router_.list_disks();
+  const auto is_suspect = [](const Slot& slot) {
+    return slot.disk && (slot.disk->is_stalled() || slot.probe_duration >= kStallTimeout ||
+                         slot.disk->get_probe().is_failing());
+  };
+  if (std::ranges::any_of(slots_, is_suspect)) co_return false;
+  size_t located_count = 0;
+  TaskGroup checks(shared_.runtime);
+  for (const DiskPointer& disk : disks) checks.spawn_task(verify_disk(disk, located_count));
+  const LocalTime deadline = shared_.runtime.get_time() + kVerificationTimeout;
+  while (checks.is_running() && shared_.runtime.get_time() < deadline) {
+    co_await checks.wait_for_task(deadline - shared_.runtime.get_time());
+  }
+  // A read that is still running may wait on a disk that is merely busy.
+  co_return !checks.has_failed() && located_count == disks.size();
+}
+
+void DiskManager::encode_directories(pb::Register::Request& request) const {
+  for (const Slot& slot : slots_) {
+    pb::DirectoryMount& mount = *request.add_directories();
+    if (slot.disk) mount = slot.mount;
+    mount.set_path_checksum(compute_crc32c(slot.path));
+    request.add_directory_paths(slot.path);
+  }
 }
 
 // Directories on one file system each see all of its space.
@@ -285,12 +342,19 @@ void DiskManager::encode_disks(pb::Heartbeat::Request& request) const {
     status.set_used_bytes(storage.get_used_bytes());
     status.set_replica_count(slot.disk->get_replicas().get_replica_count());
     status.set_error_count(storage.get_error_count());
+    status.set_unreadable_replica_count(slot.disk->get_replicas().get_context().unreadable.size());
     request.set_capacity_bytes(request.capacity_bytes() + status.capacity_bytes());
     request.set_free_bytes(request.free_bytes() + status.free_bytes());
     request.set_used_bytes(request.used_bytes() + status.used_bytes());
     request.set_is_full(request.is_full() && is_full);
   }
-  request.set_disk_stall_ns(router_.get_stall_duration().count());
+  // Only the probes notice that idle disks hang.
+  Duration probe_duration = disk_counts.empty() ? 0s : Duration::max();
+  for (const Slot& slot : slots_) {
+    if (slot.disk) probe_duration = std::min(probe_duration, slot.probe_duration);
+  }
+  const bool are_all_hung = probe_duration >= shared_.options.disk_timeout;
+  request.set_disk_stall_ns((are_all_hung ? probe_duration : router_.get_stall_duration()).count());
 }
 
 }  // namespace leasefs::data

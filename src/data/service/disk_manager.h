@@ -24,6 +24,10 @@ class DiskManager {
   // Durably overwrites the fields of the identity that are not zero in `changes`.
   Task<Status> update_identity(pb::DiskIdentity changes);
 
+  // Returns true if every disk that is in use is in its place and readable now.
+  Task<bool> verify_disks();
+
+  void encode_directories(pb::Register::Request& request) const;
   // Sets the fields of `request` on space and disks.
   void encode_disks(pb::Heartbeat::Request& request) const;
 
@@ -38,6 +42,8 @@ class DiskManager {
     bool is_attempted = false;
     Duration reuse_delay{};  // Doubles with each failure, until the disk is replaced.
     LocalTime failure_time;
+    Duration probe_duration{};  // Of the running probe, without pauses of the process.
+    pb::DirectoryMount mount;   // As `disk` was found.
   };
 
   Task<> run_slot(Slot& slot);
@@ -46,8 +52,9 @@ class DiskManager {
   [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;
   Status merge_identity(const pb::DiskIdentity& stored);
   void record_mount_depth(uint32_t path_checksum, uint32_t mount_depth);
+  void advance_generation();
   // Returns the failure of the slot's disk.
-  Task<Status> monitor_disk(DiskStore& disk);
+  Task<Status> monitor_disk(Slot& slot);
   void detach_disk(Slot& slot, Status failure);
   Task<> release_disk(DiskPointer disk);
   // Returns once `is_done` holds for every slot, or after `disk_timeout` if it holds for some.

@@ -3,25 +3,52 @@
 #include <algorithm>
 #include <iterator>
 
+#include "data/copy/local_repair.h"
+#include "data/replica/data_verification.h"
+
 namespace leasefs::data {
 namespace {
 
 // A disk gets new replicas while no other has this many times its free space.
 constexpr uint64_t kMaxFreeSpaceRatio = 4;
 
-// Of two copies of a replica, the one with the higher rank has more of its data.
-using CopyRank = std::pair<uint64_t, size_t>;
+constexpr Duration kCopyRemovalInterval = 250ms;
 
-Task<std::optional<CopyRank>> load_rank(ReplicaPointer replica) {
+// Of two copies of a replica, the one with the higher rank has more of its data.
+// With the same data, it is on the disk that has been in use more recently.
+using CopyRank = std::tuple<uint64_t, size_t, uint64_t>;
+
+Task<std::optional<CopyRank>> load_rank(ReplicaPointer replica, uint64_t generation) {
   const Result<StorePointer> store = co_await replica->load_store();
   if (!store) co_return std::nullopt;
   co_return CopyRank((*store)->get_version(),
-                     (*store)->get_state().get_uncommitted_batches().size());
+                     (*store)->get_state().get_uncommitted_batches().size(), generation);
 }
 
 bool is_complete(const Replica& replica) {
   return replica.get_assignment().epoch > 0 && replica.is_reconciled() &&
          !replica.is_incomplete() && !replica.has_failed();
+}
+
+// Returns true if `superseded` has no needed byte that `used` lacks, after it has supplied them.
+Task<bool> merge_copies(SharedContext& server, Replica& used, Replica& superseded) {
+  if (used.get_assignment().epoch == 0 || !used.is_reconciled() || used.is_behind()) {
+    co_return false;
+  }
+  const Result<StorePointer> target = co_await used.load_store();
+  if (!target || (*target)->needs_verification()) co_return false;
+  if (StoredExtents corrupt = co_await (*target)->find_corrupt_extents(); !corrupt.empty()) {
+    const Result<StorePointer> source = co_await superseded.load_store();
+    if (!source || !co_await repair_locally(**target, std::move(corrupt), **source))
+      co_return false;
+  }
+  if (!is_complete(used) || !used.is_intact()) co_return false;
+  ReplicaStore& store = **target;
+  if (co_await store.verify_structure() > 0 && !co_await store.repair_structure()) co_return false;
+  co_await verify_file_data(server.runtime, store, [&server](uint64_t byte_count) {
+    return server.write_load.pace_maintenance(byte_count);
+  });
+  co_return !store.get_log().is_closed() && used.is_intact();
 }
 
 ReplicaKey get_next_key(ReplicaKey key) {
@@ -55,8 +82,9 @@ Task<> DiskRouter::add_disk(DiskPointer disk) {
         other.disk->is_stalled()) {
       continue;
     }
-    const std::optional<CopyRank> rank = co_await load_rank(replica);
-    if (rank < co_await load_rank(other.replica)) outranked_keys.insert(replica->get_key());
+    const std::optional<CopyRank> rank = co_await load_rank(replica, disk->get_generation());
+    if (rank < co_await load_rank(other.replica, other.disk->get_generation()))
+      outranked_keys.insert(replica->get_key());
   }
   Entry entry{disk};
   for (ReplicaKey key; const ReplicaPointer replica = added.find_next_replica(key);) {
@@ -67,14 +95,60 @@ Task<> DiskRouter::add_disk(DiskPointer disk) {
       const bool is_preferred =
           copy->has_log() && (is_complete(*copy) || outranked_keys.contains(key));
       (is_preferred ? entry : other).superseded_keys.insert(key);
+      (is_preferred ? replica : copy)->forget_assignment();
     }
     key = get_next_key(key);
   }
   entries_.push_back(std::move(entry));
+  handle_disk_change();
 }
 
 void DiskRouter::remove_disk(const DiskStore& disk) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.disk.get() == &disk; });
+  for (Entry& entry : entries_) {
+    for (const ReplicaKey key : absl::btree_set(entry.superseded_keys)) {
+      if (!find_replica(key).replica) entry.superseded_keys.erase(key);
+    }
+  }
+  handle_disk_change();
+}
+
+void DiskRouter::handle_disk_change() {
+  shared_.has_missing_disk = entries_.size() < shared_.options.directories.size();
+  if (scope_.get_task_count() == 0) scope_.spawn(run_copy_removal());
+}
+
+Task<> DiskRouter::run_copy_removal() {
+  const auto has_copies = [](const Entry& entry) { return !entry.superseded_keys.empty(); };
+  while (std::ranges::any_of(entries_, has_copies)) {
+    co_await sleep_for(shared_.runtime, kCopyRemovalInterval);
+    std::vector<std::pair<std::weak_ptr<DiskStore>, ReplicaKey>> copies;
+    for (const Entry& entry : entries_) {
+      for (const ReplicaKey key : entry.superseded_keys) copies.emplace_back(entry.disk, key);
+    }
+    for (const auto& [disk, key] : copies) {
+      if (!disk.expired()) co_await remove_superseded_copy(disk.lock(), key);
+    }
+  }
+}
+
+Task<> DiskRouter::remove_superseded_copy(DiskPointer disk, ReplicaKey key) {
+  const RoutedReplica used = find_replica(key);
+  ReplicaPointer superseded = disk->get_replicas().find_replica(key);
+  if (used.disk == disk) co_return;
+  if (superseded && superseded->has_log()) {
+    if (!used.replica || used.disk->is_stalled() || disk->is_stalled() ||
+        !co_await merge_copies(shared_, *used.replica, *superseded) ||
+        find_replica(key).replica != used.replica) {
+      co_return;
+    }
+  }
+  if (superseded) {
+    disk->get_replicas().start_removal(std::move(superseded));
+    co_return;
+  }
+  const auto entry = std::ranges::find(entries_, disk, &Entry::disk);
+  if (entry != entries_.end()) entry->superseded_keys.erase(key);
 }
 
 std::vector<DiskPointer> DiskRouter::list_disks() const {
@@ -165,21 +239,23 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
     RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}));
   }
   for (Entry& entry : entries_) {
-    ReplicaTable& replicas = entry.disk->get_replicas();
-    for (auto key = entry.superseded_keys.lower_bound({file_id, 0});
-         key != entry.superseded_keys.end() && key->file_id == file_id;) {
-      key = replicas.find_replica(*key) ? std::next(key) : entry.superseded_keys.erase(key);
-    }
+    absl::btree_set<uint32_t> kept_stripes;
+    // Returns true if the disk has the copy that is in use.
+    const auto route_stripe = [&](uint32_t stripe) {
+      if (entry.superseded_keys.contains({file_id, stripe})) kept_stripes.insert(stripe);
+      return entry.find_replica({file_id, stripe}) != nullptr;
+    };
     pb::FileUpdate part;
     part.set_file_id(file_id);
     part.set_epoch(update.epoch());
     for (const pb::ReplicaUpdate& replica : update.replicas()) {
-      if (entry.find_replica({file_id, replica.stripe()})) *part.add_replicas() = replica;
+      if (route_stripe(replica.stripe())) *part.add_replicas() = replica;
     }
     for (const uint32_t stripe : update.unprotected_stripes()) {
-      if (entry.find_replica({file_id, stripe})) part.add_unprotected_stripes(stripe);
+      if (route_stripe(stripe)) part.add_unprotected_stripes(stripe);
     }
-    RETURN_IF_ERROR(replicas.apply_update(part, may_remove));
+    RETURN_IF_ERROR(
+        entry.disk->get_replicas().apply_update(part, may_remove, std::move(kept_stripes)));
   }
   return {};
 }

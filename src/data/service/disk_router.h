@@ -16,8 +16,9 @@ class DiskRouter {
  public:
   explicit DiskRouter(SharedContext& shared) : shared_(shared), mutex_(shared.runtime, 1) {}
 
-  // Of a replica that is also on another disk, only the better copy is used from now on. The next
-  // update of its file removes the other one. The disk is in use as soon as the task completes.
+  // Of a replica that is also on another disk, only the better copy is used from now on. The other
+  // one stays until that has been verified, and repaired from it. The disk is in use as soon as the
+  // task completes.
   Task<> add_disk(DiskPointer disk);
   void remove_disk(const DiskStore& disk);
   [[nodiscard]] std::vector<DiskPointer> list_disks() const;
@@ -58,11 +59,16 @@ class DiskRouter {
   [[nodiscard]] uint64_t get_min_eligible_free_bytes() const;
   Entry& select_disk(FileId file_id);
   Status split_update(const pb::FileUpdate& update, bool may_remove);
+  void handle_disk_change();
+  // Runs while there are superseded copies.
+  Task<> run_copy_removal();
+  Task<> remove_superseded_copy(DiskPointer disk, ReplicaKey key);
 
   SharedContext& shared_;
   std::vector<Entry> entries_;
   bool is_started_ = false;
   Semaphore mutex_;  // Held by add_disk().
+  TaskScope scope_;
 };
 
 }  // namespace leasefs::data

@@ -47,6 +47,7 @@ DiskStore::DiskStore(SharedContext& shared, std::string path, std::shared_ptr<Di
 Task<Status> DiskStore::load_directory() {
   CO_ASSIGN_OR_RETURN(DirectoryContents contents,
                       co_await open_directory(context_.storage, context_.options.name));
+  generation_ = contents.identity.generation();
   probe_.set_stored_identity(std::move(contents.identity));
   context_.replicas.add_stored_logs(contents.files);
   co_await context_.storage.refresh_space();

@@ -58,6 +58,8 @@ class DiskStore {
   [[nodiscard]] const pb::ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
+  // pb::DiskIdentity::generation, as the disk was found.
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
   [[nodiscard]] DiskContext& get_context() { return context_; }
   [[nodiscard]] Storage& get_storage() { return context_.storage; }
   [[nodiscard]] ReplicaTable& get_replicas() { return context_.replicas; }
@@ -73,6 +75,7 @@ class DiskStore {
   std::string path_;
   std::shared_ptr<Disk> disk_;
   DiskContext context_;
+  uint64_t generation_ = 0;
   bool is_stalled_ = false;
   std::list<RunningWrite*> running_writes_;
   absl::btree_set<ReplicaKey> refused_keys_;  // With writes that the present stall has failed.

@@ -52,6 +52,33 @@ Status check_registration(const pb::Register::Request& request, const stored::Se
   return {};
 }
 
+// An empty mount point looks like a new disk, and may hide an identity from before the first mount.
+// A directory that was copied off its disk has that disk's depth in its identity.
+Status update_directories(const pb::Register::Request& request, stored::Server& server) {
+  if (request.directories_size() != request.directory_paths_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "REGISTER has {} directories and {} paths",
+                      request.directories_size(), request.directory_paths_size());
+  }
+  if (request.directories().empty()) return {};
+  const auto known = std::exchange(*server.mutable_directories(), {});
+  for (int index = 0; index < request.directories_size(); ++index) {
+    pb::DirectoryMount directory = request.directories(index);
+    const auto last =
+        std::ranges::find(known, directory.path_checksum(), &pb::DirectoryMount::path_checksum);
+    const uint32_t last_depth = last != known.end() ? last->mount_depth() : 0;
+    if (!directory.has_mount_depth()) directory.set_mount_depth(last_depth);
+    if (std::max(directory.mount_depth(), directory.stored_mount_depth()) < last_depth) {
+      return make_error(ErrorCode::kNotPermitted,
+                        "the disk of {} is not mounted on data server {}; mount it or an empty "
+                        "one there, or change the path in data_dir",
+                        request.directory_paths(index), request.name());
+    }
+    directory.clear_stored_mount_depth();
+    *server.add_directories() = std::move(directory);
+  }
+  return {};
+}
+
 stored::InventoryState select_inventory_state(const pb::Register::Request& request,
                                               const stored::Server& server,
                                               const stored::Settings& settings) {
@@ -107,6 +134,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   stored::Record record;
   stored::Server& stored = *record.add_mutations()->mutable_put_server() = previous;
   if (previous.is_removed()) stored.Clear();
+  RETURN_IF_ERROR(update_directories(request, stored));
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());

@@ -5,12 +5,23 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 
+// APPLY_FENCES without fences has no effect. Returns nullopt without an answer.
+Task<std::optional<pb::ApplyFences::Reply>> send_probe(rpc::ChannelPointer channel,
+                                                       Duration timeout) {
+  const auto response = co_await channel->call<pb::ApplyFences>({}, timeout);
+  if (!channel->is_open() || has_error(response, ErrorCode::kTimeout)) co_return std::nullopt;
+  co_return response ? response->reply : pb::ApplyFences::Reply();
+}
+
 }  // namespace
 
-// APPLY_FENCES without fences has no effect.
 Task<bool> probe_data_server(rpc::ChannelPointer channel, Duration timeout) {
-  const auto response = co_await channel->call<pb::ApplyFences>({}, timeout);
-  co_return channel->is_open() && !has_error(response, ErrorCode::kTimeout);
+  co_return (co_await send_probe(std::move(channel), timeout)).has_value();
+}
+
+bool LivenessProbes::has_unverified_disk(ServerId server_id) const {
+  const ProbeState* state = find_value(states_, server_id);
+  return state != nullptr && state->has_unverified_disk;
 }
 
 Task<absl::flat_hash_set<ServerId>> LivenessProbes::find_silent_servers() {
@@ -33,11 +44,14 @@ Task<> LivenessProbes::run_probe(ServerId server_id) {
   const uint64_t request_number = request_number_;
   states_[server_id].is_running = true;
   ++running_count_;
-  const bool has_answered = co_await probe_data_server(servers_.get_server(server_id).channel,
-                                                       term_.options.failure_timeout);
+  const auto reply =
+      co_await send_probe(servers_.get_server(server_id).channel, term_.options.failure_timeout);
   ProbeState& state = states_[server_id];
   state.is_running = false;
-  if (has_answered) state.answered_request_number = request_number;
+  if (reply) {
+    state.answered_request_number = request_number;
+    state.has_unverified_disk = reply->has_unverified_disk();
+  }
   if (--running_count_ == 0) finished_.notify_all();
 }
 

@@ -19,11 +19,14 @@ class LivenessProbes {
   // Waits until each server that is up has answered a probe that was sent after this call, for at
   // most failure_timeout. Returns those that have not. Concurrent callers share probes.
   Task<absl::flat_hash_set<ServerId>> find_silent_servers();
+  // True if the server could not vouch for one of its disks in its last answer.
+  [[nodiscard]] bool has_unverified_disk(ServerId server_id) const;
 
  private:
   struct ProbeState {
     uint64_t answered_request_number = 0;  // The latest request before an answered probe.
     bool is_running = false;
+    bool has_unverified_disk = false;
   };
 
   Task<> run_probe(ServerId server_id);

@@ -36,6 +36,15 @@ bool may_have_data(const File& file, uint32_t stripe) {
   return may_have_uncommitted_batches(file) || is_stripe_used(file, stripe);
 }
 
+// New replicas are appended to a placement, so its first ones are the last full set.
+void add_required_sources(const File& file, const StripePlacement& stripe, ServerId server_id,
+                          pb::ReplicaUpdate& update) {
+  const auto holders =
+      std::span(stripe.replicas).first(std::min<size_t>(file.mirror_count, stripe.replicas.size()));
+  if (std::ranges::count(holders, server_id, &ReplicaPlacement::server_id) > 0) return;
+  for (const ReplicaPlacement& holder : holders) update.add_required_source_ids(holder.server_id);
+}
+
 Duration select_round_interval(size_t server_count, size_t change_count, size_t update_count) {
   const size_t multiple =
       std::min(1 + change_count / kChangesPerIntervalMultiple, kMaxIntervalMultiple);
@@ -279,6 +288,9 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
       // It must count as a source that is unreachable.
       address.clear_address();
       address.set_is_up(false);
+    }
+    if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {
+      add_required_sources(*file, stripe, server_id, message);
     }
     record_count += encode_records(*file, server_id, message);
   }

@@ -87,7 +87,7 @@ void DataMachine::create_process() {
   server_ = data::DataServer::start(get_node(), get_network(), disks_, metrics_.emplace(), options_)
                 .value();
   scope_.spawn(supervise_startup());
-  if (disks_.get_disk_count() > 1) scope_.spawn(replace_corrupt_disks());
+  scope_.spawn(replace_corrupt_disks());
 }
 
 Task<> DataMachine::replace_corrupt_disks() {

@@ -1,6 +1,7 @@
 // Compressed payloads in reads, copies, compaction, scrub and repair.
 #include "data/copy/peer.pb.h"
 #include "data/disk/fixed_header.h"
+#include "data/replica/replica_store.h"
 #include "protocol/compression/batch_compression.h"
 #include "protocol/compression/piece_map.h"
 #include "protocol/segments.h"
@@ -28,6 +29,22 @@ class CompressedReplicaTest : public ServerFixture {
   void commit_batches(const TestBatch& first, const TestBatch& second) {
     get_value(write_batch(0, first));
     get_value(write_batch(1, second));
+    add_record({pb::RECORD_COMMIT, 1, 1, transaction_});
+    trim_records();
+  }
+  // As commit_batches(), into logs that do not exist yet, by a server that verifies no block.
+  void commit_unverified_batches(const TestBatch& first, const TestBatch& second) {
+    for (const size_t host : {0, 1}) {
+      const TestBatch& batch = host == 0 ? first : second;
+      cut_power(host);
+      {
+        Storage storage(hosts_[host].node, hosts_[host].disk, 0);
+        ReplicaStore store(storage, {LogFile::make_empty(hosts_[host].node, {kFileId, 0})});
+        get_value(
+            simulator_.run_task(store.append_batch(batch.message, batch.extents, batch.payload)));
+      }
+      get_value(start_server(host));
+    }
     add_record({pb::RECORD_COMMIT, 1, 1, transaction_});
     trim_records();
   }
@@ -175,9 +192,19 @@ TEST_F(CompressedReplicaTest, FlippedBitIsRepairedWithTheBlocksOfItsChunk) {
   }
 }
 
+TEST_F(CompressedReplicaTest, WriteWithAnInvalidBlockIsRefused) {
+  const TestBatch batch = make_batch(0, generate_field(kMiB, 1));
+  for (const size_t index : {0, 31}) {
+    EXPECT_EQ(get_error_code(write_batch(0, invalidate_block(batch, index))), ErrorCode::kCorrupt);
+  }
+  commit_batches(batch, batch);
+  EXPECT_TRUE(has_bytes(read_content(0), content_));
+}
+
 TEST_F(CompressedReplicaTest, InvalidBlocksAreRepairedByAReadAndByAScrub) {
   const TestBatch batch = make_batch(0, generate_field(kMiB, 1));
-  commit_batches(invalidate_block(invalidate_block(batch, 0), 1), invalidate_block(batch, 5));
+  commit_unverified_batches(invalidate_block(invalidate_block(batch, 0), 1),
+                            invalidate_block(batch, 5));
   EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kCorrupt);
   simulator_.run_for(1s);
   EXPECT_TRUE(has_bytes(read_content(0), content_));
@@ -189,7 +216,7 @@ TEST_F(CompressedReplicaTest, InvalidBlocksAreRepairedByAReadAndByAScrub) {
 
 TEST_F(CompressedReplicaTest, BlockThatIsInvalidEverywhereIsTheOnlyLossOfACopy) {
   const TestBatch batch = invalidate_block(make_batch(0, generate_field(kMiB, 1)), 1);
-  commit_batches(batch, batch);
+  commit_unverified_batches(batch, batch);
   place_replica(2, pb::REPLICA_SYNCING);
   ASSERT_TRUE(wait_until_complete(2, 60s));
   for (const size_t host : {0, 2}) {

@@ -260,9 +260,8 @@ class LostChunkTest : public CopyTest {
   }
 };
 
-TEST_F(LostChunkTest, NewReplicaCompletesWithoutChunkThatNoSourceCanRead) {
-  hosts_[0].disk.flip_bit(kLogName, kChunkPosition);
-  hosts_[1].disk.get_options().unreadable_offset = kChunkPosition + 1;
+TEST_F(LostChunkTest, NewReplicaCompletesWithoutChunkThatIsCorruptAtEverySource) {
+  for (const size_t host : {0, 1}) hosts_[host].disk.flip_bit(kLogName, kChunkPosition);
   place_replica(2, pb::REPLICA_SYNCING);
   ASSERT_TRUE(wait_until_complete(2, 60s));
   place_replica(2, pb::REPLICA_IN_SYNC);

@@ -118,8 +118,9 @@ TEST_F(ManifestTest, MissingSegmentIsNeverAHole) {
         ++outcome_counts["behind"];
       } else if (store->has_lost_extents()) {
         EXPECT_EQ(get_error_code(read_content()), ErrorCode::kCorrupt);
+        // The file has a descriptor block, so its first half ends within a chunk of the payload.
         EXPECT_EQ(get_total_length(simulator.run_task(store->find_corrupt_extents())),
-                  kSegmentSize);
+                  is_removed ? kSegmentSize : kSegmentSize / 2 + kChecksumChunkSize);
         ++outcome_counts["lost"];
       } else {
         EXPECT_TRUE(has_bytes(read_content(), content));

@@ -1,0 +1,12 @@
+# A restart undid the repair of a short segment
+
+**Found by** an independent tester, a model. A segment lost its last 64 KiB, and a scrub repaired it. After a restart and the
+replacement of the mirror, the file gave `EIO`.
+
+**Cause.** The repair fetched the missing chunks, but a load discarded the whole payload that spanned the cut.
+
+**Fix.** A load loses only the extents that need a chunk beyond the end of the file.
+
+**Cost.** None.
+
+**Tests.** `ScrubRepairsAShortSegmentDurably` in `tests/unit/data/damage_test.cpp`.

@@ -1,0 +1,55 @@
+#include "data/replica/data_verification.h"
+
+#include "common/task_group.h"
+#include "data/copy/extent_cursor.h"
+
+namespace leasefs::data {
+namespace {
+
+constexpr size_t kPipelineDepth = 4;
+
+// Always succeeds, so that the pipeline goes on.
+Task<Status> verify_plan(ReplicaStore& store, DiskReadPlan plan,
+                         const std::function<Task<>(uint64_t)>& pace, uint64_t& corrupt_count) {
+  co_await pace(plan.get_size());
+  if (store.get_log().is_closed()) co_return Status();
+  if (!co_await store.read(std::move(plan), OutputForm::kVerifiedBlocks, ReadSource::kDevice)) {
+    ++corrupt_count;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<uint64_t> verify_file_data(Runtime& runtime, ReplicaStore& store,
+                                std::function<Task<>(uint64_t)> pace) {
+  uint64_t corrupt_count = 0;
+  TaskGroup pipeline(runtime, kPipelineDepth);
+  // Only the running transfers hold extents, so that a slow scrub keeps no dead segment. Batches
+  // go first, because a commit moves their bytes to the index.
+  const auto& batches = store.get_state().get_uncommitted_batches();
+  for (auto next = batches.begin(); next != batches.end();) {
+    const BatchId id = next->first;
+    DiskReadPlan plan;
+    plan.add_payload(next->second->payload);
+    co_await pipeline.start_task(verify_plan(store, std::move(plan), pace, corrupt_count));
+    next = batches.upper_bound(id);
+  }
+  const uint64_t end_offset = (co_await store.get_view()).index->get_end_offset();
+  for (uint64_t offset = 0; offset < end_offset;) {
+    DiskReadPlan plan;
+    {
+      const ReplicaStore::View view = co_await store.get_view();
+      const StoredExtents extents = ExtentCursor(*view.index, offset).take_extents(kTransferSize);
+      if (extents.empty()) break;
+      offset = extents.back().get_range().end;
+      plan.add_extents(extents);
+    }
+    co_await pipeline.start_task(verify_plan(store, std::move(plan), pace, corrupt_count));
+  }
+  std::ignore = co_await pipeline.finish();
+  store.finish_verification();
+  co_return corrupt_count;
+}
+
+}  // namespace leasefs::data
