@@ -42,6 +42,12 @@ bool is_same_cluster(const pb::DiskIdentity& left, const pb::DiskIdentity& right
   return left.cluster_id() == right.cluster_id() && left.restore().id() == right.restore().id();
 }
 
+// True if one of the two has missed a restore of the metadata.
+bool is_disk_unreported(const pb::DiskIdentity& disk, const pb::DiskIdentity& others) {
+  return disk.has_unreported_disk() ||
+         (disk.cluster_id() != 0 && others.cluster_id() != 0 && !is_same_cluster(disk, others));
+}
+
 }  // namespace
 
 DiskManager::DiskManager(SharedContext& shared, DiskProvider& provider, DiskRouter& router)
@@ -137,7 +143,10 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   const auto disk = std::make_shared<DiskStore>(shared_, slot.path, std::move(opened));
   CO_RETURN_IF_ERROR(co_await disk->load_directory());
   DiskProbe& probe = disk->get_probe();
+  const bool is_unreported = is_disk_unreported(probe.get_stored_identity(), identity_);
   CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
+  // Before the disk names the present restore.
+  if (is_unreported) require_inventory();
   slot.mount.set_mount_depth(location.mount_depth);
   slot.mount.set_stored_mount_depth(get_mount_depth(probe.get_stored_identity(), slot.path));
   record_mount_depth(compute_crc32c(slot.path), location.mount_depth);
@@ -149,6 +158,8 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
     if (!has_error(status, ErrorCode::kNoSpace)) CO_RETURN_IF_ERROR(status);
   }
   co_await router_.add_disk(disk);
+  // An inventory without this disk may have ended meanwhile.
+  if (is_unreported) require_inventory();
   if (is_started_ && identity_.cluster_id() != 0 &&
       !is_same_cluster(probe.get_stored_identity(), identity_)) {
     router_.remove_disk(*disk);
@@ -162,8 +173,14 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   if (!is_started_) co_return Status();
   const size_t replica_count = disk->get_replicas().get_replica_count();
   spdlog::info("the data directory {} is in use, with {} replicas", slot.path, replica_count);
-  if (replica_count > 0) observer_();
+  if (replica_count > 0 || is_unreported) observer_();
   co_return Status();
+}
+
+void DiskManager::require_inventory() {
+  identity_.set_has_unreported_disk(true);
+  durable_identity_.set_has_unreported_disk(true);
+  router_.set_keeping_copies(true);
 }
 
 Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
@@ -266,6 +283,7 @@ Task<> DiskManager::release_disk(DiskPointer disk) {
 Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   if (changes.has_completed_scrub()) identity_.clear_completed_scrub();
   identity_.MergeFrom(changes);
+  router_.set_keeping_copies(identity_.has_unreported_disk());
   for (const DiskPointer& disk : router_.list_disks()) {
     DiskProbe& probe = disk->get_probe();
     // With several disks, the probes store the other fields.

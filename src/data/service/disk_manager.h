@@ -50,6 +50,7 @@ class DiskManager {
   Task<Status> attach_disk(Slot& slot);
   Task<Result<DirectoryLocation>> locate_directory(Slot& slot);
   [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;
+  void require_inventory();
   Status merge_identity(const pb::DiskIdentity& stored);
   void record_mount_depth(uint32_t path_checksum, uint32_t mount_depth);
   void advance_generation();

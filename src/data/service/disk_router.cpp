@@ -113,6 +113,22 @@ void DiskRouter::remove_disk(const DiskStore& disk) {
   handle_disk_change();
 }
 
+void DiskRouter::select_newest_copies() {
+  for (Entry& entry : entries_) {
+    for (const ReplicaKey key : absl::btree_set(entry.superseded_keys)) {
+      const ReplicaPointer copy = entry.disk->get_replicas().find_replica(key);
+      const RoutedReplica used = find_replica(key);
+      if (!copy || !copy->has_log() || !used.replica ||
+          (used.replica->has_log() && used.replica->get_version() >= copy->get_version())) {
+        continue;
+      }
+      std::ranges::find(entries_, used.disk, &Entry::disk)->superseded_keys.insert(key);
+      used.replica->forget_assignment();
+      entry.superseded_keys.erase(key);
+    }
+  }
+}
+
 void DiskRouter::handle_disk_change() {
   shared_.has_missing_disk = entries_.size() < shared_.options.directories.size();
   if (scope_.get_task_count() == 0) scope_.spawn(run_copy_removal());
@@ -135,7 +151,7 @@ Task<> DiskRouter::run_copy_removal() {
 Task<> DiskRouter::remove_superseded_copy(DiskPointer disk, ReplicaKey key) {
   const RoutedReplica used = find_replica(key);
   ReplicaPointer superseded = disk->get_replicas().find_replica(key);
-  if (used.disk == disk) co_return;
+  if (used.disk == disk || is_keeping_copies_) co_return;
   if (superseded && superseded->has_log()) {
     if (!used.replica || used.disk->is_stalled() || disk->is_stalled() ||
         !co_await merge_copies(shared_, *used.replica, *superseded) ||

@@ -21,6 +21,11 @@ class DiskRouter {
   // task completes.
   Task<> add_disk(DiskPointer disk);
   void remove_disk(const DiskStore& disk);
+  // While it is set, no superseded copy is removed, since it may be from before a restore.
+  void set_keeping_copies(bool is_keeping) { is_keeping_copies_ = is_keeping; }
+  // After an inventory, which has loaded every copy and removed those of another history: uses the
+  // copy of each replica that has the highest version.
+  void select_newest_copies();
   [[nodiscard]] std::vector<DiskPointer> list_disks() const;
   [[nodiscard]] size_t get_disk_count() const { return entries_.size(); }
 
@@ -67,6 +72,7 @@ class DiskRouter {
   SharedContext& shared_;
   std::vector<Entry> entries_;
   bool is_started_ = false;
+  bool is_keeping_copies_ = false;
   Semaphore mutex_;  // Held by add_disk().
   TaskScope scope_;
 };

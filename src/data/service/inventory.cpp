@@ -160,6 +160,7 @@ Task<Result<bool>> report_stored_replicas(SharedContext& server, DiskRouter& rou
     }
   }
   if (!page.empty()) CO_RETURN_IF_ERROR(co_await reporter.report_page(std::move(page)));
+  router.select_newest_copies();
   co_return reporter.is_complete();
 }
 

@@ -176,6 +176,7 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     trim.add_stripes(index);
     trim.add_versions(version);
     RETURN_IF_ERROR(trim_records(trim));
+    update_modify_time(state_.inodes.at(file->id));
   }
   store_stripe(file->restorations.back(), change.newer());
   if (!file->is_restored) {
