@@ -11,7 +11,7 @@ The planner compared the replica with the sum of the disks.
 
 ## Fix
 
-A data server reports the largest replica that it can take, and the planner respects that.
+The replica must also fit the free space of the target's emptiest disk.
 
 ## Cost
 

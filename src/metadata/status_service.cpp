@@ -68,7 +68,7 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   const ServerReplicas& replicas = term_.state.replicas.get_replicas(server.id);
   status.set_replica_count(replicas.replica_count);
   status.set_logical_bytes(
-      static_cast<uint64_t>(std::min<absl::uint128>(replicas.estimated_bytes, UINT64_MAX)));
+      static_cast<uint64_t>(std::min<absl::uint128>(replicas.logical_bytes, UINT64_MAX)));
   status.set_written_bytes(report.written_bytes());
   status.set_read_bytes(report.read_bytes());
   status.set_copied_bytes(report.copied_bytes());
@@ -99,6 +99,10 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   if (is_draining && repair_.is_move_blocked(server.id)) {
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
+  }
+  if (const auto awaited_id = repair_.find_awaited_server(server.id); awaited_id && is_draining) {
+    return fmt::format("the drain cannot proceed until {}, which is in maintenance, is up again",
+                       term_.state.get_server(*awaited_id).name());
   }
   if (term_.state.get_server(server.id).inventory() == stored::INVENTORY_AWAITED) {
     return server.is_connected() ? "it is reporting its replicas after the restore"

@@ -27,8 +27,8 @@ uint64_t get_move_budget(const State& state, const RegisteredServer& server) {
 
 uint64_t get_max_replica_bytes(const RegisteredServer& server) {
   if (server.report.disks_size() <= 1) return UINT64_MAX;
-  // Directories on one file system each report a share of its free space, and may use all of it.
-  uint64_t max_bytes = 0;
+  // Directories on one file system each report a share of its free space; this value has all of it.
+  uint64_t max_bytes = server.report.space().min_disk_free_bytes();
   for (const pb::DiskStatus& disk : server.report.disks()) {
     if (disk.state() == pb::DISK_UP) max_bytes = std::max(max_bytes, disk.free_bytes());
   }

@@ -189,6 +189,24 @@ TEST_F(PlacementSafetyTest, DrainStartsNoCopyThatFitsNoDisk) {
   EXPECT_THAT(get_server_status(source).problem(), HasSubstr("the drain cannot proceed"));
 }
 
+TEST_F(PlacementSafetyTest, DrainNamesTheServerInMaintenanceThatItWaitsFor) {
+  create_file("/file", 1, kMiB);
+  FakeDataServer& source = get_mirror("/file", 0);
+  FakeDataServer& mirror = get_mirror("/file", 1);
+  pb::SetMaintenance::Request request;
+  request.set_server_name(mirror.name);
+  request.set_duration_ns(Duration(1h).count());
+  get_value(operator_->call<pb::SetMaintenance>(request));
+  mirror.kill_process();
+  set_draining(source);
+  simulator_.run_for(5s);
+  EXPECT_THAT(get_server_status(source).problem(),
+              HasSubstr(mirror.name + ", which is in maintenance"));
+  mirror.start_process();
+  simulator_.run_for(3s);
+  EXPECT_EQ(get_server_status(source).state(), "drained");
+}
+
 TEST_F(PlacementSafetyTest, SlowDrainDelaysNoRepair) {
   create_file("/wide", 48, 6 * kGiB);
   create_file("/file", 4, 4 * kMiB);
@@ -232,6 +250,24 @@ TEST_F(PlacementSafetyTest, OldMachineDoesNotOvertakeItsReplacementAfterAFailove
   network_.heal_partitions();
   simulator_.run_for(5s);
   EXPECT_EQ(get_server_status(replacement).address(), replacement.node.get_name());
+}
+
+TEST_F(PlacementSafetyTest, RemovedProcessStaysRemovedAfterAChangeOfDisks) {
+  FakeDataServer& server = data_servers_[0];
+  set_draining(server);
+  pb::RemoveServer::Request removal;
+  removal.set_server_name(server.name);
+  get_value(operator_->call<pb::RemoveServer>(removal));
+  pb::Register::Request request;
+  request.set_name(server.name);
+  request.set_address(server.name);
+  request.set_boot_id(1);
+  request.set_needs_listing(true);
+  request.set_has_applied_updates(true);
+  ScriptedClient& process = start_client(rpc::Role::kServer);
+  EXPECT_EQ(get_error_code(process.call<pb::Register>(request)), ErrorCode::kNotPermitted);
+  request.set_has_applied_updates(false);
+  EXPECT_TRUE(process.call<pb::Register>(request));
 }
 
 }  // namespace
