@@ -24,4 +24,7 @@ development tree.
 | `ERESTARTSYS` | The kernel rejects such a reply. |
 | Refuse a hole too, or the overwrite of an untraced MPI rank | The first write of a rank to a shared file would fail, and Open MPI would lose it silently. |
 
-With a mount by root, only io_uring and an `io_submit` of over 1,024 operations hide their flags, and neither overwrites data other than zeros.
+The submission queue of io_uring usually still has the entry, but its slot may have been reused, so it cannot make a request an append. It can make
+the mount refuse one: before it fills a hole, the mount now reads the caller's queues, or all control blocks of a long `io_submit`, and replies `EINTR` if
+one has an append to the file. That costs a read of `/proc/TID/maps` for a hidden write into a hole at the cached size. It needs the right to trace the
+caller, and for io_uring a kernel that maps the queue with `vm_insert_pages`, as 6.12 does. The same test shows it, and only its case of an unidentified caller still fails.

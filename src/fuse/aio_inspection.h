@@ -1,4 +1,4 @@
-// The flags of native asynchronous writes, which their FUSE requests do not carry.
+// The flags of asynchronous writes, which their FUSE requests do not carry.
 #pragma once
 
 #include <sys/types.h>
@@ -15,6 +15,11 @@ namespace leasefs::fuse {
 // writes to the inode, or nothing if the mount cannot read them.
 std::optional<std::vector<uint64_t>> list_aio_write_flags(pid_t thread_id, const SystemCall& call,
                                                           uint64_t inode_number);
+
+// For a write whose flags are hidden. True if the thread's io_submit(), or a submission queue of
+// its process, has a write to the inode with RWF_APPEND. That need not be the write in question,
+// and a program may have reused its entry. It reads all entries, so it is slow.
+bool has_submitted_append(pid_t thread_id, uint64_t inode_number);
 
 // False if /proc shows that the thread is no worker of io_uring and has no context for native aio.
 // It needs no permission to trace the thread. May block.

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "fuse/aio_inspection.h"
 #include "fuse/operations.h"
 #include "fuse/write_flags.h"
 
@@ -59,7 +60,8 @@ Task<Result<bool>> has_only_zeros(client::Session& session, pb::Open::Request me
 
 // For a request that may be an append or a positional write. Both have the same effect at the end
 // of the file. Before the end, it may fill a hole, as the first write of each rank to a shared file
-// does. Otherwise it fails with kInterrupted, until the kernel's cached size is current.
+// does, unless its process is seen to append. Otherwise it fails with kInterrupted, until the
+// kernel's cached size is current.
 Status write_ambiguous_request(const Request& request, FuseHandle& handle, DirectWrite& write) {
   FileSystem& file_system = request.get_file_system();
   const client::WritePiece& piece = write.piece;
@@ -77,7 +79,7 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
   *message.mutable_location() = make_location(handle.file_id);
   message.set_read(true);
   request.authorize_message(message);
-  if (size > piece.offset &&
+  if (size > piece.offset && !has_submitted_append(request.get_thread_id(), handle.file_id) &&
       request.run_task(has_only_zeros(file_system.session, std::move(message), piece))
           .value_or(false)) {
     return write_in_place(request, handle, write);

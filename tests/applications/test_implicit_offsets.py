@@ -13,8 +13,10 @@ from applications.interpreter import execute_successfully, send_line, start_inte
 from applications.system_calls import expect_error, open_descriptor, submit_aio_writes
 from applications.test_hidden_flags import needs_io_uring, write_through_ring
 from applications.test_mount_consistency import LEASE_SECONDS, expire_lease, start_program
+from applications.test_request_counts import needs_tracing
 from applications.test_signals import pause_servers, wait_until_blocked
 from support.cluster import Cluster
+from support.kernel import KERNEL_VERSION
 from support.mount import NEW_PID_NAMESPACE, needs_root
 
 launchers = pytest.mark.parametrize("launcher", [
@@ -109,12 +111,31 @@ def test_refused_open_does_not_truncate_a_running_program(cluster: Cluster) -> N
     assert path.stat().st_size == 0
 
 
-@needs_io_uring
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the request equals that of a rank's first write to its part of a file")
-def test_hidden_append_skips_a_hole(cluster: Cluster) -> None:
-    path, other_path = [cluster.mount().path / "file" for _ in range(2)]
+def append_in_long_submission(descriptor: int, record: bytes) -> None:
+    """The mount does not read the flags of so many control blocks for each request."""
+    writes = [(record, 0, os.RWF_APPEND)] + [(b"", 0, 0)] * 1024
+    while (result := submit_aio_writes(descriptor, writes)[0]) == -errno.EINTR:
+        pass
+    assert result == len(record)
+
+
+def append_through_ring(descriptor: int, record: bytes) -> None:
+    assert write_through_ring(descriptor, record, 0, os.RWF_APPEND) == len(record)
+
+
+@pytest.mark.parametrize("append,launcher", [
+    pytest.param(append_in_long_submission, (), id="aio", marks=needs_tracing),
+    pytest.param(append_through_ring, (), id="io_uring", marks=[
+        needs_io_uring, needs_tracing,
+        pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="the mount may not read the ring")]),
+    pytest.param(append_record, NEW_PID_NAMESPACE, id="unidentified", marks=[
+        needs_root, pytest.mark.xfail(
+            strict=True, raises=AssertionError,
+            reason="the request equals that of a rank's first write to its part of a file")])])
+def test_hidden_append_skips_a_hole(cluster: Cluster, append: Callable[[int, bytes], None],
+                                    launcher: tuple[str, ...]) -> None:
+    path, other_path = cluster.mount(launcher=launcher).path / "file", cluster.mount().path / "file"
     with open_descriptor(path) as descriptor:
         os.truncate(other_path, 10)
-        write_through_ring(descriptor, b"record", 0, os.RWF_APPEND)
+        append(descriptor, b"record")
     assert other_path.read_bytes() == bytes(10) + b"record"
