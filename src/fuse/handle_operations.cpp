@@ -155,6 +155,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
                                release_descriptor_locks(request, handle, info->lock_owner)};
+  request.get_file_system().inode_barrier.wait_for_private_directory();
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
 }

@@ -32,8 +32,10 @@ int query_cached_size(const char* path, PrivateCallResult& result) {
 InodeBarrier::InodeBarrier(const std::filesystem::path& mount_point)
     : state_(std::make_shared<State>()) {
   std::random_device random;
-  state_->directory = mount_point / fmt::format(".leasefs-{:08x}{:08x}{:08x}{:08x}", random(),
-                                                random(), random(), random());
+  state_->directory_name =
+      fmt::format(".leasefs-{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  const MutexLock lock(state_->mutex);
+  state_->mount_point = mount_point;
 }
 
 std::future<PrivateCallResult> InodeBarrier::start_barrier(FileId file_id) const {
@@ -45,25 +47,50 @@ std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id) const {
 }
 
 void InodeBarrier::cache_private_directory() const {
-  if (!state_->is_directory_cached.exchange(true)) start_call("", query_cached_size);
+  if (state_->is_directory_cached.exchange(true)) return;
+  std::future<PrivateCallResult> lookup = start_call("", query_cached_size);
+  const MutexLock lock(state_->mutex);
+  state_->directory_lookup = std::move(lookup);
+}
+
+void InodeBarrier::wait_for_private_directory() const {
+  MutexLock lock(state_->mutex);
+  const std::future<PrivateCallResult> lookup = std::move(state_->directory_lookup);
+  lock.unlock();
+  if (!lookup.valid()) return;
+  announce_blocking();
+  lookup.wait_for(kBarrierTimeout);
+}
+
+PrivateCallResult InodeBarrier::run_call(State& state, const std::string& name,
+                                         SystemCallFunction function) {
+  PrivateCallResult result{.thread_id = gettid()};
+  const auto try_mount_point = [&](const std::filesystem::path& mount_point) {
+    const std::filesystem::path path = mount_point / state.directory_name / name;
+    result.error_number = function(path.c_str(), result) == 0 ? 0 : errno;
+    return result.error_number != ENOENT && result.error_number != EACCES &&
+           result.error_number != ENOTDIR;
+  };
+  // The kernel aborts requests when /dev/fuse is closed. If this thread shared the descriptor, a
+  // killed daemon would wait for its own reply forever.
+  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return {.error_number = errno};
+  MutexLock lock(state.mutex);
+  const std::filesystem::path known_mount_point = state.mount_point;
+  lock.unlock();
+  result.has_reached_mount = try_mount_point(known_mount_point);
+  return result;
 }
 
 std::future<PrivateCallResult> InodeBarrier::start_call(const std::string& name,
                                                         SystemCallFunction function) const {
   const auto completion = std::make_shared<std::promise<PrivateCallResult>>();
-  auto run_call = [state = state_, path = state_->directory / name, function, completion] {
-    PrivateCallResult result{.thread_id = gettid()};
-    // The kernel aborts requests when /dev/fuse is closed. If this thread shared the descriptor,
-    // a killed daemon would wait for its own reply forever.
-    const bool is_unshared = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
-    if (!is_unshared || function(path.c_str(), result) != 0) result.error_number = errno;
-    result.has_reached_mount = is_unshared && result.error_number != ENOENT &&
-                               result.error_number != EACCES && result.error_number != ENOTDIR;
+  auto run_thread = [state = state_, name, function, completion] {
+    const PrivateCallResult result = run_call(*state, name, function);
     state->is_available = result.has_reached_mount;
     completion->set_value(result);
   };
   try {
-    start_background_thread("leasefs-barrier", std::move(run_call)).detach();
+    start_background_thread("leasefs-barrier", std::move(run_thread)).detach();
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a call on private name \"{}\": {}", name, error.what());
     state_->is_available = false;

@@ -15,6 +15,7 @@
 #include <optional>
 #include <string>
 
+#include "common/mutex.h"
 #include "common/units.h"
 #include "protocol/limits.h"
 
@@ -45,27 +46,35 @@ class InodeBarrier {
   // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
   std::future<PrivateCallResult> start_barrier(FileId file_id) const;
   [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id) const;
-  // Makes the kernel cache the private directory, whose lookup needs the lock of the root. Only the
-  // first call has an effect.
+  // Makes the kernel cache the private directory, whose lookup needs the lock of the root. It has
+  // no further effect until forget_private_directory().
   void cache_private_directory() const;
-  // False if the latest call could not reach the mount point, for example because it was moved.
+  void forget_private_directory() const { state_->is_directory_cached = false; }
+  // Waits a limited time for that lookup, during which an unmount would fail with EBUSY.
+  void wait_for_private_directory() const;
+  // False if the latest call could not reach the mount, for example because it was moved.
   [[nodiscard]] bool is_available() const { return state_->is_available; }
 
   [[nodiscard]] bool is_private_directory(std::string_view name) const {
-    return name == state_->directory.filename().native();
+    return name == state_->directory_name;
   }
   // For a name in the private directory.
   static std::optional<PrivateName> parse_private_name(std::string_view name);
 
  private:
   struct State {
-    std::filesystem::path directory;  // Random, because it bypasses the files' own directories.
+    std::string directory_name;  // Random, because it bypasses the files' own directories.
     std::atomic<bool> is_available = true;
     std::atomic<bool> is_directory_cached = false;
+    Mutex mutex;
+    std::filesystem::path mount_point ABSL_GUARDED_BY(mutex);
+    std::future<PrivateCallResult> directory_lookup ABSL_GUARDED_BY(mutex);
   };
   // Returns -1 and sets errno after a failure.
   using SystemCallFunction = int (*)(const char* path, PrivateCallResult& result);
 
+  static PrivateCallResult run_call(State& state, const std::string& name,
+                                    SystemCallFunction function);
   std::future<PrivateCallResult> start_call(const std::string& name,
                                             SystemCallFunction function) const;
 

@@ -32,6 +32,12 @@ void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
   FileSystem& file_system = *static_cast<FileSystem*>(fuse_req_userdata(raw));
   file_system.nodes.remove_references(inode, reference_count);
   file_system.access_proofs.remove_references(get_file_id(inode), reference_count);
+  if (inode == kPrivateDirectoryId) {
+    file_system.inode_barrier.forget_private_directory();
+    if (!file_system.open_files.list_all_handles().empty()) {
+      file_system.inode_barrier.cache_private_directory();
+    }
+  }
   fuse_reply_none(raw);
 }
 
