@@ -49,6 +49,7 @@ class ReplicaComparison {
   Result<size_t> add_file(const pb::DescribeLayout::Reply& layout,
                           std::vector<std::string>& problems) {
     ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
+    if (!layout.problem().empty()) problems.push_back(layout.problem());
     const auto& versions = layout.view().stripe_versions();
     size_t replica_count = 0;
     for (uint32_t stripe = 0; stripe < std::min<size_t>(placement.stripes.size(), versions.size());

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -30,6 +31,10 @@ bool is_on_procfs(int descriptor) {
 std::string make_temporary_name() {
   std::random_device random;
   return fmt::format(".leasefs-{:08x}{:08x}.tmp", random(), random());
+}
+
+bool is_temporary_name(const std::string& name) {
+  return ::fnmatch(".leasefs-????????????????.tmp", name.c_str(), 0) == 0;
 }
 
 Result<std::unique_ptr<LocalDestination>> LocalDestination::open(const std::string& path,
@@ -109,7 +114,17 @@ Status LocalDestination::create_temporary_file(mode_t mode) {
   return {};
 }
 
+Status LocalDestination::write_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::write(get_descriptor(), bytes.data(), bytes.size());
+    if (count < 0) return make_errno_error("write");
+    bytes.remove_prefix(count);
+  }
+  return {};
+}
+
 Status LocalDestination::inherit_permissions() {
+  if (is_stream()) return {};
   struct stat status{};
   if (::fstatat(directory_->get_number(), name_.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
     return errno == ENOENT ? Status() : make_errno_error("stat");
@@ -137,10 +152,7 @@ Status LocalDestination::inherit_permissions() {
 }
 
 Status LocalDestination::save_content() {
-  if (!is_stream()) {
-    RETURN_IF_ERROR(inherit_permissions());
-    if (::fsync(get_descriptor()) != 0) return make_errno_error("write");
-  }
+  if (!is_stream() && ::fsync(get_descriptor()) != 0) return make_errno_error("write");
   return ::close(file_->release()) == 0 ? Status() : make_errno_error("write");
 }
 

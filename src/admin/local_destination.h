@@ -1,4 +1,4 @@
-// The local file to which `get` writes.
+// The local file to which `get` or `metadata backup` writes.
 #pragma once
 
 #include <memory>
@@ -12,6 +12,7 @@ inline constexpr std::string_view kStandardStream = "-";
 
 // Returns ".leasefs-RANDOM.tmp".
 std::string make_temporary_name();
+bool is_temporary_name(const std::string& name);
 
 // Either a stream, which is a device, a pipe or a descriptor such as /dev/stdout, or a temporary
 // file that replaces a regular file in commit(). The destructor removes a remaining temporary file.
@@ -24,7 +25,11 @@ class LocalDestination {
 
   [[nodiscard]] int get_descriptor() const { return file_->get_number(); }
   [[nodiscard]] bool is_stream() const { return temporary_name_.empty(); }
-  // Closes the file. A temporary one first gets the permissions of the destination, and is synced.
+  // Writes at the offset of the descriptor.
+  Status write_bytes(std::string_view bytes);
+  // Gives a temporary file the permissions of the file that it will replace.
+  Status inherit_permissions();
+  // Closes the file. A temporary one is synced first.
   Status save_content();
   // Renames the temporary file, and syncs its directory.
   Status commit();
@@ -35,7 +40,6 @@ class LocalDestination {
   Status open_process_descriptor();
   Status enter_parent(const std::filesystem::path& path);
   Status create_temporary_file(mode_t mode);
-  Status inherit_permissions();
   [[nodiscard]] tl::unexpected<Error> make_errno_error(std::string_view operation) const;
 
   std::string path_;

@@ -58,15 +58,6 @@ Result<ByteRange> find_remote_data(BlockingFile& file, uint64_t offset, uint64_t
   return ByteRange{*start, std::clamp(end.value_or(size), *start + 1, size)};
 }
 
-Status write_local_chunk(int descriptor, const std::string& path, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = ::write(descriptor, bytes.data(), bytes.size());
-    if (count < 0) return make_system_error(errno, "write " + path);
-    bytes.remove_prefix(count);
-  }
-  return {};
-}
-
 Result<Buffer> read_remote_chunk(BlockingFile& file, uint64_t offset, uint64_t length) {
   Buffer chunk = Buffer::allocate(length);
   const client::ReadPiece piece{offset, {chunk.data(), length}};
@@ -109,8 +100,10 @@ Result<uint64_t> send_chunks(int descriptor, const std::string& path, uint64_t s
   return offset;
 }
 
-Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes, int descriptor,
-                      const std::string& path, const TransferObserver& observe) {
+Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes,
+                      LocalDestination& destination, const std::string& path,
+                      const TransferObserver& observe) {
+  const int descriptor = destination.get_descriptor();
   std::deque<std::pair<uint64_t, std::future<Result<Buffer>>>> reads;
   ByteRange unrequested{0, skips_holes ? 0 : size};
   while (unrequested.offset < size || !reads.empty()) {
@@ -129,7 +122,7 @@ Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes, int d
       if (skips_holes && ::lseek(descriptor, static_cast<off_t>(offset), SEEK_SET) < 0) {
         return make_system_error(errno, "seek in " + path);
       }
-      RETURN_IF_ERROR(write_local_chunk(descriptor, path, chunk.get_view()));
+      RETURN_IF_ERROR(destination.write_bytes(chunk.get_view()));
       RETURN_IF_ERROR(observe(offset + chunk.size(), size));
     }
   }
@@ -216,8 +209,9 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
   ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, attributes.mode()));
   RETURN_IF_ERROR(receive_chunks(*file, attributes.size(),
                                  !destination->is_stream() && attributes.hole_bytes() > 0,
-                                 destination->get_descriptor(), local_path, observe));
+                                 *destination, local_path, observe));
   RETURN_IF_ERROR(file->close());
+  RETURN_IF_ERROR(destination->inherit_permissions());
   RETURN_IF_ERROR(destination->save_content());
   RETURN_IF_ERROR(observe(attributes.size(), attributes.size()));
   RETURN_IF_ERROR(destination->commit());

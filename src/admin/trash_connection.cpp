@@ -37,9 +37,8 @@ class KeyTrashConnection final : public TrashConnection {
         path, admin_client_.call_with_credentials<pb::SetTrashRetention>(request)));
     return {};
   }
-  bool is_missing(const std::string& path) override {
-    return has_error(session_.get_attributes(make_cluster_path(path, /*follow_symlink=*/false)),
-                     ErrorCode::kNotFound);
+  Result<pb::Attributes> get_attributes(const std::string& path) override {
+    return session_.get_attributes(make_cluster_path(path, /*follow_symlink=*/false));
   }
   Status make_directory(const std::string& path, uint32_t mode) override {
     return session_.make_directory(make_cluster_path(path), mode);
@@ -88,10 +87,15 @@ class MountedTrashConnection final : public TrashConnection {
     *command.mutable_set_retention() = std::move(request);
     return send_command(get_local_path(path), command);
   }
-  bool is_missing(const std::string& path) override {
+  Result<pb::Attributes> get_attributes(const std::string& path) override {
+    if (!is_within(root_path_, path)) return make_system_error(EXDEV, path);
     struct stat status{};
-    return is_within(root_path_, path) && ::lstat(get_local_path(path).c_str(), &status) != 0 &&
-           errno == ENOENT;
+    if (::lstat(get_local_path(path).c_str(), &status) != 0) return make_system_error(errno, path);
+    pb::Attributes attributes;
+    attributes.set_mode(status.st_mode);
+    attributes.set_user_id(status.st_uid);
+    attributes.set_group_id(status.st_gid);
+    return attributes;
   }
   Status make_directory(const std::string& path, uint32_t mode) override {
     const fs::path local_path = get_local_path(path);

@@ -21,8 +21,8 @@ class TrashConnection {
   virtual Result<pb::Undelete::Reply> restore_entries(const pb::Undelete::Request& request) = 0;
   virtual Status purge_entries(const pb::PurgeTrash::Request& request) = 0;
   virtual Status set_retention(const std::string& path, pb::SetTrashRetention::Request request) = 0;
-  // Does not follow a final symbolic link.
-  virtual bool is_missing(const std::string& path) = 0;
+  // Does not follow a final symbolic link. Only the mode and the owners are certain to be set.
+  virtual Result<pb::Attributes> get_attributes(const std::string& path) = 0;
   virtual Status make_directory(const std::string& path, uint32_t mode) = 0;
 };
 

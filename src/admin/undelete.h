@@ -8,7 +8,7 @@ namespace leasefs::admin {
 struct UndeleteOptions {
   std::string path;
   std::string target_path;  // Empty for `path`.
-  uint64_t entry_id = 0;    // Of `path` itself; 0 for the latest.
+  uint64_t entry_id = 0;    // Of `path` itself, which also selects those below; 0 for the latest.
   Duration max_age{};       // 0 for no limit.
 };
 

@@ -1,6 +1,9 @@
 // `leasefs metadata backup` and `leasefs metadata restore`.
+#include <sys/stat.h>
+
 #include <thread>
 
+#include "admin/local_destination.h"
 #include "cli/metadata_settings.h"
 #include "cli/output.h"
 #include "cluster/key_directory.h"
@@ -46,8 +49,12 @@ class BackupCommand {
     if (last_index == 0) return make_error(ErrorCode::kNotFound, "etcd holds no metadata");
     ASSIGN_OR_RETURN(auto backup, runtime_->run_task(journal::read_backup(*store_, last_index)));
     ASSIGN_OR_RETURN(std::string bytes, journal::encode_backup(backup));
-    RETURN_IF_ERROR(system::replace_file(path_, bytes));
-    print_result("Saved", backup, bytes.size());
+    ASSIGN_OR_RETURN(const auto file, admin::LocalDestination::open(path_, S_IRUSR | S_IWUSR));
+    std::FILE* const output = file->is_stream() ? stderr : stdout;
+    RETURN_IF_ERROR(file->write_bytes(bytes));
+    RETURN_IF_ERROR(file->save_content());
+    RETURN_IF_ERROR(file->commit());
+    print_result("Saved", backup, bytes.size(), output);
     return {};
   }
 
@@ -99,12 +106,13 @@ class BackupCommand {
     return make_error(ErrorCode::kNotPermitted, "a metadata server is running; stop all of them");
   }
 
-  void print_result(std::string_view verb, const journal::Backup& backup, size_t size) const {
+  void print_result(std::string_view verb, const journal::Backup& backup, size_t size,
+                    std::FILE* output = stdout) const {
     if (is_json_) {
-      cli::print_result({{"index", backup.index()}, {"term", backup.term()}, {"bytes", size}},
-                        is_json_);
+      const Json result{{"index", backup.index()}, {"term", backup.term()}, {"bytes", size}};
+      fmt::print(output, "{}\n", result.dump());
     } else {
-      fmt::print("{} the metadata up to journal entry {} ({})\n", verb, backup.index(),
+      fmt::print(output, "{} the metadata up to journal entry {} ({})\n", verb, backup.index(),
                  format_size(size));
     }
   }

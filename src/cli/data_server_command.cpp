@@ -1,4 +1,6 @@
 // `leasefs data-server`.
+#include <absl/strings/ascii.h>
+
 #include "cli/server_process.h"
 #include "data/data_server.h"
 #include "data/disk/real_disk_provider.h"
@@ -9,7 +11,33 @@ namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 4;
 constexpr uint64_t kAutomaticThreadCount = UINT64_MAX;
-constexpr uint64_t kMinCapacity = kMiB;
+constexpr uint64_t kMinSize = kMiB;
+
+Status check_size(std::string_view key, uint64_t byte_count) {
+  if (byte_count >= kMinSize) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is {} bytes, below {}; add a unit, as in \"500GiB\"", key, byte_count,
+                    format_size(kMinSize));
+}
+
+// A missing directory is created, so a mistyped one would take the place of the intended disk.
+Status check_directory_name(const std::filesystem::path& path) {
+  if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "data_dir has an empty path");
+  const auto is_mistyped = [](const std::string& name) {
+    const absl::string_view stripped = absl::StripAsciiWhitespace(name);
+    return stripped.size() != name.size() || name.starts_with('~') || name.ends_with(',');
+  };
+  std::error_code error;
+  for (auto missing = path; missing.has_relative_path() && !std::filesystem::exists(missing, error);
+       missing = missing.parent_path()) {
+    if (!is_mistyped(missing.filename())) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data_dir \"{}\" does not exist, and has a stray space, comma or '~'; give "
+                      "several directories as a list, or create this one first",
+                      path.native());
+  }
+  return {};
+}
 
 class DataServerCommand {
  public:
@@ -37,14 +65,14 @@ class DataServerCommand {
 
   Status run_server() {
     RETURN_IF_ERROR(settings_.load_values());
-    if (options_.capacity_bytes > 0 && options_.capacity_bytes < kMinCapacity) {
+    if (options_.capacity_bytes > 0)
+      RETURN_IF_ERROR(check_size("capacity", options_.capacity_bytes));
+    RETURN_IF_ERROR(check_size("index_memory", options_.index_memory_bytes));
+    if (absl::StripAsciiWhitespace(options_.failure_domain).empty()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "capacity is {} bytes, below {}; add a unit, as in \"500GiB\"",
-                        options_.capacity_bytes, format_size(kMinCapacity));
+                        "failure_domain is empty; leave it out for the host name");
     }
-    if (std::ranges::any_of(directories_, &std::filesystem::path::empty)) {
-      return make_error(ErrorCode::kInvalidArgument, "data_dir has an empty path");
-    }
+    for (const auto& directory : directories_) RETURN_IF_ERROR(check_directory_name(directory));
     RETURN_IF_ERROR(rpc::check_addresses("metadata_servers", options_.metadata_addresses));
     if (!options_.advertised_address.empty()) {
       RETURN_IF_ERROR(rpc::check_addresses("advertised_address", {options_.advertised_address}));

@@ -49,6 +49,18 @@ std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
       app, CLI::Error(error.get_name(), leasefs::cli::escape_text(message)));
 }
 
+// CLI11 reads a number with a leading zero as octal.
+void make_numbers_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    if (!option->get_type_name().starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && std::isdigit(text[1]) != 0) text.erase(0, 1);
+      return text;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands(nullptr)) make_numbers_decimal(*command);
+}
+
 void add_subcommands(CLI::App& app) {
   app.require_subcommand(1);
   leasefs::cli::add_cluster_commands(app);
@@ -67,6 +79,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_metadata_server_command(app);
   leasefs::cli::add_data_server_command(app);
   leasefs::cli::add_backup_commands(app);
+  make_numbers_decimal(app);
 }
 
 }  // namespace

@@ -133,6 +133,11 @@ std::string check_nonempty(const std::string& path) {
   return path.empty() ? "the path is empty" : "";
 }
 
+// Units ignore case, so the entries would expire after that many minutes.
+std::string check_not_months(const std::string& text) {
+  return text.ends_with('M') ? text + " is ambiguous; use m for minutes, or d for days" : "";
+}
+
 void add_id_option(const ClientCommand<TrashOptions>& target, const std::string& description) {
   target.command.add_option("--id", target.options.entry_id, description)
       ->check(CLI::PositiveNumber);
@@ -149,7 +154,8 @@ void add_trash_commands(CLI::App& app) {
   set.command.add_option("PATH", set.options.path, "Directory")->required()->check(check_nonempty);
   CLI::App& setting = *set.command.add_option_group("Setting");
   setting.require_option(1);
-  add_duration_option(setting, "--retention", set.options.retention, "Such as 7d; 0s for no trash");
+  add_duration_option(setting, "--retention", set.options.retention, "Such as 7d; 0s for no trash")
+      ->check(check_not_months);
   setting
       .add_flag("--inherit", set.options.inherits_retention,
                 "Use the setting of the parent directory")
@@ -174,7 +180,7 @@ void add_trash_commands(CLI::App& app) {
       ->check(check_nonempty);
   undelete.command.add_option("--to", undelete.options.target_path, "New path of PATH")
       ->check(check_nonempty);
-  add_id_option(undelete, "The entry for PATH itself; default: the latest");
+  add_id_option(undelete, "The entry for PATH, with its tree; default: the latest");
   add_duration_option(undelete.command, "--since", undelete.options.max_age,
                       "Only entries that were deleted within this time");
 }

@@ -8,6 +8,12 @@ constexpr Duration kMaintenanceInterval = 500ms;
 constexpr uint64_t kMaxPendingJournalBytes = 32 * kMiB;
 constexpr size_t kMaxRunningRequestCount = 131'072;
 
+template <typename M>
+constexpr bool kMayInvalidateQuotaGrants =
+    std::is_same_v<M, pb::Rename> || std::is_same_v<M, pb::Remove> ||
+    std::is_same_v<M, pb::SetAttributes> || std::is_same_v<M, pb::SetQuota> ||
+    std::is_same_v<M, pb::Undelete> || std::is_same_v<M, pb::SetExtendedAttribute>;
+
 template <typename Request>
 const pb::RequestContext& get_context(const Request& request) {
   if constexpr (requires { request.context(); }) {
@@ -80,6 +86,7 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { call.request.activity(); }) {
       activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
     }
+    [[maybe_unused]] const uint64_t invalidation_count = quota_grants_.get_invalidation_count();
     for (bool is_repetition = false;; is_repetition = true) {
       auto result = (service.*function)(*caller, call.request);
       if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
@@ -93,6 +100,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       if (status) continue;
       reply = tl::unexpected(status.error());
       break;
+    }
+    if constexpr (kMayInvalidateQuotaGrants<M>) {
+      co_await quota_grants_.wait_for_recalls(invalidation_count);
     }
   }
   if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {

@@ -101,7 +101,7 @@ class ActiveService {
   QuotaService quotas_{term_, quota_grants_};
   TrashService trash_{term_, directory_leases_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
-  KeyService keys_{term_, sessions_, leases_, fences_};
+  KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};

@@ -145,3 +145,20 @@ def test_get_keeps_the_destination_if_saving_fails(cluster: Cluster, work_direct
     result = run_get(f"--inject={system_call}:error=ENOSPC:when={numbers[0]}")
     assert result.returncode == 1 and "No space left" in result.stderr
     assert os.listdir(path.parent) == ["file"] and path.read_text() == "old"
+
+
+def test_backup_follows_links_and_writes_to_streams(cluster: Cluster, work_directory: Path) -> None:
+    target, link, output_link = (work_directory / name for name in ("target", "link", "output"))
+    target.touch(0o644)
+    link.symlink_to(target)
+    output_link.symlink_to("/proc/self/fd/1")
+    command = [cluster.binary, "metadata", "backup", "--config",
+               cluster.directory / "mds0/config.toml"]
+    subprocess.run([*command, link], check=True)
+    assert link.is_symlink() and get_permissions(target)[2] == 0o600
+    result = subprocess.run([*command, output_link], capture_output=True, check=True)
+    assert output_link.is_symlink() and result.stderr.startswith(b"Saved")
+    target.write_bytes(result.stdout)
+    command[2] = "restore"  # It verifies the file before it refuses to replace the metadata.
+    assert b"already holds metadata" in subprocess.run([*command, target],
+                                                       capture_output=True).stderr

@@ -130,6 +130,7 @@ class Node : public Runtime {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // The clock stands still for `duration` from now, and never catches up. Callbacks keep running.
   void stop_clock(Duration duration);
+  void step_wall_clock(Duration step) { wall_clock_error_ += step; }
   // Drops every pending callback and ends a pause. Destroy the objects of the process first.
   void crash();
 

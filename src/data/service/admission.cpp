@@ -1,5 +1,7 @@
 #include "data/service/admission.h"
 
+#include "rpc/key_name.h"
+
 namespace leasefs::data {
 namespace {
 
@@ -86,6 +88,20 @@ Status Admission::check_ticket(const pb::Ticket& ticket) const {
     return make_error(ErrorCode::kNotReady, "the data server has lost the metadata server");
   }
   return {};
+}
+
+void Admission::set_key_revocation(const std::string& key_name, bool is_revoked) {
+  if (is_revoked) {
+    revoked_key_names_.insert(key_name);
+  } else {
+    revoked_key_names_.erase(key_name);
+  }
+}
+
+Status Admission::check_key(const rpc::Peer& peer) const {
+  const std::string name = rpc::format_key_name(peer);
+  if (peer.role == rpc::Role::kServer || !revoked_key_names_.contains(name)) return {};
+  return make_error(ErrorCode::kAccessDenied, "the key {} is revoked", name);
 }
 
 void Admission::apply_fence(const pb::Fence& fence) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "protocol/limits.h"
 #include "protocol/ticket.h"
@@ -42,6 +43,10 @@ class Admission {
   // Checks the fences, the expiry and the server's own time limit: kFenced or kNotReady.
   [[nodiscard]] Status check_ticket(const pb::Ticket& ticket) const;
 
+  void set_key_revocation(const std::string& key_name, bool is_revoked);
+  // For requests without a ticket. Fails with kAccessDenied if the key of `peer` is revoked.
+  [[nodiscard]] Status check_key(const rpc::Peer& peer) const;
+
   void apply_fence(const pb::Fence& fence);
   // Refuses the file's tickets below `epoch`, which must be journaled.
   void raise_epoch(FileId file_id, uint64_t epoch);
@@ -72,6 +77,7 @@ class Admission {
   absl::btree_map<ClientId, LocalTime> client_fence_expiries_;
   absl::btree_map<std::pair<FileId, uint64_t>, size_t> write_counts_by_epoch_;
   absl::btree_map<ClientId, size_t> write_counts_by_client_;
+  absl::btree_set<std::string> revoked_key_names_;
   Condition write_finished_;
 };
 

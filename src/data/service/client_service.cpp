@@ -349,6 +349,7 @@ ClientService::Outcome<pb::Ping> ClientService::handle_ping(rpc::Call<pb::Ping> 
 
 ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica(
     rpc::Call<pb::InspectReplica> call) {
+  CO_RETURN_IF_ERROR(server_.admission.check_key(call.channel->get_peer()));
   CO_RETURN_IF_ERROR(router_.check_started());
   pb::InspectReplica::Reply reply;
   const RoutedReplica target =
@@ -372,6 +373,7 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
 
 ClientService::Outcome<pb::ListStoredFiles> ClientService::handle_list_stored_files(
     rpc::Call<pb::ListStoredFiles> call) {
+  CO_RETURN_IF_ERROR(server_.admission.check_key(call.channel->get_peer()));
   CO_RETURN_IF_ERROR(router_.check_started());
   const std::vector<FileId> file_ids = router_.list_files(
       call.request.start_after(), kFileIdPageSize, ReplicaTable::FileFilter::kStored);

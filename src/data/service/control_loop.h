@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/service/disk_manager.h"
+#include "data/service/key_policy_store.h"
 #include "data/service/space_monitor.h"
 
 namespace leasefs::data {
@@ -69,6 +70,7 @@ class ControlLoop {
   pb::ScrubProgress scrub_progress_;
   Condition scrub_requested_;
   SpaceMonitor space_monitor_{server_, router_};
+  KeyPolicyStore key_policies_{server_, router_, disks_};
   rpc::Dispatcher dispatcher_;
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;

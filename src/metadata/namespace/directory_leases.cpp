@@ -28,7 +28,8 @@ DirectoryLeases::DirectoryLeases(Term& term, ViewLeases& view_leases)
 
 void DirectoryLeases::lease_path(ClientId client_id, bool is_complete, pb::StatPath::Reply& reply) {
   const int last_index = reply.steps_size() - 1;
-  const bool may_lease = is_complete && last_index > 0 && may_lease_file(reply.steps(last_index));
+  const bool may_lease =
+      is_complete && last_index > 0 && may_lease_file(client_id, reply.steps(last_index));
   for (const pb::Attributes& step : reply.steps()) {
     if (!S_ISDIR(step.mode()) || (!may_lease && !directories_.contains(step.file_id()))) continue;
     if (pb::DirectoryLease lease; grant_lease(client_id, step.file_id(), lease)) {
@@ -47,7 +48,7 @@ void DirectoryLeases::lease_path(ClientId client_id, bool is_complete, pb::StatP
 void DirectoryLeases::lease_listing(ClientId client_id, FileId directory_id,
                                     pb::ReadDirectory::Reply& reply) {
   for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
-    if (!may_lease_file(entry.attributes())) continue;
+    if (!may_lease_file(client_id, entry.attributes())) continue;
     if (!reply.has_lease() && !grant_lease(client_id, directory_id, *reply.mutable_lease())) {
       return reply.clear_lease();
     }
@@ -63,9 +64,23 @@ Status DirectoryLeases::check_change(const Inode& inode) {
                     inode.get_id());
 }
 
+Task<> DirectoryLeases::end_all_leases() {
+  ++suspension_count_;
+  co_await sleep_for(term_.runtime, kDuration + get_max_drift(kDuration));
+  // The next lease of each has a new version. One that is being revoked is reset afterwards.
+  for (auto& [directory_id, directory] : directories_) {
+    if (!directory.is_revoking) remove_leased_inodes(directory_id, directory);
+  }
+  --suspension_count_;
+}
+
 // A file with a lost transaction may be marked as incomplete at any time. A change time can lie in
 // the future if it is from another server's clock.
-bool DirectoryLeases::may_lease_file(const pb::Attributes& attributes) const {
+bool DirectoryLeases::may_lease_file(ClientId client_id, const pb::Attributes& attributes) const {
+  constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
+  if ((attributes.mode() & kReadBits) != kReadBits && restricted_client_ids_.contains(client_id)) {
+    return false;
+  }
   return S_ISREG(attributes.mode()) && attributes.size() <= kMaxFileSize &&
          attributes.open_transaction_count() == 0 && attributes.lost_transaction_count() == 0 &&
          std::abs(term_.runtime.get_wall_time_ns() - attributes.change_time_ns()) >=
@@ -77,7 +92,7 @@ bool DirectoryLeases::grant_lease(ClientId client_id, FileId directory_id,
                                   pb::DirectoryLease& lease) {
   const LocalTime now = term_.runtime.get_time();
   Directory& directory = directories_[directory_id];
-  if (directory.is_revoking || now < directory.blocked_until) return false;
+  if (suspension_count_ > 0 || directory.is_revoking || now < directory.blocked_until) return false;
   const Duration duration = view_leases_.grant_holder_lease(directory_id, client_id, kDuration);
   if (duration <= 0s) return false;
   if (directory.version == 0) directory.version = ++last_version_;

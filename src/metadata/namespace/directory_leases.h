@@ -27,6 +27,11 @@ class DirectoryLeases {
   // Call it, without a later suspension, before a change of the attributes or names of `inode`.
   // While a lease covers it, starts the revocation and fails with kRetryLater.
   Status check_change(const Inode& inode);
+  // A client reopens a leased file without a request if it has a closed handle of that user. This
+  // keeps it from doing so for a file that some user may not read.
+  void restrict_to_public_files(ClientId client_id) { restricted_client_ids_.insert(client_id); }
+  // Returns once no client relies on anything that has been leased so far.
+  Task<> end_all_leases();
 
  private:
   struct Directory {
@@ -37,7 +42,7 @@ class DirectoryLeases {
     bool is_revoking = false;
   };
 
-  [[nodiscard]] bool may_lease_file(const pb::Attributes& attributes) const;
+  [[nodiscard]] bool may_lease_file(ClientId client_id, const pb::Attributes& attributes) const;
   // Returns false if the directory gets no lease now.
   bool grant_lease(ClientId client_id, FileId directory_id, pb::DirectoryLease& lease);
   void add_leased_inode(FileId directory_id, FileId file_id);
@@ -51,6 +56,8 @@ class DirectoryLeases {
   Term& term_;
   ViewLeases& view_leases_;
   uint64_t last_version_ = 0;
+  size_t suspension_count_ = 0;  // Nothing is leased unless it is 0.
+  absl::btree_set<ClientId> restricted_client_ids_;
   absl::btree_map<FileId, Directory> directories_;
   absl::btree_set<std::pair<FileId, FileId>> leased_inodes_;  // The inode and the directory.
   TaskScope scope_;

@@ -8,9 +8,49 @@
 namespace leasefs::metadata {
 namespace {
 
-Status check_quotas(const State& state, const QuotaKeys& keys, const Usage& added) {
-  for (const QuotaKey key : keys) RETURN_IF_ERROR(check_quota(state, key, added));
+Status check_room(const State& state, QuotaKey key, const Usage& added, uint64_t required_bytes,
+                  uint64_t uncommitted_bytes = 0) {
+  const QuotaLimits& limits = state.usage.get_limits().at(key);
+  Usage usage = state.usage.get_usage(key);
+  usage.byte_count += uncommitted_bytes;
+  if (limits.max_file_count != 0 &&
+      added.file_count > subtract_saturating(limits.max_file_count, usage.file_count)) {
+    return make_error(
+        ErrorCode::kQuotaExceeded, "quota exceeded for {}: {} of {} files used, {} more needed{}",
+        describe_quota(state, key), usage.file_count, limits.max_file_count, added.file_count,
+        state.trash.get_entries().empty() ? "" : "; files in the trash count too");
+  }
+  if (limits.max_bytes == 0 ||
+      required_bytes <= subtract_saturating(limits.max_bytes, usage.byte_count)) {
+    return {};
+  }
+  std::string message =
+      fmt::format("quota exceeded for {}: {} of {} used", describe_quota(state, key),
+                  format_size(usage.byte_count), format_size(limits.max_bytes));
+  if (added.byte_count > 0)
+    message += fmt::format(", {} more needed", format_size(added.byte_count));
+  if (usage.trash_byte_count > 0) {
+    message +=
+        fmt::format("; `leasefs trash purge` would free {}", format_size(usage.trash_byte_count));
+  }
+  return make_error(ErrorCode::kQuotaExceeded, "{}", message);
+}
+
+Status check_quotas(const State& state, const QuotaKeys& keys, const Usage& added,
+                    uint64_t required_bytes) {
+  for (const QuotaKey key : keys) RETURN_IF_ERROR(check_room(state, key, added, required_bytes));
   return {};
+}
+
+// Returns the directory to which a file is charged after the change of check_link_quotas().
+FileId predict_charged_directory(const State& state, FileId file_id, FileId directory_id,
+                                 FileId previous_directory_id) {
+  auto link = state.file_links.lower_bound({file_id, 0});
+  const auto is_own = [&] {
+    return link != state.file_links.end() && link->first.file_id == file_id;
+  };
+  if (is_own() && link->first.directory_id == previous_directory_id && link->second == 1) ++link;
+  return is_own() ? std::min(link->first.directory_id, directory_id) : directory_id;
 }
 
 // Checks the quotas that `usage` enters when its charge changes.
@@ -34,42 +74,19 @@ std::string describe_quota(const State& state, QuotaKey key) {
 
 Status check_quota(const State& state, QuotaKey key, const Usage& added,
                    uint64_t uncommitted_bytes) {
-  const QuotaLimits& limits = state.usage.get_limits().at(key);
-  Usage usage = state.usage.get_usage(key);
-  usage.byte_count += uncommitted_bytes;
-  if (limits.max_file_count != 0 &&
-      added.file_count > subtract_saturating(limits.max_file_count, usage.file_count)) {
-    return make_error(
-        ErrorCode::kQuotaExceeded, "quota exceeded for {}: {} of {} files used, {} more needed{}",
-        describe_quota(state, key), usage.file_count, limits.max_file_count, added.file_count,
-        state.trash.get_entries().empty() ? "" : "; files in the trash count too");
-  }
-  const uint64_t required_bytes = std::max<uint64_t>(added.byte_count, added.file_count > 0);
-  if (limits.max_bytes == 0 ||
-      required_bytes <= subtract_saturating(limits.max_bytes, usage.byte_count)) {
-    return {};
-  }
-  std::string message =
-      fmt::format("quota exceeded for {}: {} of {} used", describe_quota(state, key),
-                  format_size(usage.byte_count), format_size(limits.max_bytes));
-  if (added.byte_count > 0)
-    message += fmt::format(", {} more needed", format_size(added.byte_count));
-  if (usage.trash_byte_count > 0) {
-    message +=
-        fmt::format("; `leasefs trash purge` would free {}", format_size(usage.trash_byte_count));
-  }
-  return make_error(ErrorCode::kQuotaExceeded, "{}", message);
+  return check_room(state, key, added, added.byte_count, uncommitted_bytes);
 }
 
 Status check_creation_quotas(const State& state, const stored::Attributes& attributes,
                              FileId directory_id) {
   const Charge charge{attributes.user_id(), attributes.group_id(), directory_id, {.file_count = 1}};
-  return check_quotas(state, state.usage.list_quotas(charge), charge.usage);
+  return check_quotas(state, state.usage.list_quotas(charge), charge.usage, /*required_bytes=*/1);
 }
 
 Status check_growth_quotas(const State& state, const File& file, uint64_t size) {
+  const uint64_t growth = subtract_saturating(size, file.size);
   return check_quotas(state, state.usage.list_quotas(compute_charge(state, file.id)),
-                      {.byte_count = subtract_saturating(size, file.size)});
+                      {.byte_count = growth}, growth);
 }
 
 Status check_owner_change_quotas(const State& state, const stored::Attributes& attributes) {
@@ -81,22 +98,32 @@ Status check_owner_change_quotas(const State& state, const stored::Attributes& a
 }
 
 Status check_link_quotas(const State& state, const Inode& inode, FileId directory_id,
-                         bool replaces_name) {
-  const Charge source = compute_charge(state, inode.get_id());
-  if (state.usage.find_quota_directory(source.directory_id) ==
-      state.usage.find_quota_directory(directory_id)) {
-    return {};
+                         FileId previous_directory_id) {
+  const UsageTable& table = state.usage;
+  const FileId file_id = inode.get_id();
+  const Charge source = compute_charge(state, file_id);
+  // The names of a file can be under different quotas if they are older than those.
+  const bool changes_quota =
+      table.find_quota_directory(directory_id) !=
+      table.find_quota_directory(previous_directory_id != 0 ? previous_directory_id
+                                                            : source.directory_id);
+  const bool has_other_names = inode.is_directory()
+                                   ? table.has_external_links(file_id)
+                                   : inode.link_count > (previous_directory_id != 0 ? 1 : 0);
+  if (changes_quota && has_other_names) {
+    return make_error(ErrorCode::kCrossDevice,
+                      "the hard links {} inode {} would be under different directory quotas",
+                      inode.is_directory() ? "of a file below" : "of", file_id);
   }
   Usage usage = source.usage;
-  if (inode.is_directory()) {
-    usage += state.usage.get_usage({pb::QUOTA_KIND_DIRECTORY, inode.get_id()});
-  } else if (inode.link_count > (replaces_name ? 1 : 0)) {
-    return make_error(ErrorCode::kCrossDevice,
-                      "the hard links of inode {} would be under different directory quotas",
-                      inode.get_id());
-  }
   Charge target = source;
   target.directory_id = directory_id;
+  if (inode.is_directory()) {
+    usage += table.get_usage({pb::QUOTA_KIND_DIRECTORY, file_id});
+  } else {
+    target.directory_id =
+        predict_charged_directory(state, file_id, directory_id, previous_directory_id);
+  }
   return check_transfer(state, source, target, usage);
 }
 

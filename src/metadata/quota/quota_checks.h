@@ -8,18 +8,19 @@ namespace leasefs::metadata {
 // Such as "user 1000" or "directory /projects/a".
 std::string describe_quota(const State& state, QuotaKey key);
 
-// Checks that `key` has room for `added`. A new inode also needs a byte limit that is not reached.
+// Checks that `key` has room for `added`.
 Status check_quota(const State& state, QuotaKey key, const Usage& added,
                    uint64_t uncommitted_bytes = 0);
+// A new inode also needs a byte limit that is not reached.
 Status check_creation_quotas(const State& state, const stored::Attributes& attributes,
                              FileId directory_id);
 // For fallocate. It reserves nothing.
 Status check_growth_quotas(const State& state, const File& file, uint64_t size);
 // `attributes` are the new ones of an existing inode.
 Status check_owner_change_quotas(const State& state, const stored::Attributes& attributes);
-// For a new name of `inode` in `directory_id`; `replaces_name` if it loses another one. Fails with
-// kCrossDevice if a file would have names under different directory quotas.
+// For a new name of `inode` in `directory_id`, in place of one in `previous_directory_id` unless
+// that is 0. Fails with kCrossDevice if a file would get names under different directory quotas.
 Status check_link_quotas(const State& state, const Inode& inode, FileId directory_id,
-                         bool replaces_name);
+                         FileId previous_directory_id = 0);
 
 }  // namespace leasefs::metadata

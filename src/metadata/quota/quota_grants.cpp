@@ -1,5 +1,7 @@
 #include "metadata/quota/quota_grants.h"
 
+#include <absl/strings/escaping.h>
+
 #include <numeric>
 
 #include "metadata/quota/quota_checks.h"
@@ -14,6 +16,7 @@ constexpr uint64_t kMaxGrantBytes = uint64_t{1} << 42;
 constexpr uint64_t kAvailableBytesPerRequestedByte = 4;
 // For this long after a round, its result stands.
 constexpr Duration kShortageDuration = 1s;
+constexpr Duration kRecallPollInterval = 2ms;
 
 uint64_t get_allocated_end(const File& file) {
   return get_charged_bytes(file) >= file.size ? file.size : 0;
@@ -26,6 +29,7 @@ QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)
   update_all_files();
   invalid_layout_ids_.clear();
   for (auto& [file_id, file] : files_) {
+    file.has_free_overwrites = get_allocated_end(*term_.state.find_file(file_id)) > 0;
     const size_t stripe_count = term_.state.find_file(file_id)->placement.stripes.size();
     for (auto& [layout_id, grant] : file.layouts) {
       set_grant(file, layout_id, stripe_count * kPresumedBaseBytes, /*is_presumed=*/true);
@@ -63,12 +67,24 @@ void QuotaGrants::update_file(FileId file_id) {
     }
   }
   const FileQuota* previous = find_value(files_, file_id);
-  if (previous != nullptr ? previous->keys == keys : keys.empty()) return;
+  // From now on, a commit counts an overwrite as if it filled the hole.
+  const bool loses_free_overwrites = previous != nullptr && previous->has_free_overwrites &&
+                                     file != nullptr && get_charged_bytes(*file) < file->size;
+  if (previous != nullptr ? previous->keys == keys && !loses_free_overwrites : keys.empty()) return;
+  const bool has_free_overwrites =
+      previous != nullptr && previous->has_free_overwrites && !loses_free_overwrites;
   const auto previous_grants = previous != nullptr ? previous->layouts : FileQuota().layouts;
+  const bool enters_quota = previous == nullptr || std::ranges::any_of(keys, [&](QuotaKey key) {
+                              return std::ranges::count(previous->keys, key) == 0;
+                            });
+  const uint64_t invalidation_number =
+      enters_quota || loses_free_overwrites ? ++invalidation_count_ : previous->invalidation_number;
   if (previous != nullptr) remove_file(file_id);
   if (keys.empty()) return;
 
-  FileQuota& quota = files_[file_id] = {.keys = keys};
+  FileQuota& quota = files_[file_id] = {.keys = keys,
+                                        .invalidation_number = invalidation_number,
+                                        .has_free_overwrites = has_free_overwrites};
   for (const QuotaKey key : keys) {
     accounts_.try_emplace(key, term_, sessions_).first->second.file_ids.insert(file_id);
   }
@@ -147,12 +163,12 @@ uint64_t QuotaGrants::choose_extra_bytes(FileId file_id, const pb::SpaceAmount& 
   return byte_count;
 }
 
-void QuotaGrants::encode_grant(FileId file_id, const LayoutQuota& grant,
-                               pb::SpaceGrant& message) const {
+void QuotaGrants::encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message) {
   const File& file = *term_.state.find_file(file_id);
   pb::QuotaGrant& quota = *message.mutable_quota();
   quota.set_byte_count(grant.byte_count);
   quota.set_allocated_end(get_allocated_end(file));
+  files_.at(file_id).has_free_overwrites |= quota.allocated_end() > 0;
   quota.set_epoch(file.placement.epoch);
 }
 
@@ -220,8 +236,9 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
       return tl::unexpected(status.error());
     }
     pb::GetSpace::Reply reply;
+    // The field must be UTF-8, which the path of a directory need not be.
     reply.set_delay_reason(fmt::format("the quota of {} is granted to other writes",
-                                       describe_quota(term_.state, key)));
+                                       absl::CEscape(describe_quota(term_.state, key))));
     return reply;
   }
 
@@ -280,6 +297,24 @@ absl::btree_map<LayoutId, ClientId> QuotaGrants::list_holders(const Account& acc
     }
   }
   return holders;
+}
+
+Task<> QuotaGrants::wait_for_recalls(uint64_t invalidation_count) {
+  if (invalidation_count == invalidation_count_) co_return;
+  absl::btree_map<LayoutId, ClientId> holders;
+  for (const LayoutId id : invalid_layout_ids_) {
+    const Layout& layout = term_.state.layouts.at(id);
+    if (files_.at(layout.file_id).invalidation_number > invalidation_count)
+      holders[id] = layout.client_id;
+  }
+  send_space_recalls(sessions_, holders);
+  const LocalTime deadline = term_.runtime.get_time() + term_.options.lease;
+  const auto is_invalid = [this](const auto& holder) {
+    return invalid_layout_ids_.contains(holder.first);
+  };
+  while (std::ranges::any_of(holders, is_invalid) && term_.runtime.get_time() < deadline) {
+    co_await sleep_for(term_.runtime, kRecallPollInterval);
+  }
 }
 
 void QuotaGrants::recall_invalid_grants() {

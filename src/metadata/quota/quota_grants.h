@@ -19,6 +19,13 @@ class QuotaGrants {
   // Recalls the grants that a change of limits, owners or names has invalidated. Call it after such
   // a change, and periodically because a client may miss a recall.
   void recall_invalid_grants();
+  // Increases whenever a file that is open for writing enters a quota, or gets a hole while its
+  // writers presume that it has none.
+  [[nodiscard]] uint64_t get_invalidation_count() const { return invalidation_count_; }
+  // For the files to which that has happened since get_invalidation_count() was
+  // `invalidation_count`: recalls their grants, and waits until they are returned, for at most a
+  // lease.
+  Task<> wait_for_recalls(uint64_t invalidation_count);
 
  private:
   struct LayoutQuota {
@@ -32,6 +39,9 @@ class QuotaGrants {
   struct FileQuota {
     QuotaKeys keys;
     std::map<LayoutId, LayoutQuota> layouts;
+    uint64_t invalidation_number =
+        0;  // get_invalidation_count() after its last increase for this file.
+    bool has_free_overwrites = false;  // A grant may have an allocated_end.
   };
   struct Account {
     Account(Term& term, const Sessions& sessions) : round(term, sessions) {}
@@ -56,7 +66,7 @@ class QuotaGrants {
   // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
   [[nodiscard]] uint64_t choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
                                             bool is_requested) const;
-  void encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message) const;
+  void encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message);
   // While this is true, the quota grants only required bytes.
   [[nodiscard]] bool is_short(const Account& account) const;
   // Starts a round that may make `required_bytes` available. Fails if the last one has not.
@@ -69,6 +79,7 @@ class QuotaGrants {
   Sessions& sessions_;
   SpaceService& space_;
   uint64_t scope_version_ = 0;
+  uint64_t invalidation_count_ = 0;
   std::map<FileId, FileQuota> files_;  // Open for writing, and subject to a byte limit.
   std::map<QuotaKey, Account> accounts_;
   // Layouts whose grant was made without regard to their present quotas.

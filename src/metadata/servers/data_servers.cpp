@@ -1,5 +1,7 @@
 #include "metadata/servers/data_servers.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -79,6 +81,18 @@ Status update_directories(const pb::Register::Request& request, stored::Server& 
   return {};
 }
 
+// Spellings that differ only in case or in surrounding white space name the same domain.
+std::string select_failure_domain(const pb::Register::Request& request, const State& state) {
+  const absl::string_view domain = absl::StripAsciiWhitespace(request.failure_domain());
+  if (domain.empty()) return request.name();
+  for (const stored::Server& server : state.servers) {
+    if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(server.failure_domain()), domain)) {
+      return server.failure_domain();
+    }
+  }
+  return std::string(domain);
+}
+
 stored::InventoryState select_inventory_state(const pb::Register::Request& request,
                                               const stored::Server& server,
                                               const stored::Settings& settings) {
@@ -138,8 +152,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());
-  stored.set_failure_domain(request.failure_domain().empty() ? request.name()
-                                                             : request.failure_domain());
+  stored.set_failure_domain(select_failure_domain(request, term_.state));
   stored.set_inventory(select_inventory_state(request, stored, term_.state.settings));
   const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();
   if (has_started) {

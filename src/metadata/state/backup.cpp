@@ -67,6 +67,7 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
                       restore.number(), previous_number + 1, kMaxRestoreNumber);
   }
   *state.settings.mutable_restore() = restore;
+  state.settings.set_awaits_key_policies(true);
   const uint32_t gap_count = restore.number() - previous_number;
   state.next_id += gap_count * kRestoreIdGap;
   for (stored::Server& server : state.servers) {

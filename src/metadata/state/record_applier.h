@@ -107,7 +107,7 @@ class RecordApplier {
   Status add_trash_entry(const stored::TrashEntry& entry);
   Status remove_trash_entry(uint64_t entry_id);
   void remove_inode_policies(const Inode& inode);
-  void set_key_policy(const stored::KeyPolicy& policy);
+  void set_key_policy(const pb::KeyPolicy& policy);
 
   State& state_;
   const stored::Record& record_;

@@ -20,6 +20,7 @@
 #include "metadata/state/stripe_usage.h"
 #include "metadata/state/trash_table.h"
 #include "metadata/state/usage.h"
+#include "protocol/key_policies.h"
 #include "protocol/placement.h"
 #include "protocol/range_set.h"
 #include "protocol/segments.h"
@@ -208,7 +209,7 @@ struct State {
   std::deque<stored::Fence> fences;  // In ascending order of fence_id.
   UsageTable usage;
   TrashTable trash;
-  absl::btree_map<std::string, stored::KeyPolicy> key_policies;  // By name.
+  KeyPolicies key_policies;
 };
 
 // What a record changed, for the parts of the active server that keep derived state.

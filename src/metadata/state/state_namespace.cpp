@@ -18,6 +18,37 @@ uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {})
   return kBytesPerName + name.size() + value.size();
 }
 
+// `link` has just entered or left `state.file_links`.
+void toggle_link(State& state, FileLink link) {
+  const auto& links = state.file_links;
+  const auto get_directory_id = [&](auto position) {
+    return position != links.end() && position->first.file_id == link.file_id
+               ? position->first.directory_id
+               : 0;
+  };
+  const auto position = links.lower_bound(link);
+  state.usage.toggle_link(link.file_id, link.directory_id,
+                          {position == links.begin() ? 0 : get_directory_id(std::prev(position)),
+                           get_directory_id(links.upper_bound(link))});
+}
+
+// The inodes without a name that count toward the removed `directory_id` now count where it does.
+void release_unlinked_inodes(State& state, FileId directory_id, Effects& effects) {
+  if (state.usage.get_usage({pb::QUOTA_KIND_DIRECTORY, directory_id}).file_count == 0) return;
+  const FileId outer_id = compute_charge(state, directory_id).directory_id;
+  auto& charged_ids = state.usage.unlinked_file_directories;
+  for (auto position = charged_ids.begin(); position != charged_ids.end();) {
+    if (position->second != directory_id) {
+      ++position;
+      continue;
+    }
+    const UsageUpdate update(state, position->first);
+    effects.changed_inode_ids.push_back(position->first);
+    position->second = outer_id;
+    position = outer_id == 0 ? charged_ids.erase(position) : std::next(position);
+  }
+}
+
 }  // namespace
 
 FileId find_entry(const State& state, const stored::Entry& entry) {
@@ -69,9 +100,10 @@ Status RecordApplier::add_entry(const stored::Entry& entry) {
     inode->parent_id = entry.directory_id();
     ++directory->link_count;
   } else {
-    ++state_.file_links[{entry.file_id(), entry.directory_id()}];
-    charge_unlinked_file(entry.file_id(), 0);
+    const FileLink link{entry.file_id(), entry.directory_id()};
+    if (++state_.file_links[link] == 1) toggle_link(state_, link);
   }
+  charge_unlinked_file(entry.file_id(), 0);
   state_.namespace_bytes += estimate_name_bytes(entry.name());
   update_change_time(*inode);
   update_modify_time(*directory);
@@ -87,7 +119,7 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
   }
   ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
   const UsageUpdate update(state_, inode->get_id());
-  if (--inode->link_count == 0) {
+  if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
   }
   if (inode->is_directory()) {
@@ -97,6 +129,7 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
   } else if (const FileLink link{inode->get_id(), entry.directory_id()};
              --state_.file_links[link] == 0) {
     state_.file_links.erase(link);
+    toggle_link(state_, link);
   }
   state_.namespace_bytes -= estimate_name_bytes(entry.name());
   update_change_time(*inode);
@@ -145,6 +178,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   if (!inode->entries.empty()) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
   }
+  if (inode->is_directory()) release_unlinked_inodes(state_, file_id, effects_);
   File* file = find_value(state_.files, file_id);
   if ((file != nullptr && !file->layout_ids.empty()) || state_.trash.has_inode(file_id)) return {};
   state_.usage.remove_charge(compute_charge(state_, file_id));

@@ -78,13 +78,14 @@ void RecordApplier::remove_inode_policies(const Inode& inode) {
   if (inode.is_directory()) {
     state_.usage.remove_directory(inode.get_id());
     state_.trash.retention_times.erase(inode.get_id());
-  } else {
-    charge_unlinked_file(inode.get_id(), 0);
   }
+  charge_unlinked_file(inode.get_id(), 0);
 }
 
-void RecordApplier::set_key_policy(const stored::KeyPolicy& policy) {
-  if (policy.is_revoked() || policy.squashes_root()) {
+// A policy without flags stays, so that an older copy on a data server does not replace it.
+void RecordApplier::set_key_policy(const pb::KeyPolicy& policy) {
+  if (policy.is_revoked() || policy.squashes_root() || policy.revocation_change_id() != 0 ||
+      policy.squash_change_id() != 0) {
     state_.key_policies[policy.name()] = policy;
   } else {
     state_.key_policies.erase(policy.name());

@@ -1,5 +1,7 @@
 #include "metadata/state/usage.h"
 
+#include <absl/hash/hash.h>
+
 #include <ranges>
 
 #include "metadata/state/state.h"
@@ -8,8 +10,10 @@ namespace leasefs::metadata {
 namespace {
 
 FileId find_charged_directory(const State& state, const Inode& inode) {
-  if (inode.is_directory()) return inode.get_id() == kRootId ? 0 : inode.parent_id;
-  if (inode.link_count > 0)
+  if (inode.is_directory() && inode.parent_id != 0) {
+    return inode.get_id() == kRootId ? 0 : inode.parent_id;
+  }
+  if (!inode.is_directory() && inode.link_count > 0)
     return state.file_links.lower_bound({inode.get_id(), 0})->first.directory_id;
   const FileId* directory_id = find_value(state.usage.unlinked_file_directories, inode.get_id());
   return directory_id != nullptr ? *directory_id : 0;
@@ -47,6 +51,28 @@ void UsageTable::add_to_ancestors(FileId directory_id, const Usage& usage) {
   }
 }
 
+void UsageTable::toggle_link_digest(FileId directory_id, uint64_t digest) {
+  while (Directory* directory = digest != 0 ? find_value(directories_, directory_id) : nullptr) {
+    directory->link_digest ^= digest;
+    directory_id = directory->parent_id;
+  }
+}
+
+void UsageTable::toggle_link(FileId file_id, FileId directory_id,
+                             std::pair<FileId, FileId> neighbor_ids) {
+  for (const auto& [lower_id, higher_id] :
+       {neighbor_ids, {neighbor_ids.first, directory_id}, {directory_id, neighbor_ids.second}}) {
+    if (lower_id == 0 || higher_id == 0) continue;
+    const uint64_t digest = absl::HashOf(file_id, lower_id, higher_id);
+    toggle_link_digest(lower_id, digest);
+    toggle_link_digest(higher_id, digest);
+  }
+}
+
+bool UsageTable::has_external_links(FileId directory_id) const {
+  return directories_.at(directory_id).link_digest != 0;
+}
+
 void UsageTable::remove_directory(FileId id) {
   directories_.erase(id);
   set_limits({pb::QUOTA_KIND_DIRECTORY, id}, {});
@@ -66,12 +92,14 @@ Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_vie
   directory.parent_id = parent_id;
   directory.name = name;
   add_to_ancestors(parent_id, directory.usage);
+  toggle_link_digest(parent_id, directory.link_digest);
   return {};
 }
 
 void UsageTable::detach_directory(FileId id) {
   Directory& directory = directories_.at(id);
   add_to_ancestors(directory.parent_id, -directory.usage);
+  toggle_link_digest(directory.parent_id, directory.link_digest);
   directory.previous_parent_id = std::exchange(directory.parent_id, 0);
 }
 

@@ -65,6 +65,9 @@ class UsageTable {
   // Moves the usage below the directory with it. Fails with kCorrupt if that would form a cycle.
   Status attach_directory(FileId id, FileId parent_id, std::string_view name);
   void detach_directory(FileId id);
+  // Call it after the first name of a file in a directory is added, or its last one is removed.
+  // `neighbor_ids` are the next lower and higher directories with a name of that file, or 0.
+  void toggle_link(FileId file_id, FileId directory_id, std::pair<FileId, FileId> neighbor_ids);
   // Limits that are all 0 remove the quota.
   void set_limits(QuotaKey key, QuotaLimits limits);
 
@@ -81,12 +84,15 @@ class UsageTable {
   // Increases when list_quotas() may have changed for a Charge that has not.
   [[nodiscard]] uint64_t get_scope_version() const { return scope_version_; }
 
+  // True if a file has names both below the directory and elsewhere.
+  [[nodiscard]] bool has_external_links(FileId directory_id) const;
+
   // 0 for the root and for a detached directory.
   [[nodiscard]] FileId get_parent_id(FileId directory_id) const;
   // From the root, which is "/". Returns nothing for a directory that is not below the root.
   [[nodiscard]] std::optional<std::string> get_path(FileId directory_id) const;
 
-  // For files without a name: find_quota_directory() of their last one, unless that was 0.
+  // For inodes without a name: find_quota_directory() of their last one, unless that was 0.
   absl::btree_map<FileId, FileId> unlinked_file_directories;
 
  private:
@@ -95,9 +101,14 @@ class UsageTable {
     FileId previous_parent_id = 0;  // Set while it is detached.
     Usage usage;                    // Of all inodes below it.
     std::string name;
+    // The directories of a file's names form a chain, in the order of their ids. Each pair of
+    // neighbors has a hash, which is XORed into both and their ancestors. So it cancels out in
+    // exactly the directories that are above both.
+    uint64_t link_digest = 0;
   };
 
   void add_to_ancestors(FileId directory_id, const Usage& usage);
+  void toggle_link_digest(FileId directory_id, uint64_t digest);
   [[nodiscard]] bool has_directory_quotas() const;
 
   Usage total_;

@@ -31,6 +31,7 @@ void add_trash_entry(stored::Record& record, const Term& term, const pb::Credent
   entry.set_directory_user_id(path.directory->attributes.user_id());
   entry.set_delete_time_ns(term.runtime.get_wall_time_ns());
   entry.set_expiry_time_ns(entry.delete_time_ns() + retention_ns);
+  entry.set_expiry_cluster_time(term.get_time() + retention_ns);
 }
 
 bool is_only_in_trash(const State& state, const Inode& inode) {

@@ -247,7 +247,7 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
-  RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id(), false));
+  RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(inode));
   stored::Record record;
   add_entry(record, target,
@@ -289,17 +289,24 @@ void TrashService::annotate_error(Error& error) const {
                   format_size(term_.state.usage.get_total().trash_byte_count), entry_count);
 }
 
+// Both clocks must agree. The wall clock can step forward, and the cluster time does at a failover.
 Task<> TrashService::expire_entries() {
+  TrashTable::ExpiryKey start;  // Of the next step, behind the entries that only one clock expires.
   while (true) {
+    const TrashTable& trash = term_.state.trash;
     stored::Record record;
-    for (const auto& [expiry_time_ns, entry_id] : term_.state.trash.get_expiry_index()) {
-      if (record.mutations_size() == kMaxTrashItemCount ||
-          expiry_time_ns > term_.runtime.get_wall_time_ns()) {
-        break;
+    auto position = trash.get_expiry_index().lower_bound(start);
+    const auto is_due = [&] {
+      return position != trash.get_expiry_index().end() &&
+             position->first <= term_.runtime.get_wall_time_ns();
+    };
+    for (int count = 0; is_due() && count < kMaxTrashItemCount; ++count, ++position) {
+      if (trash.find_entry(position->second)->expiry_cluster_time() <= term_.get_time()) {
+        record.add_mutations()->set_remove_trash_entry(position->second);
       }
-      record.add_mutations()->set_remove_trash_entry(entry_id);
     }
-    const bool has_more = record.mutations_size() == kMaxTrashItemCount;
+    const bool has_more = is_due();
+    start = has_more ? *position : TrashTable::ExpiryKey();
     if (!record.mutations().empty()) {
       term_.write_record(std::move(record));
       co_await term_.wait_until_durable();
