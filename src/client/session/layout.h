@@ -3,6 +3,7 @@
 
 #include "client/session/fault_reporter.h"
 #include "client/session/layout_state.h"
+#include "client/session/progress_reporter.h"
 #include "common/backoff.h"
 
 namespace leasefs::client {
@@ -17,6 +18,7 @@ class Layout : public LayoutState {
     return {get_runtime(), kFirstRetryDelay, kMaxRetryDelay, operation_timeout_};
   }
   FaultReporter& get_fault_reporter() { return fault_reporter_; }
+  ProgressReporter& get_progress_reporter() { return progress_reporter_; }
   // `predicate` returns true if no write waits for a new placement.
   void set_idle_predicate(std::function<bool()> predicate) { is_idle_ = std::move(predicate); }
 
@@ -88,6 +90,7 @@ class Layout : public LayoutState {
   TaskScope refresh_scope_;
   TaskScope idle_refresh_scope_;
   FaultReporter fault_reporter_{*this};
+  ProgressReporter progress_reporter_{*this};
 };
 
 }  // namespace leasefs::client

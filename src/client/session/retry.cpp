@@ -31,6 +31,7 @@ Task<Status> prepare_retry(Layout& layout, ServerId server_id, Error error, std:
 
 Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
                                  std::string ticket, Backoff& backoff) {
+  if (error.is_progressing) layout.get_progress_reporter().record_progress();
   if (error.code == ErrorCode::kNoSpace) {
     Status status =
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);

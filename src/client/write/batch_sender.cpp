@@ -57,8 +57,10 @@ Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
 }
 
 void BatchSender::set_urgent(bool is_urgent) {
-  if (is_urgent && !is_urgent_ && !batches_.empty()) layout_.get_pool().expedite_writes();
-  is_urgent_ = is_urgent;
+  if (std::exchange(is_urgent_, is_urgent) == is_urgent) return;
+  if (!is_urgent) return layout_.get_progress_reporter().stop_reports();
+  layout_.get_progress_reporter().start_reports();
+  if (!batches_.empty()) layout_.get_pool().expedite_writes();
 }
 
 void BatchSender::handle_layout_change() {
@@ -160,6 +162,7 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
     const uint64_t write_count = link.get_acknowledged_write_count();
     auto reply = co_await transmit_batch(replication, delivery);
     if (reply) {
+      layout_.get_progress_reporter().record_progress();
       delivery.incarnation = reply->incarnation();
       replication.batch.changed.notify_all();
       co_return;

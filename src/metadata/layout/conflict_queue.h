@@ -88,6 +88,8 @@ class ConflictQueue {
   // True if a whole-file write grant would have to wait for more than the only writer.
   [[nodiscard]] bool has_exclusive_user(const File& file) const;
 
+  Recalls& get_recalls() { return recalls_; }
+
  private:
   static constexpr size_t kResumptionGroupSize = 256;
 

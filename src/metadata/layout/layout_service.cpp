@@ -188,6 +188,11 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
     CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));
   }
+  if (request.is_commit_pending()) {
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    if (layout->may_write) conflict_queue_.get_recalls().extend_deadlines(layout->id);
+  }
   if (request.view_hold_ns() > 0) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));

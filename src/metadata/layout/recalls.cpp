@@ -129,8 +129,7 @@ void Recalls::finish_complied_recalls(LayoutId layout_id) {
   }
 }
 
-// The holder's commit waits for a repair, and it gives up by itself if that does not advance. All
-// deadlines move together, because the first one limits the layout's tickets.
+// The holder's commit waits for a repair, and it gives up by itself if that does not advance.
 void Recalls::extend_deadlines_if_degraded(LayoutId layout_id) {
   const File& file = term_.state.files.at(term_.state.layouts.at(layout_id).file_id);
   if (std::ranges::all_of(file.placement.stripes, [&](const StripePlacement& stripe) {
@@ -138,8 +137,15 @@ void Recalls::extend_deadlines_if_degraded(LayoutId layout_id) {
       })) {
     return;
   }
+  extend_deadlines(layout_id);
+}
+
+// All deadlines move together, because the first one limits the layout's tickets.
+void Recalls::extend_deadlines(LayoutId layout_id) {
+  const auto* running = find_value(running_recalls_, layout_id);
+  if (running == nullptr) return;
   const ClusterTime deadline = term_.get_ticket_horizon();
-  for (const auto& recall : running_recalls_.at(layout_id)) recall->deadline = deadline;
+  for (const auto& recall : *running) recall->deadline = deadline;
 }
 
 Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {

@@ -36,9 +36,12 @@ class Recalls {
   Recalls(Term& term, Sessions& sessions, const DataServers& servers);
 
   // Starts a recall, or joins a running one with the same scope. The layout is revoked if it has
-  // not complied after one lease in which its file had the replicas for a commit.
+  // not complied after one lease in which its file had the replicas for a commit, and its
+  // holder reported no pending commit.
   RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
+  // Gives the layout's running recalls and flushes one lease from now.
+  void extend_deadlines(LayoutId layout_id);
   // Repeats the callbacks of a client that has a new channel.
   void resend_callbacks(const Client& client);
   // Makes the holders fetch the file's state and view, also if they have its epoch.

@@ -1,0 +1,202 @@
+// A data server or a link delays the commit of a holder that answers.
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+constexpr Duration kLease = 10s;
+constexpr Duration kOperationTimeout = 120s;
+constexpr uint64_t kSlowBytesPerSecond = 2 * kMiB;
+
+enum class CallbackKind { kRecall, kFlush };
+
+class DelayedCommitFixture : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.metadata.lease = kLease;
+    options.metadata.stripe_unit = kMiB;
+    options.session.operation_timeout = kOperationTimeout;
+    return options;
+  }
+
+  void SetUp() override { ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok()); }
+  void TearDown() override {
+    EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+  }
+
+  // Opens the file on a new client. `files[0]` is the holder.
+  void add_writer(uint32_t stripe_count) {
+    const ClientMachine& machine = cluster.add_client();
+    ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+    pb::Open::Request request = make_open_request("/file", true);
+    request.mutable_striping()->set_stripe_count(stripe_count);
+    files.push_back(simulator.run_task(machine.get_session()->open(request)).value());
+  }
+
+  void write_bytes(uint64_t offset, size_t size) {
+    const std::string bytes = simulator.get_random().draw_bytes(size);
+    const std::array pieces{client::WritePiece{offset, bytes}};
+    ASSERT_THAT(simulator.run_task(files[0]->write(pieces)), is_ok());
+  }
+
+  Node& get_holder_node() { return cluster.get_client_machines()[0]->get_node(); }
+
+  // Leaves `size` uncommitted bytes on two mirrors, and returns the other data servers.
+  std::vector<DataMachine*> write_to_one_stripe(uint64_t size) {
+    for (uint64_t offset = 0; offset < size; offset += kMiB) write_bytes(offset, kMiB);
+    simulator.run_for(1s);
+    std::vector<DataMachine*> spares;
+    for (const auto& server : cluster.get_data_machines()) {
+      (server->get_disk().get_used_bytes() >= size ? mirrors : spares).push_back(server.get());
+    }
+    return spares;
+  }
+
+  // Returns once the stripe has a third replica.
+  void drain_first_mirror() {
+    pb::SetDraining::Request request;
+    request.set_server_name(mirrors.at(0)->get_name());
+    request.set_is_draining(true);
+    ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+    pb::DescribeLayout::Request description;
+    *description.mutable_location() = client::make_location("/file");
+    for (int second = 0; second < 300; ++second) {
+      const auto reply =
+          simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(description)).value();
+      if (reply.placement().server_ids_size() > 2) return;
+      simulator.run_for(1s);
+    }
+    FAIL() << "the drain has added no replica";
+  }
+
+  Simulator simulator{1};
+  Cluster cluster{simulator, make_options()};
+  std::vector<std::shared_ptr<client::File>> files;
+  std::vector<DataMachine*> mirrors;
+};
+
+class DelayedCommitScenario : public DelayedCommitFixture,
+                              public testing::WithParamInterface<CallbackKind> {
+ protected:
+  // Makes the metadata server send the callback to the holder, and returns how long that took.
+  Duration run_callback() {
+    const SimulatedTime start_time = simulator.get_time();
+    if (GetParam() == CallbackKind::kRecall) {
+      pb::Recall::Request request;
+      *request.mutable_location() = client::make_location("/file");
+      EXPECT_THAT(simulator.run_task(cluster.call_as_operator<pb::Recall>(request, 300s), 300s),
+                  is_ok());
+    } else {
+      std::string bytes(4, 0);
+      const std::array pieces{client::ReadPiece{0, bytes}};
+      EXPECT_THAT(simulator.run_task(files[1]->read(pieces), 300s), is_ok());
+    }
+    return simulator.get_time() - start_time;
+  }
+
+  void expect_commit_after_lease() {
+    EXPECT_GT(run_callback(), kLease);
+    EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
+  }
+};
+
+TEST_P(DelayedCommitScenario, HolderThatCannotReachOneServerKeepsItsWrites) {
+  for (int index = 0; index < 3; ++index) add_writer(4);
+  const Node& server = cluster.get_data_machines()[0]->get_node();
+  // The reports of one client move the file at once only if the server is idle.
+  const ClientMachine& other = cluster.add_client([](ClientMachine& machine) -> Task<> {
+    const auto file = co_await machine.get_session()->open(make_open_request("/other", true));
+    const std::string bytes(4 * kMiB, 'x');
+    const std::array pieces{client::WritePiece{0, bytes}};
+    while (co_await (*file)->write(pieces) && co_await (*file)->sync()) {
+      co_await sleep_for(machine.get_node(), 400ms);
+    }
+  });
+  simulator.run_for(2s);
+  cluster.get_network().set_blocked(get_holder_node(), server, true);
+  write_bytes(0, 4 * kMiB);
+  run_callback();
+  EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
+  EXPECT_FALSE(other.is_idle());
+}
+
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileHalfOfTheServersAreSilent) {
+  for (int index = 0; index < 3; ++index) add_writer(4);
+  for (const size_t index : {0, 1}) {
+    cluster.get_network().set_isolated(cluster.get_data_machines()[index]->get_node(), true);
+  }
+  for (uint64_t stripe = 0; stripe < 4; ++stripe) write_bytes(stripe * kMiB, kKiB);
+  run_callback();
+  EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
+}
+
+TEST_P(DelayedCommitScenario, HolderBehindSlowLinksKeepsItsWrites) {
+  constexpr uint32_t kStripeCount = 64;
+  for (int index = 0; index < 2; ++index) add_writer(kStripeCount);
+  for (const auto& server : cluster.get_data_machines()) {
+    cluster.get_network().set_link_rate(server->get_node(), 256 * kKiB);
+  }
+  for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) write_bytes(stripe * kMiB, 200 * kKiB);
+  expect_commit_after_lease();
+}
+
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileADrainCopiesThem) {
+  for (int index = 0; index < 2; ++index) add_writer(1);
+  for (DataMachine* spare : write_to_one_stripe(64 * kMiB)) {
+    spare->get_disk().get_options().bytes_per_second = kSlowBytesPerSecond;
+  }
+  drain_first_mirror();
+  expect_commit_after_lease();
+}
+
+TEST_P(DelayedCommitScenario, HolderThatReachesNoDataServerIsRevokedAfterOneLease) {
+  for (int index = 0; index < 2; ++index) add_writer(4);
+  for (const auto& server : cluster.get_data_machines()) {
+    cluster.get_network().set_blocked(get_holder_node(), server->get_node(), true);
+  }
+  write_bytes(0, kKiB);
+  EXPECT_LT(run_callback(), kLease + 2s);
+  EXPECT_THAT(simulator.run_task(files[0]->close()), fails_with(ErrorCode::kDataLost));
+}
+
+TEST_P(DelayedCommitScenario, HolderWithoutProgressIsRevokedBeforeTheRequesterTimesOut) {
+  for (int index = 0; index < 2; ++index) add_writer(4);
+  cluster.get_network().set_frame_filter([](const FrameEvent& event) {
+    return event.frame.method == pb::Write::ID ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  write_bytes(0, kKiB);
+  EXPECT_LT(run_callback(), kOperationTimeout / 2 + kLease + 2s);
+  EXPECT_THAT(simulator.run_task(files[0]->close()), fails_with(ErrorCode::kDataLost));
+}
+
+INSTANTIATE_TEST_SUITE_P(Callback, DelayedCommitScenario,
+                         testing::Values(CallbackKind::kRecall, CallbackKind::kFlush));
+
+using IsolatedTargetScenario = DelayedCommitFixture;
+
+TEST_F(IsolatedTargetScenario, CommitSucceedsIfNoTargetOfADrainReachesTheMirrors) {
+  add_writer(1);
+  for (const DataMachine* spare : write_to_one_stripe(8 * kMiB)) {
+    for (const DataMachine* mirror : mirrors) {
+      cluster.get_network().set_blocked(spare->get_node(), mirror->get_node(), true);
+    }
+  }
+  drain_first_mirror();
+  EXPECT_THAT(simulator.run_task(files[0]->close(), 300s), is_ok());
+}
+
+TEST_F(IsolatedTargetScenario, RepairLeavesATargetThatCannotReachTheSource) {
+  add_writer(1);
+  const std::vector<DataMachine*> spares = write_to_one_stripe(8 * kMiB);
+  spares.at(1)->crash_process();
+  cluster.get_network().set_blocked(spares[0]->get_node(), mirrors.at(1)->get_node(), true);
+  mirrors[0]->crash_process();
+  write_bytes(8 * kMiB, kKiB);
+  simulator.run_for(5s);
+  spares[1]->start_process();
+  EXPECT_THAT(simulator.run_task(files[0]->close(), 300s), is_ok());
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
