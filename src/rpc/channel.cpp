@@ -45,6 +45,7 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Dispa
 }
 
 void Channel::close() {
+  final_send_progress_ = get_send_progress();
   connection_.reset();
   for (auto& [call_id, call] : std::exchange(pending_calls_, {}))
     call.on_reply(tl::unexpected(close_reason_));

@@ -138,6 +138,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] size_t get_pending_call_count() const { return pending_calls_.size(); }
   // The time of the last received frame, or of the creation of the channel.
   [[nodiscard]] LocalTime get_last_receive_time() const { return last_receive_time_; }
+  // Keeps its last value after the channel has closed.
+  [[nodiscard]] SendProgress get_send_progress() const {
+    return is_open() ? connection_->get_send_progress() : final_send_progress_;
+  }
 
   // The following two exclude the time that frames spend waiting for threads, for clock probes.
   // Returns a time before the next request leaves. Read it after the reply has arrived.
@@ -195,6 +199,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   LocalTime last_arrival_time_;
   std::shared_ptr<LocalTime> next_departure_time_;
   uint64_t owner_id_ = 0;
+  SendProgress final_send_progress_;
 };
 
 template <typename M>

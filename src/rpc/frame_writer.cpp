@@ -105,6 +105,7 @@ Result<bool> FrameWriter::write_frames(int socket) {
                                             : send_vectors(socket, vectors, has_more);
     if (result == -EAGAIN) return false;
     if (result < 0) return make_system_error(static_cast<int>(-result), "cannot send");
+    written_bytes_ += result;
     vector_index_ += advance_vectors(vectors, result);
   }
   frames_.clear();

@@ -26,6 +26,7 @@ class FrameWriter {
   void set_frames(std::vector<Frame>&& frames);
   // Returns true if all frames are written, and false if `socket` is full.
   Result<bool> write_frames(int socket);
+  [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
   // To be called when the reply to `call_id` has arrived.
   void release_payload(uint64_t call_id) { spliced_payloads_.erase(call_id); }
 
@@ -44,6 +45,7 @@ class FrameWriter {
   std::vector<VectorRange> ranges_;
   size_t vector_index_ = 0;
   size_t range_index_ = 0;
+  uint64_t written_bytes_ = 0;
   absl::flat_hash_map<uint64_t, BufferList> spliced_payloads_;  // By call id.
 };
 

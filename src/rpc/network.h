@@ -51,6 +51,14 @@ struct Frame {
   std::optional<LocalTime> payload_start_time;
 };
 
+// How the payloads of a connection's requests advance, if they take more than a fraction of a
+// second.
+struct SendProgress {
+  LocalTime progress_time = LocalTime::min();    // When the peer last acknowledged bytes of one.
+  LocalTime congestion_time = LocalTime::min();  // The same, of one that was queued seconds ago.
+  Duration queue_delay{};                        // The age of the oldest incomplete one.
+};
+
 // Destroying a Connection closes it, may drop unsent frames, and ends its callbacks. It may be
 // destroyed from its own callbacks. No callback is invoked from within one of its methods.
 class Connection {
@@ -68,6 +76,7 @@ class Connection {
   // Never blocks. The payload must not change until its last reference is released.
   virtual void send(Frame frame) = 0;
   [[nodiscard]] virtual const Peer& get_peer() const = 0;
+  [[nodiscard]] virtual SendProgress get_send_progress() const { return {}; }
 };
 
 // Destroying a Listener stops accepting; established connections stay open.

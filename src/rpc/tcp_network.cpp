@@ -35,6 +35,9 @@ class TcpConnection final : public Connection {
   void start(Callbacks callbacks) override { stream_->set_callbacks(std::move(callbacks)); }
   void send(Frame frame) override { send_queue_.add_frame(runtime_, *stream_, std::move(frame)); }
   [[nodiscard]] const Peer& get_peer() const override { return stream_->get_peer(); }
+  [[nodiscard]] SendProgress get_send_progress() const override {
+    return stream_->get_send_progress();
+  }
 
  private:
   std::shared_ptr<TcpStream> stream_;

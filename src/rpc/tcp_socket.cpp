@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <fstream>
 #include <sstream>
@@ -41,6 +43,17 @@ bool has_local_peer(const tcp::socket& socket) {
 bool has_unread_bytes(const tcp::socket& socket) {
   std::error_code ignored_error;
   return socket.available(ignored_error) > 0;
+}
+
+uint64_t count_unacknowledged_bytes(tcp::socket& socket) {
+  int byte_count = 0;
+  return ioctl(socket.native_handle(), SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
+}
+
+void discard_unsent_bytes_on_close(tcp::socket& socket) {
+  // Not with set_option(), after which Asio's destructor of a socket would undo it.
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 void replace_rate_based_congestion_control(int descriptor) {

@@ -14,6 +14,10 @@ void shut_down_socket(asio::ip::tcp::socket& socket);
 bool has_local_peer(const asio::ip::tcp::socket& socket);
 // Unread bytes mean that this process was paused or busy, not that the peer has stalled.
 bool has_unread_bytes(const asio::ip::tcp::socket& socket);
+// The bytes that were written to `socket` and that the peer has not acknowledged.
+uint64_t count_unacknowledged_bytes(asio::ip::tcp::socket& socket);
+// Closing `socket` then resets the connection.
+void discard_unsent_bytes_on_close(asio::ip::tcp::socket& socket);
 
 // Among thousands of bursty connections, BBR paces a few at a tiny fraction of their share for tens
 // of seconds, and the slowest one decides the stall. Call it before connect() or listen(): a

@@ -28,6 +28,7 @@ TcpStream::TcpStream(std::shared_ptr<const TcpEnvironment> environment, tcp::soc
       receive_queue_(asio::use_service<ReceiveQueue>(io_context_)),
       socket_(std::move(socket)),
       stall_timer_(socket_.get_executor()),
+      send_timer_(socket_.get_executor()),
       decoder_(std::bind_front(&TcpStream::allocate_payload, this)) {}
 
 template <typename Function>
@@ -208,7 +209,28 @@ void TcpStream::queue_frame(Frame frame) {
   if (queued_reply_bytes_ > kMaxQueuedReplyBytes) {
     return close_with_error(ErrorCode::kDisconnected, "the peer does not read its replies");
   }
+  const bool is_tracked = frame.kind == FrameKind::kRequest && !frame.payload.empty();
+  if (is_tracked && !send_tracker_.has_pending_payloads()) schedule_send_sample();
+  send_tracker_.add_frame(sizeof(FrameHeader) + frame.body.size() + get_total_size(frame.payload),
+                          is_tracked, is_tracked ? get_runtime().get_time() : LocalTime());
   queued_frames_.push_back(std::move(frame));
+}
+
+void TcpStream::schedule_send_sample() {
+  send_timer_.expires_after(SendTracker::kSampleInterval);
+  send_timer_.async_wait([self = shared_from_this()](std::error_code /*error*/) {
+    if (self->is_closed_) return;
+    self->sample_send_progress();
+    if (self->send_tracker_.has_pending_payloads()) self->schedule_send_sample();
+  });
+}
+
+void TcpStream::sample_send_progress() {
+  // The socket's count can include the end of the handshake.
+  const uint64_t written_bytes = writer_.get_written_bytes();
+  send_tracker_.record_sample(
+      written_bytes - std::min(written_bytes, count_unacknowledged_bytes(socket_)),
+      get_runtime().get_time());
 }
 
 void TcpStream::start_flush() {
@@ -245,8 +267,12 @@ void TcpStream::close_with_error(ErrorCode code, const std::string& cause) {
 void TcpStream::close_socket() {
   is_closed_ = true;
   if (const auto handshake = handshake_.lock()) handshake->cancel();
+  // Nobody waits for the reply to these payloads, which would compete with their repetitions.
+  if (send_tracker_.has_pending_payloads()) sample_send_progress();
+  if (send_tracker_.has_pending_payloads()) discard_unsent_bytes_on_close(socket_);
   shut_down_socket(socket_);
   stall_timer_.cancel();
+  send_timer_.cancel();
 }
 
 }  // namespace leasefs::rpc

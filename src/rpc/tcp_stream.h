@@ -11,6 +11,7 @@
 #include "rpc/frame_writer.h"
 #include "rpc/receive_budget.h"
 #include "rpc/receive_queue.h"
+#include "rpc/send_tracker.h"
 #include "rpc/tcp_handshake.h"
 
 namespace leasefs::rpc {
@@ -49,6 +50,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   }
   void prefetch_receiver() const { prefetch_memory(callbacks_.receiver_memory); }
   [[nodiscard]] const Peer& get_peer() const { return peer_; }
+  [[nodiscard]] SendProgress get_send_progress() const { return send_tracker_.get_progress(); }
   [[nodiscard]] RealRuntime& get_runtime() const { return environment_->runtime; }
   [[nodiscard]] asio::io_context& get_io_context() const { return io_context_; }
 
@@ -74,6 +76,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void decode_frames(size_t received_size, std::optional<LocalTime> arrival_time = {});
   std::optional<Buffer> allocate_payload(const FrameHeader& header);
   void watch_for_stall();
+  void schedule_send_sample();
+  void sample_send_progress();
   void flush_frames();
   void write_frames();
   void close_with_error(ErrorCode code, const std::string& cause);
@@ -90,6 +94,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Used only by the I/O thread.
   asio::ip::tcp::socket socket_;
   asio::steady_timer stall_timer_;
+  asio::steady_timer send_timer_;
   bool is_closed_ = false;
   bool has_arrival_times_ = false;
   bool is_watching_ = false;
@@ -106,6 +111,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   size_t queued_reply_bytes_ = 0;
   bool is_flushing_ = true;  // Also during the handshake.
   FrameWriter writer_;
+  SendTracker send_tracker_;
 };
 
 }  // namespace leasefs::rpc

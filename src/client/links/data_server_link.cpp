@@ -23,12 +23,13 @@ bool is_transport_error(const Error& error) {
 }
 
 DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                               UnreservedAllowance& pool_allowance, LinkMonitor& monitor,
-                               uint32_t queue_offset)
+                               UnreservedAllowance& pool_allowance, WriteThrottle& throttle,
+                               LinkMonitor& monitor, uint32_t queue_offset)
     : runtime_(runtime),
       network_(network),
       pool_allowance_(pool_allowance),
       allowance_(runtime, 0),
+      throttle_(throttle),
       monitor_(monitor),
       queue_offset_(queue_offset),
       name_(fmt::format("#{}", server_id)),
@@ -80,6 +81,7 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
                                                     Duration timeout, BufferList payload) {
   if (address_.empty()) co_return make_error(ErrorCode::kDisconnected, "the address is unknown");
   if (!channel || !channel->is_open()) {
+    earlier_congestion_time_ = get_congestion_time();
     channel = rpc::Channel::create(runtime_, network_.connect(address_), nullptr);
   }
   const rpc::ChannelPointer used_channel = channel;
@@ -96,14 +98,17 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
 
 Task<Result<WritePermit>> DataServerLink::acquire_write_permit(uint64_t payload_size,
                                                                bool is_urgent) {
+  Semaphore::Permit throttle_permit = co_await throttle_.acquire_permit();
   const uint64_t cost = get_write_cost(payload_size);
   if (UnreservedAllowance& allowance = allowance_.has_room(cost) ? allowance_ : pool_allowance_;
       allowance.has_room(cost)) {
-    co_return WritePermit{.unreserved_permit = co_await allowance.acquire_permit(cost)};
+    co_return WritePermit{.unreserved_permit = co_await allowance.acquire_permit(cost),
+                          .throttle_permit = std::move(throttle_permit)};
   }
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       co_await reservations_.reserve_bytes(cost, is_urgent));
-  co_return WritePermit{.reservation_id = reservation->use_bytes(cost)};
+  co_return WritePermit{.reservation_id = reservation->use_bytes(cost),
+                        .throttle_permit = std::move(throttle_permit)};
 }
 
 Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) {
@@ -114,10 +119,18 @@ Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) 
 }
 
 Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& request,
-                                                     BufferList payload) {
+                                                     BufferList payload, Duration ticket_lifetime) {
   start_write_call();
-  CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::Write>(write_channel_, request, kCallTimeout,
-                                                              std::move(payload)));
+  ticket_lifetime_ = ticket_lifetime;
+  const LocalTime start_time = runtime_.get_time();
+  const double concurrency = throttle_.get_concurrency();
+  auto result = co_await call<pb::Write>(write_channel_, request, kCallTimeout, std::move(payload));
+  throttle_.record_transfer({.concurrency = concurrency,
+                             .duration = runtime_.get_time() - start_time,
+                             .ticket_lifetime = ticket_lifetime,
+                             .was_congested = get_congestion_time() > start_time,
+                             .is_acknowledged = result.has_value()});
+  CO_ASSIGN_OR_RETURN(auto response, std::move(result));
   ++acknowledged_write_count_;
   const uint64_t unreserved_bytes = response.reply.unreserved_bytes();
   allowance_.set_limit(unreserved_bytes);
@@ -189,9 +202,21 @@ void DataServerLink::start_write_call() {
   monitor_.start_monitoring();
 }
 
+LocalTime DataServerLink::get_congestion_time() const {
+  if (!write_channel_) return earlier_congestion_time_;
+  return std::max(earlier_congestion_time_, write_channel_->get_send_progress().congestion_time);
+}
+
+void DataServerLink::abandon_expired_writes() {
+  if (has_pending_writes() && write_channel_->get_send_progress().queue_delay > ticket_lifetime_) {
+    write_channel_->close();
+  }
+}
+
 std::optional<LocalTime> DataServerLink::get_silence_start() const {
   if (!has_pending_writes()) return std::nullopt;
-  return std::max(busy_since_, write_channel_->get_last_receive_time());
+  return std::max({busy_since_, write_channel_->get_last_receive_time(),
+                   write_channel_->get_send_progress().progress_time});
 }
 
 void DataServerLink::ping_write_channel() {

@@ -4,6 +4,7 @@
 #include "client/links/link_monitor.h"
 #include "client/links/reservation_queue.h"
 #include "client/links/unreserved_allowance.h"
+#include "client/links/write_throttle.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 #include "protocol/types.pb.h"
@@ -15,6 +16,7 @@ namespace leasefs::client {
 struct WritePermit {
   uint64_t reservation_id = 0;
   Semaphore::Permit unreserved_permit;
+  Semaphore::Permit throttle_permit;
 };
 
 // Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
@@ -25,7 +27,8 @@ class DataServerLink {
   static constexpr Duration kBlocksRetryDelay = 1min;
 
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
-                 UnreservedAllowance& pool_allowance, LinkMonitor& monitor, uint32_t queue_offset);
+                 UnreservedAllowance& pool_allowance, WriteThrottle& throttle, LinkMonitor& monitor,
+                 uint32_t queue_offset);
 
   void set_address(const pb::ServerAddress& address);
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -45,14 +48,18 @@ class DataServerLink {
   // Returns when the server is ready for a payload of `payload_size` bytes; call write() at once.
   // Waits for as long as the server is responsive and makes progress.
   Task<Result<WritePermit>> acquire_write_permit(uint64_t payload_size, bool is_urgent);
-  [[nodiscard]] uint64_t get_acknowledged_write_count() const { return acknowledged_write_count_; }
+  // Counts the acknowledged WRITEs that one for this server may have waited for.
+  [[nodiscard]] uint64_t get_acknowledged_write_count() const {
+    return acknowledged_write_count_ + throttle_.get_throttled_write_count();
+  }
   // False for a while after the server has refused a compressed batch, as older programs do.
   [[nodiscard]] bool accepts_blocks() const { return runtime_.get_time() >= blocks_retry_time_; }
   void record_refused_blocks() { blocks_retry_time_ = runtime_.get_time() + kBlocksRetryDelay; }
   void expedite_writes() { reservations_.expedite_reservations(); }
 
   // Each of these serializes `request` before it first suspends.
-  Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload);
+  Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload,
+                                       Duration ticket_lifetime);
   Task<Result<pb::Confirm::Reply>> confirm(const pb::Confirm::Request& request);
   Task<Result<rpc::Response<pb::Read>>> read(pb::Read::Request& request);
 
@@ -61,7 +68,12 @@ class DataServerLink {
 
   // For the LinkMonitor.
 
-  // Since when calls on the write channel have waited without any frame; unset if there are none.
+  // When a payload that had been queued for seconds last advanced.
+  [[nodiscard]] LocalTime get_congestion_time() const;
+  // Closes the write channel if a payload is still on its way although its ticket has expired.
+  void abandon_expired_writes();
+  // Since when calls on the write channel have waited without any frame, and without progress of
+  // their payloads; unset if there are none.
   [[nodiscard]] std::optional<LocalTime> get_silence_start() const;
   // Closes the write channel if it stays silent for the timeout of a call.
   void ping_write_channel();
@@ -91,6 +103,7 @@ class DataServerLink {
   rpc::Network& network_;
   UnreservedAllowance& pool_allowance_;
   UnreservedAllowance allowance_;
+  WriteThrottle& throttle_;
   LinkMonitor& monitor_;
   uint32_t queue_offset_;  // For RESERVE.
   std::string name_;
@@ -99,10 +112,12 @@ class DataServerLink {
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
   uint64_t acknowledged_write_count_ = 0;
+  Duration ticket_lifetime_ = kNoTimeout;        // Of the latest WRITE.
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
   LocalTime blocks_retry_time_ = LocalTime::min();
   std::optional<LocalTime> probe_time_;
+  LocalTime earlier_congestion_time_ = LocalTime::min();  // Of the previous write channels.
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
   ReservationQueue reservations_;
   TaskScope scope_;

@@ -23,7 +23,7 @@ std::shared_ptr<DataServerPool> create_data_server_pool(Runtime& runtime, rpc::N
 
 DataServerLink& DataServerPool::get_link(ServerId server_id) {
   return links_
-      .try_emplace(server_id, runtime_, network_, server_id, allowance_, link_monitor_,
+      .try_emplace(server_id, runtime_, network_, server_id, allowance_, throttle_, link_monitor_,
                    queue_offset_)
       .first->second;
 }

@@ -55,6 +55,7 @@ class DataServerPool {
   uint32_t queue_offset_ = static_cast<uint32_t>(runtime_.generate_random());
   SendWindow send_window_;
   UnreservedAllowance allowance_{runtime_, kSharedUnreservedBytes};
+  WriteThrottle throttle_{runtime_};
   Semaphore read_permits_;
   Semaphore replication_permits_;
   BatchCompressor compressor_{runtime_};

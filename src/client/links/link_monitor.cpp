@@ -20,6 +20,8 @@ constexpr size_t kMaxReportedSuspicionCount = 2;
 constexpr Duration kMaxTimerLateness = 250ms;
 constexpr size_t kMaxSampleSize = 16;
 constexpr Duration kSampleLifetime = 1s;
+// TCP's retransmission backoff can stop every connection of a congested client for seconds.
+constexpr Duration kCongestionMemory = 10s;
 
 }  // namespace
 
@@ -29,6 +31,12 @@ void LinkMonitor::start_monitoring() {
 
 std::set<ServerId> LinkMonitor::claim_suspicions(FileId file_id) {
   return reported_file_ids_.insert(file_id).second ? suspected_server_ids_ : std::set<ServerId>();
+}
+
+bool LinkMonitor::is_congested() const {
+  const LocalTime min_time = runtime_.get_time() - kCongestionMemory;
+  return std::ranges::any_of(
+      links_, [&](const auto& entry) { return entry.second.get_congestion_time() > min_time; });
 }
 
 // The interval is random, so that among many clients some notice a silent server at once.
@@ -44,7 +52,8 @@ Task<> LinkMonitor::monitor_links() {
     is_busy = false;
     LocalTime earliest_start = runtime_.get_time() - kMinSilence;
     std::optional<ServerId> silent_server_id;
-    for (const auto& [server_id, link] : links_) {
+    for (auto& [server_id, link] : links_) {
+      link.abandon_expired_writes();
       const std::optional<LocalTime> silence_start = link.get_silence_start();
       is_busy |= silence_start.has_value();
       if (silence_start && *silence_start <= earliest_start &&
@@ -75,7 +84,7 @@ Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) 
     ping_time = runtime_.get_time() + DataServerLink::kPingTimeout;
     const bool is_alive = co_await link.ping_server();
     if (link.get_silence_start() != silence_start) co_return;
-    if (is_alive) {
+    if (is_alive || is_congested()) {
       missed_count = 0;
       suspected_server_ids_.erase(server_id);
     } else if (runtime_.get_time() < ping_time + kMaxTimerLateness) {

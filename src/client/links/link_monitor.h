@@ -13,7 +13,8 @@ class DataServerLink;
 
 // The metadata server detects dead and hung servers itself, and sooner; this class detects a server
 // that only this client cannot reach. A long wait alone does not count as a failure, and any frame
-// on the write channel makes the link responsive again.
+// on the write channel makes the link responsive again, as does a payload that advances. While the
+// client's payloads are congested, a missed PING is no evidence.
 //
 // | State      | Entered                                            | Action                    |
 // | responsive |                                                    |                           |
@@ -40,6 +41,8 @@ class LinkMonitor {
   // Returns the suspected servers; none if the file has reported them since the latest missed PING.
   std::set<ServerId> claim_suspicions(FileId file_id);
 
+  // True if a payload that had been queued for seconds has recently advanced, to any server.
+  [[nodiscard]] bool is_congested() const;
   // Returns true if most of a sample of the servers that are up answer no PING. Failed writes
   // cannot show that, because a writer blocks on the first few. Callers share a recent result.
   Task<bool> detect_isolation();

@@ -42,6 +42,7 @@ Task<bool> ProgressReporter::may_commit_succeed() {
     co_return false;
   }
   LinkMonitor& monitor = layout_.get_pool().get_link_monitor();
+  if (monitor.is_congested()) co_return true;
   co_return !co_await monitor.detect_isolation();
 }
 

@@ -37,7 +37,8 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
     if (has_error(status, ErrorCode::kNoSpace)) co_return status;
   } else if (error.code == ErrorCode::kIo ||
-             layout.get_pool().get_link(server_id).is_unreachable()) {
+             (layout.get_pool().get_link(server_id).is_unreachable() &&
+              !layout.get_pool().get_link_monitor().is_congested())) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);
   }
   co_return co_await prepare_retry(layout, server_id, std::move(error), std::move(ticket), backoff);

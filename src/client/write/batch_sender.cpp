@@ -196,7 +196,8 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& rep
   delivery.epoch = layout_.get_epoch();
   replication.request.set_ticket(delivery.ticket);
   const bool has_blocks = replication.request.batch().has_blocks();
-  auto reply = co_await link.write(replication.request, replication.payload);
+  auto reply = co_await link.write(replication.request, replication.payload,
+                                   layout_.get_lease()->get_duration());
   if (has_blocks && has_error(reply, ErrorCode::kCorrupt)) link.record_refused_blocks();
   co_return reply;
 }

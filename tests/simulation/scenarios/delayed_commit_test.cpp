@@ -6,7 +6,7 @@ namespace {
 
 constexpr Duration kLease = 10s;
 constexpr Duration kOperationTimeout = 120s;
-constexpr uint64_t kSlowBytesPerSecond = 2 * kMiB;
+constexpr uint64_t kSlowBytesPerSecond = 8 * kMiB;
 
 enum class CallbackKind { kRecall, kFlush };
 
@@ -132,10 +132,10 @@ TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileHalfOfTheServersAreSilent
 }
 
 TEST_P(DelayedCommitScenario, HolderBehindSlowLinksKeepsItsWrites) {
-  constexpr uint32_t kStripeCount = 64;
+  constexpr uint32_t kStripeCount = 256;
   for (int index = 0; index < 2; ++index) add_writer(kStripeCount);
   for (const auto& server : cluster.get_data_machines()) {
-    cluster.get_network().set_link_rate(server->get_node(), 256 * kKiB);
+    cluster.get_network().set_link_rate(server->get_node(), 1536 * kKiB);
   }
   for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) write_bytes(stripe * kMiB, 200 * kKiB);
   expect_commit_after_lease();
@@ -143,7 +143,7 @@ TEST_P(DelayedCommitScenario, HolderBehindSlowLinksKeepsItsWrites) {
 
 TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileADrainCopiesThem) {
   for (int index = 0; index < 2; ++index) add_writer(1);
-  for (DataMachine* spare : write_to_one_stripe(64 * kMiB)) {
+  for (DataMachine* spare : write_to_one_stripe(160 * kMiB)) {
     spare->get_disk().get_options().bytes_per_second = kSlowBytesPerSecond;
   }
   drain_first_mirror();

@@ -1,0 +1,82 @@
+"""Clients behind a slow shared uplink, or without a path to most servers."""
+
+import concurrent.futures
+import contextlib
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from support.client import Client, ClientError
+from support.cluster import Cluster
+from support.network import has_network_privileges
+from support.rate_limited_cluster import RateLimitedCluster, start_rate_limited_cluster
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def start_routed_cluster(work_directory: Path) -> Iterator[Callable[..., RateLimitedCluster]]:
+    if not has_network_privileges():
+        pytest.skip("rate limits need root and network namespaces")
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments, **options: start_rate_limited_cluster(
+            stack, work_directory, *arguments, metadata_servers=1, **options)
+
+
+def start_clients_behind_uplink(cluster: RateLimitedCluster, client_count: int, rate: str,
+                                **settings: str) -> list[Client]:
+    cluster.create_link("uplink")
+    config_path = cluster.write_client_config(**settings)
+    with cluster.enter_machine("uplink"):
+        subprocess.run(f"tc qdisc replace dev uplink root tbf rate {rate} burst 32k "
+                       "latency 50ms".split(), check=True)
+        return [cluster.start_client(f"client{index}", config_path)
+                for index in range(client_count)]
+
+
+def save_files(clients: list[Client], data: bytes) -> list[str]:
+    """Each client writes `data` to its own file, all at once. Returns the error messages."""
+    def save_file(index: int) -> str | None:
+        try:
+            clients[index].write_file(f"/file{index}", data)
+        except ClientError as error:
+            return str(error)
+        return None
+
+    with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
+        return [error for error in executor.map(save_file, range(len(clients))) if error]
+
+
+def test_clients_behind_one_slow_uplink_save_their_files(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    """If all transfers ran at once, each would take 28 s, and arrive after its ticket's expiry."""
+    cluster, data = start_routed_cluster(8, 100 * MIB), os.urandom(4 * MIB)
+    clients = start_clients_behind_uplink(cluster, 5, "12mbit")
+    assert save_files(clients, data) == []
+    mirrored_bytes = 2 * len(clients) * len(data)
+    assert sum(cluster.get_received_bytes().values()) < 2.5 * mirrored_bytes
+    reader = cluster.start_client()
+    for index in range(len(clients)):
+        assert reader.read_file(f"/file{index}") == data
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a batch must arrive before the ticket that precedes it expires")
+def test_uplink_slower_than_one_batch_per_lease_saves_a_file(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    cluster = start_routed_cluster(2, 100 * MIB)
+    clients = start_clients_behind_uplink(cluster, 1, "600kbit", operation_timeout="5s")
+    assert save_files(clients, os.urandom(MIB)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the reports of a client that cannot reach most servers move no file")
+def test_client_that_reaches_three_of_eight_servers_saves_a_file(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=8, metadata_servers=1, is_partitionable=True)
+    client = cluster.start_client("client0", cluster.write_client_config(operation_timeout="15s"))
+    with cluster.firewall.partition(["client0"], cluster.list_nodes("ds")[:5]):
+        assert save_files([client], os.urandom(8 * MIB)) == []
