@@ -49,7 +49,7 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
 
 // True if `replica` is new, and a replica in sync is up, from which another server could copy.
 bool is_replaceable_copy_target(Layout& layout, StripeReplica replica) {
-  const std::shared_ptr<const Placement> placement = layout.get_placement();
+  const std::shared_ptr<const Placement>& placement = layout.get_placement();
   bool has_source = false;
   for (const ReplicaPlacement& other : placement->stripes[replica.stripe].replicas) {
     if (other.state != pb::REPLICA_IN_SYNC) continue;
