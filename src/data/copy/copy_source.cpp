@@ -8,6 +8,7 @@ namespace leasefs::data {
 namespace {
 
 constexpr Duration kSessionTimeout = 1min;
+constexpr Duration kSessionPollInterval = 500ms;
 constexpr Duration kVersionTimeout = 200ms;
 // A server whose disk has stalled for this long leaves the copy to another source.
 constexpr Duration kMaxDiskStall = 1s;
@@ -88,12 +89,14 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const Assignment& assignment = replica->get_assignment();
   reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
                           assignment.epoch < request.epoch());
-  reply.set_session_id(add_session(source.disk, store, image));
+  reply.set_session_id(add_session(source.disk, store, image, call.channel));
   co_return reply;
 }
 
-uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image) {
-  Session session{.disk = std::move(disk), .store = std::move(store), .index = image.index};
+uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image,
+                                 const rpc::ChannelPointer& channel) {
+  Session session{
+      .disk = std::move(disk), .store = std::move(store), .index = image.index, .channel = channel};
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
     if (session.store->is_intact(*batch->payload)) session.batches.push_back(batch);
   }
@@ -101,7 +104,18 @@ uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const Rep
   const uint64_t session_id = server_.runtime.generate_random() | 1;
   sessions_[session_id] = std::move(session);
   std::ignore = use_session(session_id);
+  if (scope_.get_task_count() == 0) scope_.spawn(remove_abandoned_sessions());
   return session_id;
+}
+
+Task<> CopySource::remove_abandoned_sessions() {
+  while (!sessions_.empty()) {
+    co_await sleep_for(server_.runtime, kSessionPollInterval);
+    std::erase_if(sessions_, [](const auto& entry) {
+      const rpc::ChannelPointer channel = entry.second.channel.lock();
+      return !channel || !channel->is_open() || entry.second.store->get_log().is_closed();
+    });
+  }
 }
 
 Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {

@@ -19,6 +19,7 @@ class CopySource {
     StorePointer store;
     std::vector<BatchPointer> batches;
     std::shared_ptr<const ExtentIndex> index;
+    std::weak_ptr<rpc::Channel> channel;
     Timer expiry;
   };
 
@@ -30,7 +31,10 @@ class CopySource {
   Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
 
   [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
-  uint64_t add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image);
+  uint64_t add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image,
+                       const rpc::ChannelPointer& channel);
+  // A session keeps its segments on the disk, so it ends with its connection or its replica.
+  Task<> remove_abandoned_sessions();
   // Postpones the session's expiry. The pointer is valid until the next suspension.
   Result<Session*> use_session(uint64_t session_id);
   // Each target limits its own rate, but a draining server is the source for many of them.
@@ -41,6 +45,7 @@ class CopySource {
   SharedContext& server_;
   DiskRouter& router_;
   std::map<uint64_t, Session> sessions_;
+  TaskScope scope_;
 };
 
 }  // namespace leasefs::data
