@@ -17,7 +17,11 @@ size_t count_planned_stripes(const File& file) {
 }
 
 bool ScanPacer::count_file(const File& file) {
-  stripe_count_ += kStripesPerFile + count_planned_stripes(file);
+  return count_stripes(count_planned_stripes(file));
+}
+
+bool ScanPacer::count_stripes(size_t stripe_count) {
+  stripe_count_ += kStripesPerFile + stripe_count;
   return stripe_count_ >= runtime_.get_size_limit(kStripesPerStep);
 }
 

@@ -15,7 +15,9 @@ class ScanPacer {
 
   // Accounts for work on `file`. Returns true if the loop must await pause_scan() now.
   [[nodiscard]] bool count_file(const File& file);
-  // The same for work that includes a change of its placement.
+  // The same for work on `stripe_count` stripes of one file.
+  [[nodiscard]] bool count_stripes(size_t stripe_count);
+  // As count_file(), for work that includes a change of its placement.
   [[nodiscard]] bool count_moved_file(const File& file);
   Task<> pause_scan();
 

@@ -27,6 +27,7 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
 constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
+constexpr size_t kMaxReplicasPerUpdate = 16'384;
 // Replicas that have not reported are asked again, in case a report was lost.
 constexpr Duration kPollInterval = 1s;
 constexpr SizeLimit kFilesPerPoll{"files_per_poll", 4096};
@@ -104,9 +105,13 @@ void UpdateStream::handle_effects(const Effects& effects) {
     queue_stripe(file_id, file.placement.stripes[stripe]);
   }
   for (const File& file : effects.deleted_files) {
-    for (const uint32_t stripe : may_have_uncommitted_batches(file)
-                                     ? list_all_stripes(file.stripes.size())
-                                     : list_used_stripes(file)) {
+    if (may_have_uncommitted_batches(file)) {
+      // One record can delete any number of them, at the end of a lease.
+      deleted_files_.emplace_back(file.id, file.placement.stripes);
+      request_distribution();
+      continue;
+    }
+    for (const uint32_t stripe : list_used_stripes(file)) {
       queue_stripe(file.id, file.placement.stripes[stripe]);
     }
   }
@@ -179,6 +184,13 @@ Task<> UpdateStream::distribute_changes() {
       queue_lagging_replicas(*file, false);
       if (pacer.count_file(*file)) co_await pacer.pause_scan();
     }
+    for (const auto& [file_id, stripes] : std::exchange(deleted_files_, {})) {
+      const std::vector<ServerId> server_ids = stripes.list_servers();
+      for (const ServerId id : server_ids) streams_[id - 1].dirty_file_ids.insert(file_id);
+      if (pacer.count_stripes(server_ids.size() + stripes.get_explicit_stripes().size())) {
+        co_await pacer.pause_scan();
+      }
+    }
     undistributed_time_ = needs_distribution_ ? std::optional(start_time) : std::nullopt;
     size_t update_count = 0;
     for (ServerId id = 1; id <= streams_.size(); ++id) {
@@ -248,11 +260,14 @@ pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
   const size_t max_file_count = term_.runtime.get_size_limit(kFilesPerUpdate);
   if (stream.listing == Listing::kRunning) advance_listing(server_id, max_file_count);
   auto position = stream.dirty_file_ids.begin();
-  for (size_t record_count = 0;
+  for (size_t record_count = 0, replica_count = 0;
        position != stream.dirty_file_ids.end() &&
-       std::cmp_less(request.files_size(), max_file_count) && record_count < kMaxRecordsPerUpdate;
+       std::cmp_less(request.files_size(), max_file_count) && record_count < kMaxRecordsPerUpdate &&
+       replica_count < kMaxReplicasPerUpdate;
        ++position) {
-    record_count += encode_file(server_id, *position, *request.add_files());
+    pb::FileUpdate& update = *request.add_files();
+    record_count += encode_file(server_id, *position, update);
+    replica_count += update.replicas_size();
   }
   stream.dirty_file_ids.erase(stream.dirty_file_ids.begin(), position);
   if (stream.listing == Listing::kQueued && stream.dirty_file_ids.empty()) {

@@ -61,8 +61,10 @@ class UpdateStream {
   ReplicaTracker& tracker_;
   std::deque<Stream> streams_;  // Indexed by server id - 1.
   uint64_t last_stream_id_ = 0;
-  absl::btree_set<FileId> changed_file_ids_;       // With records that are not queued yet.
-  std::optional<ClusterTime> undistributed_time_;  // Not after the oldest of those records.
+  absl::btree_set<FileId> changed_file_ids_;  // With records that are not queued yet.
+  // Deleted files that may have batches on any stripe, and that are not queued yet.
+  std::vector<std::pair<FileId, StripeMap>> deleted_files_;
+  std::optional<ClusterTime> undistributed_time_;  // Not after the oldest of those changes.
   bool has_new_stream_ = false;
   bool needs_distribution_ = false;
   size_t change_count_ = 0;  // Of stripe records, since the last round.

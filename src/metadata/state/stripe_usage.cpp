@@ -7,11 +7,50 @@
 namespace leasefs::metadata {
 namespace {
 
+// count_degraded_stripes() runs without a suspension, and must end well within the leader lease.
+constexpr size_t kMaxExactlyCountedStripes = 1'000'000;
+
 // True if the file was created while the cluster had too few failure domains.
 bool has_irregular_ring_stripes(const File& file) {
   const StripeMap& stripes = file.placement.stripes;
   return stripes.get_explicit_stripes().size() < stripes.size() &&
          stripes.get_window().replica_count != file.mirror_count;
+}
+
+bool are_ring_stripes_suspect(const State& state, const File& file) {
+  const auto& ring = file.placement.stripes.get_ring();
+  return has_irregular_ring_stripes(file) || (ring && !state.replicas.is_ring_current(*ring));
+}
+
+// Returns the stripes that are explicit or have a version.
+StripeList list_stored_stripes(const File& file) {
+  StripeList stripes;
+  for (const auto& entry : file.stripes.get_entries()) stripes.push_back(entry.index);
+  for (const auto& entry : file.placement.stripes.get_explicit_stripes()) {
+    stripes.push_back(entry.index);
+  }
+  normalize_stripe_list(stripes);
+  return stripes;
+}
+
+// Returns an upper bound of the degraded stripes that are not in `stored_stripes`, without visiting
+// them. A stripe counts once for each of its servers that is not up.
+uint64_t bound_degraded_ring_stripes(const State& state, const File& file,
+                                     const StripeList& stored_stripes,
+                                     absl::FunctionRef<bool(ServerId)> is_up) {
+  const uint64_t stripe_count = file.stripes.size() - stored_stripes.size();
+  if (are_ring_stripes_suspect(state, file)) return stripe_count;
+  uint64_t absent_count = 0;
+  const std::vector<uint32_t> counts = file.placement.stripes.count_writable_replicas();
+  for (ServerId id = 1; id < counts.size(); ++id) {
+    if (counts[id] > 0 && !is_up(id)) absent_count += counts[id];
+  }
+  for (const uint32_t stripe : stored_stripes) {
+    for (const ReplicaPlacement& replica : file.placement.stripes[stripe].replicas) {
+      if (replica.is_writable() && !is_up(replica.server_id)) --absent_count;
+    }
+  }
+  return std::min(absent_count, stripe_count);
 }
 
 }  // namespace
@@ -73,9 +112,15 @@ uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(Serve
   for (ServerId id = 1; id <= state.servers.size(); ++id) {
     if (!is_up(id)) absent_ids.push_back(id);
   }
+  size_t visited_count = 0;
   for (const FileId file_id : state.written_file_ids) {
     const File& file = state.files.at(file_id);
-    for (const uint32_t stripe : list_suspect_stripes(state, file, absent_ids)) {
+    const bool is_exact = visited_count < kMaxExactlyCountedStripes;
+    const StripeList stripes =
+        is_exact ? list_suspect_stripes(state, file, absent_ids) : list_stored_stripes(file);
+    if (!is_exact) count += bound_degraded_ring_stripes(state, file, stripes, is_up);
+    visited_count += stripes.size();
+    for (const uint32_t stripe : stripes) {
       if (file.stripes[stripe].version > 0) continue;
       count +=
           state.replicas.count_mirrors(file.placement.stripes[stripe], is_up) < file.mirror_count
@@ -89,8 +134,7 @@ uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(Serve
 StripeList list_suspect_stripes(const State& state, const File& file,
                                 std::span<const ServerId> server_ids) {
   const StripeMap& placements = file.placement.stripes;
-  if (placements.size() <= server_ids.size() || has_irregular_ring_stripes(file) ||
-      (placements.get_ring() && !state.replicas.is_ring_current(*placements.get_ring()))) {
+  if (placements.size() <= server_ids.size() || are_ring_stripes_suspect(state, file)) {
     return list_all_stripes(placements.size());
   }
   StripeList stripes;

@@ -159,7 +159,7 @@ Duration ClusterFixture::measure_time(const std::function<void()>& action) {
   return simulator_.get_time() - start_time;
 }
 
-void ClusterFixture::measure_step(std::string_view name, const std::function<void()>& step) {
+Duration ClusterFixture::measure_step(std::string_view name, const std::function<void()>& step) {
   Duration total_time{};
   Duration longest_time{};
   simulator_.set_event_runner([&](Callback& callback) {
@@ -178,6 +178,7 @@ void ClusterFixture::measure_step(std::string_view name, const std::function<voi
   fmt::print("{}: {:.3f} s of CPU time in {:.1f} simulated s, longest callback {:.1f} ms\n", name,
              convert_to_seconds(total_time), convert_to_seconds(simulated_time),
              1000 * convert_to_seconds(longest_time));
+  return longest_time;
 }
 
 }  // namespace leasefs::metadata

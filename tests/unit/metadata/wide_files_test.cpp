@@ -1,0 +1,76 @@
+// Many open files with the most stripes. A callback that visits all of their stripes would outlast
+// the leader lease, and each successor would repeat it.
+#include <fmt/format.h>
+
+#include <ctime>
+
+#include "unit/metadata/cluster_fixture.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr int kFileCount = 3000;
+
+class WideFilesTest : public ClusterFixture {
+ protected:
+  WideFilesTest() : ClusterFixture(2, journal::JournalOptions()) {}
+
+  void SetUp() override {
+    for (FakeDataServer& server : data_servers_) server.keeps_files = false;
+    writer_ = &add_client();
+    for (int index = 0; index < kFileCount; ++index) {
+      pb::Open::Request request = make_open_request(fmt::format("/{}", index));
+      request.mutable_striping()->set_stripe_count(kMaxStripeCount);
+      ASSERT_TRUE(writer_->call<pb::Open>(request));
+    }
+    placement_ = get_placement("/0");
+  }
+
+  // Returns the CPU time of a minimal pass over all stripes, so that the limit suits every build.
+  Duration measure_stripe_pass() {
+    size_t replica_count = 0;
+    const std::clock_t start_time = std::clock();
+    for (int index = 0; index < kFileCount; ++index) {
+      for (const StripePlacement& stripe : placement_.stripes)
+        replica_count += stripe.replicas.size();
+    }
+    const std::clock_t tick_count = std::clock() - start_time;
+    EXPECT_EQ(replica_count, size_t{2} * kFileCount * kMaxStripeCount);
+    return Duration(1s) * tick_count / CLOCKS_PER_SEC;
+  }
+
+  ScriptedClient* writer_ = nullptr;
+  Placement placement_;
+};
+
+TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenALeaseEnds) {
+  for (int index = 0; index < kFileCount; ++index) {
+    pb::Remove::Request request;
+    *request.mutable_location() = make_location(fmt::format("/{}", index));
+    ASSERT_TRUE(writer_->call<pb::Remove>(request));
+  }
+  writer_->node.set_paused(true);
+  const Duration longest_time =
+      measure_step("lease expiry", [&] { simulator_.run_for(2 * options_.lease + 10s); });
+  EXPECT_LT(longest_time, measure_stripe_pass());
+  EXPECT_EQ(get_status().layout_count(), 0);
+  for (const FakeDataServer& server : data_servers_) {
+    EXPECT_EQ(server.deleted_file_ids.size(), kFileCount);
+  }
+}
+
+TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenADataServerRestarts) {
+  FakeDataServer& server = data_servers_.front();
+  const Duration longest_time = measure_step("restart", [&] {
+    server.kill_process();
+    simulator_.run_for(2s);
+    EXPECT_EQ(get_status().degraded_stripe_count(), uint64_t{kFileCount} * kMaxStripeCount);
+    server.start_process();
+    const size_t update_count = server.update_count;
+    EXPECT_TRUE(simulator_.run_until([&] { return server.update_count > update_count + 10; }, 10s));
+  });
+  EXPECT_LT(longest_time, measure_stripe_pass());
+}
+
+}  // namespace
+}  // namespace leasefs::metadata
