@@ -45,6 +45,8 @@ struct DiskSpace {
   uint64_t free_bytes = 0;
   std::string file_system_id;  // Equal for the disks that share this space; empty if unknown.
   bool is_unlinked = false;    // The path by which the directory was opened no longer leads to it.
+  uint64_t inode_count = 0;    // 0 if the file system has no limit.
+  uint64_t free_inode_count = 0;
 };
 
 // Creating, renaming and removing are durable after sync_directory().

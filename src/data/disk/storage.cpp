@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/arithmetic.h"
 #include "common/background.h"
 
@@ -15,6 +17,9 @@ constexpr uint64_t kWorkBytesPerExtent = 512;
 constexpr uint64_t kMinBackgroundReleaseExtentCount = 1'000'000;
 constexpr uint64_t kMaxReserveBytes = 256 * kMiB;
 constexpr uint64_t kCapacityPerReserveByte = 32;
+constexpr uint64_t kInodesPerReservedInode = 32;
+constexpr uint64_t kMinReservedInodeCount = 8;
+constexpr uint64_t kMaxReservedInodeCount = 16'384;
 
 }  // namespace
 
@@ -107,6 +112,13 @@ Status Storage::check_limit(uint64_t byte_count, uint64_t max_bytes) {
 
 uint64_t Storage::get_reserve_bytes(uint64_t capacity_bytes) {
   return std::min(capacity_bytes / kCapacityPerReserveByte, kMaxReserveBytes);
+}
+
+std::optional<uint64_t> Storage::get_free_inode_count() const {
+  if (disk_space_.inode_count == 0) return std::nullopt;
+  return subtract_saturating(disk_space_.free_inode_count,
+                             std::clamp(disk_space_.inode_count / kInodesPerReservedInode,
+                                        kMinReservedInodeCount, kMaxReservedInodeCount));
 }
 
 uint64_t Storage::get_capacity_bytes() const {

@@ -71,8 +71,17 @@ class Storage {
   static uint64_t get_reserve_bytes(uint64_t capacity_bytes);
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
-  // The space for file data, without the reserve.
-  [[nodiscard]] uint64_t get_free_bytes() const { return get_unreserved_bytes(1); }
+  // The space for file data, without the reserve. It is 0 without a free inode.
+  [[nodiscard]] uint64_t get_free_bytes() const {
+    return get_free_inode_count() == 0 ? 0 : get_unreserved_bytes(1);
+  }
+  // Without a reserve for copies and compaction; nullopt if the file system has no limit.
+  [[nodiscard]] std::optional<uint64_t> get_free_inode_count() const;
+  // Preallocated blocks and spare segments do not count as used, so they would exceed a
+  // `capacity_bytes` below the size of the disk.
+  [[nodiscard]] bool may_keep_unused_blocks() const {
+    return capacity_limit_ >= disk_space_.capacity_bytes;
+  }
   // The free space of the disk itself, regardless of `capacity_bytes`.
   [[nodiscard]] uint64_t get_disk_free_bytes() const { return disk_space_.free_bytes; }
   // The same without the reserve.

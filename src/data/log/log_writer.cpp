@@ -187,7 +187,8 @@ Task<> LogWriter::preallocate() {
                                    kBlockSize);
   const uint64_t start = last.file_size;
   // A small replica costs no extra disk operation.
-  const bool is_skipped = last.id.is_first() || excess < kMinPreallocationBytes;
+  const bool is_skipped =
+      last.id.is_first() || excess < kMinPreallocationBytes || !storage_.may_keep_unused_blocks();
   pool_.set_file_size(last, last.size + (is_skipped ? 0 : excess));
   if (is_skipped) co_return;
   // A failure is harmless: the write allocates its own space or reports the error.

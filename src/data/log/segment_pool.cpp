@@ -211,7 +211,8 @@ Task<> SegmentPool::run_release(std::vector<ReleasedFile> files, Promise<Status>
 
 // Always succeeds, so that the other files are released too.
 Task<Status> SegmentPool::release_file(std::string name, uint64_t size) {
-  if (size >= kFirstSegmentSize && storage_.get_free_bytes() >= kMinFreeBytesForSpares) {
+  if (size >= kFirstSegmentSize && storage_.may_keep_unused_blocks() &&
+      storage_.get_free_bytes() >= kMinFreeBytesForSpares) {
     std::string spare_name = make_spare_name();
     // Without the sync, a crash could leave overwritten blocks under the old name.
     if (co_await storage_.get_disk().rename_file(name, spare_name) &&

@@ -14,6 +14,7 @@ constexpr Duration kShortageSampleInterval = 30ms;
 // Above this, servers on one file system each count all of its free space. Dividing it would leave
 // hundreds of servers on one test machine with grants that are too small for a single write.
 constexpr uint64_t kMaxSharedFreeBytes = 4 * kGiB;
+constexpr uint64_t kMaxSharedFreeInodeCount = 16'384;
 // Several heartbeats repeat a replica's size, in case one is lost.
 constexpr Duration kSizeReportDuration = 1s;
 // A disk that does not answer in this time is about to count as stalled.
@@ -29,6 +30,18 @@ void encode_resized_replicas(DiskContext& disk, pb::SpaceReport& report) {
     size.set_stripe(key.stripe);
     size.set_stored_bytes(replica->get_copy_bytes());
   }
+}
+
+// A disk without a free inode is full, and new replicas avoid it.
+void encode_free_inodes(const std::vector<DiskPointer>& disks, pb::SpaceReport& report) {
+  std::optional<uint64_t> min_count;
+  bool has_unlimited_disk = false;
+  for (const DiskPointer& disk : disks) {
+    const std::optional<uint64_t> count = disk->get_storage().get_free_inode_count();
+    has_unlimited_disk |= !count;
+    if (count && *count > 0) min_count = std::min(*count, min_count.value_or(UINT64_MAX));
+  }
+  if (min_count || !has_unlimited_disk) report.set_free_inode_count(min_count.value_or(0));
 }
 
 Task<Status> refresh_space(DiskPointer disk) {
@@ -63,7 +76,10 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
                            first.get_disk_space().file_system_id;
     encode_resized_replicas(disk->get_context(), report);
   }
-  if (has_one_file_system && first.get_disk_free_bytes() < kMaxSharedFreeBytes) {
+  encode_free_inodes(disks, report);
+  if (has_one_file_system &&
+      (first.get_disk_free_bytes() < kMaxSharedFreeBytes ||
+       first.get_free_inode_count().value_or(UINT64_MAX) < kMaxSharedFreeInodeCount)) {
     report.set_file_system_id(first.get_disk_space().file_system_id);
     report.set_file_system_free_bytes(first.get_file_system_free_bytes());
   }

@@ -14,6 +14,10 @@ constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // For the replica, its growth, and the space that the target then keeps for a replacement.
 constexpr uint64_t kTargetBytesPerMovedByte = 3;
+// A batch is charged at least this, and creates at most one file.
+constexpr uint64_t kMinBatchBytes = 12 * kKiB;
+// Besides its first file, a replica creates one for at least this many bytes.
+constexpr uint64_t kMinSegmentBytes = 4 * kMiB;
 constexpr Duration kShortageDuration = 2s;
 // For this long after a recall, a server's space is granted only where it is required.
 constexpr Duration kRecallDuration = 1s;
@@ -78,7 +82,11 @@ void SpaceLedger::remove_grant(FileId file_id, const pb::SpaceAmount& amount,
   for (int index = 0; index < amount.stripes_size(); ++index) {
     space.extra_bytes[amount.stripes(index)] -= amount.extra_bytes(index);
   }
-  if (--space.grant_count == 0) files_.erase(file_id);
+  if (--space.grant_count > 0) return;
+  for (const auto [server_id, count] : space.replica_counts) {
+    servers_[server_id].last_release.replica_count += count;
+  }
+  files_.erase(file_id);
 }
 
 void SpaceLedger::charge_servers(const FileSpace& file, const pb::SpaceAmount& amount) {
@@ -96,7 +104,7 @@ void SpaceLedger::discharge_servers(const FileSpace& file, const pb::SpaceAmount
     const uint64_t stored_bytes = count * std::min(bytes, max_stored_bytes);
     server.granted_bytes -= count * bytes;
     server.unsampled_bytes += stored_bytes;
-    server.released_bytes += stored_bytes;
+    server.last_release.byte_count += stored_bytes;
   };
   if (const uint64_t base_bytes = amount.base_bytes()) {
     for (const auto [server_id, count] : file.replica_counts) {
@@ -128,9 +136,12 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
       copy_target_ids.insert(replica.server_id);
     }
   }
-  space.replica_counts.clear();
+  for (const auto [server_id, count] : std::exchange(space.replica_counts, {})) {
+    servers_[server_id].charged_replica_count -= count;
+  }
   for (ServerId server_id = 0; server_id < counts.size(); ++server_id) {
     if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});
+    servers_[server_id].charged_replica_count += counts[server_id];
   }
   // A file's own servers provide the replacement.
   std::vector<uint32_t> domain_indexes;
@@ -151,6 +162,9 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   server.report_time = now;
   record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
+  server.free_inode_count = request.space().has_free_inode_count()
+                                ? std::min(request.space().free_inode_count(), kMaxInodeCount)
+                                : kMaxInodeCount;
   server.is_reclaiming = request.space().is_reclaiming();
   const ClusterTime sample_time =
       request.has_space() ? request.space().sample_time() : now - kUnreportedSampleAge.count();
@@ -160,10 +174,11 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   }
   for (; !server.releases.empty() && server.releases.front().first <= sample_time;
        server.releases.pop_front()) {
-    server.unsampled_bytes -= server.releases.front().second;
+    server.unsampled_bytes -= server.releases.front().second.byte_count;
+    server.charged_replica_count -= server.releases.front().second.replica_count;
   }
-  if (server.released_bytes > 0) {
-    server.releases.emplace_back(now, std::exchange(server.released_bytes, 0));
+  if (server.last_release.byte_count > 0 || server.last_release.replica_count > 0) {
+    server.releases.emplace_back(now, std::exchange(server.last_release, {}));
   }
   for (const pb::ReplicaSize& size : request.space().resized_replicas()) {
     record_replica_size(server_id, size);
@@ -226,16 +241,19 @@ SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
   for (const ServerId other_id : server_ids) {
     const ServerEntry& other = servers_[other_id];
     share.free_bytes = std::min(share.free_bytes, other.file_system_free_bytes / count);
+    share.free_inode_count = std::min(share.free_inode_count, other.free_inode_count / count);
     share.reclaimed_time = std::min(share.reclaimed_time, other.reclaimed_time);
     share.last_grant_time = std::max(share.last_grant_time, other.last_grant_time);
     share.is_reclaiming |= other.is_reclaiming;
     total.granted_bytes += other.granted_bytes;
     total.unsampled_bytes += other.unsampled_bytes;
+    total.charged_replica_count += other.charged_replica_count;
     total.copy_bytes += other.copy_bytes;
     total.replacement_bytes += other.replacement_bytes;
   }
-  for (const auto field : {&ServerSpace::granted_bytes, &ServerSpace::unsampled_bytes,
-                           &ServerSpace::copy_bytes, &ServerSpace::replacement_bytes}) {
+  for (const auto field :
+       {&ServerSpace::granted_bytes, &ServerSpace::unsampled_bytes, &ServerSpace::copy_bytes,
+        &ServerSpace::replacement_bytes, &ServerSpace::charged_replica_count}) {
     share.*field = std::max(share.*field, total.*field / count);
   }
   return share;
@@ -287,9 +305,14 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
 }
 
+uint64_t SpaceLedger::ServerSpace::get_inode_limit_bytes() const {
+  return std::max(free_inode_count * kMinBatchBytes,
+                  subtract_saturating(free_inode_count, charged_replica_count) * kMinSegmentBytes);
+}
+
 uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
-  return get_usable_bytes(subtract_saturating(free_bytes, copy_bytes + replacement_bytes),
-                          target_count);
+  const uint64_t byte_count = subtract_saturating(free_bytes, copy_bytes + replacement_bytes);
+  return std::min(get_usable_bytes(byte_count, target_count), get_inode_limit_bytes());
 }
 
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {

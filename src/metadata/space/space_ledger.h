@@ -18,6 +18,9 @@ namespace leasefs::metadata {
 // that a layout reports as stored stay charged until a heartbeat's free_bytes reflects them.
 class SpaceLedger {
  public:
+  // More than any grants can use. It also stands for a file system without a limit.
+  static constexpr uint64_t kMaxInodeCount = uint64_t{1} << 40;
+
   struct ServerSpace {
     bool has_report = false;
     bool is_reclaiming = false;
@@ -31,8 +34,13 @@ class SpaceLedger {
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
     uint64_t copy_bytes = 0;         // What the syncing replicas of written files still lack.
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
+    uint64_t free_inode_count = kMaxInodeCount;
+    // The replicas of files with grants, and of those whose grants have ended since the sample.
+    uint64_t charged_replica_count = 0;
 
     [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
+    // Charges of up to this many bytes cannot create more than free_inode_count files.
+    [[nodiscard]] uint64_t get_inode_limit_bytes() const;
     // The upper limit of get_charged_bytes() for a further grant. `target_count` is that of the
     // file's FileSpace.
     [[nodiscard]] uint64_t get_grantable_bytes(size_t target_count) const;
@@ -94,6 +102,10 @@ class SpaceLedger {
     ClusterTime reply_time = 0;
     ClusterTime applied_time = 0;
   };
+  struct Release {
+    uint64_t byte_count = 0;
+    uint64_t replica_count = 0;
+  };
   struct ServerEntry : ServerSpace {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
@@ -101,10 +113,10 @@ class SpaceLedger {
     ClusterTime report_time = 0;
     // From record_reclaim_request(), until a later sample finds nothing to reclaim.
     std::optional<ReclaimRequest> reclaim_request;
-    uint64_t released_bytes = 0;  // The part of unsampled_bytes since the last heartbeat.
-    // The other unsampled bytes, by the space_time of the heartbeat reply that followed their
+    Release last_release;  // The unsampled charges since the last heartbeat.
+    // The other unsampled charges, by the space_time of the heartbeat reply that followed their
     // release.
-    std::deque<std::pair<ClusterTime, uint64_t>> releases;
+    std::deque<std::pair<ClusterTime, Release>> releases;
     absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
   };
 

@@ -236,8 +236,7 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   if (!grant->is_complete) {
     const auto required_bytes = sum_by_server(file.placement, request.required());
     for (const auto [server_id, byte_count] : required_bytes) {
-      if (!is_accounted(server_id) || byte_count <= get_available_bytes(server_id, file.id))
-        continue;
+      if (byte_count <= get_available_bytes(server_id, file.id)) continue;
       ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
                        resolve_shortage(*layout, server_id, byte_count));
       return reply;
@@ -254,10 +253,6 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   }
   encode_grant(*grant, *reply.mutable_grant());
   return reply;
-}
-
-bool SpaceService::is_accounted(ServerId server_id) const {
-  return servers_.get_server(server_id).health != Health::kDown;
 }
 
 // Copies and replacements spread over all disks, so the disk keeps its share of the space for them.
@@ -293,7 +288,7 @@ uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) con
     if (now < server.recall_end_time) return 0;
     const uint64_t byte_count = subtract_saturating(
         server.get_grantable_bytes(file.target_count) / 2, server.get_charged_bytes());
-    if (byte_count < pool_bytes * count && is_accounted(server_id)) pool_bytes = byte_count / count;
+    if (byte_count < pool_bytes * count) pool_bytes = byte_count / count;
   }
   return pool_bytes / share_count;
 }
@@ -325,7 +320,7 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
     const uint64_t max_bytes =
         get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
-    if (byte_count > max_bytes && is_accounted(server_id)) {
+    if (byte_count > max_bytes) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
     }
   }
@@ -356,6 +351,10 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   if (required_bytes <= grantable_bytes) {
     return fmt::format("the space of data server {} is granted to other writes", name);
   }
+  // Its return or its replacement decides whether the write fits.
+  if (!servers_.get_server(server_id).is_up()) {
+    return fmt::format("data server {} is not up, and had too little space", name);
+  }
   if (!commit_round_.is_running() && commit_round_.get_start_time() < server.last_grant_time) {
     start_commit_round();
   }
@@ -370,6 +369,11 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
     return fmt::format("the file is moving away from data server {}", name);
   }
   wait_start_time.reset();
+  if (grantable_bytes == server.get_inode_limit_bytes()) {
+    return make_error(ErrorCode::kNoSpace,
+                      "data server {} has only {} free inodes and no other server has room", name,
+                      server.free_inode_count);
+  }
   return make_error(ErrorCode::kNoSpace,
                     "data server {} is full and no other server has room: {} needed, {} free, of "
                     "which {} are kept for replacing the replicas that are being written",

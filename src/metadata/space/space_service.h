@@ -53,10 +53,8 @@ class SpaceService {
   void remove_grant(LayoutId layout_id, uint64_t max_stored_bytes);
   void encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const;
 
-  // True if the free space of the server limits grants. That of a server that is down does not,
-  // because its replicas are replaced.
-  [[nodiscard]] bool is_accounted(ServerId server_id) const;
   // The server's share of the space, limited to that of the fullest disk that the file can use.
+  // For a server that is down it follows from the last heartbeat.
   [[nodiscard]] SpaceLedger::ServerSpace get_file_share(ServerId server_id, FileId file_id) const;
   [[nodiscard]] uint64_t get_available_bytes(ServerId server_id, FileId file_id) const;
   // The bytes for each stripe that a layout gets without having asked for them.

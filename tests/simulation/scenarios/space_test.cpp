@@ -11,11 +11,12 @@ constexpr uint64_t kDiskBytes = 16 * kMiB;
 constexpr size_t kServerCount = 4;
 constexpr uint64_t kClusterBytes = kServerCount * kDiskBytes / 2;  // With two mirrors.
 
-ClusterOptions make_options(size_t failure_domain_count) {
+ClusterOptions make_options(size_t failure_domain_count, uint64_t capacity_bytes) {
   ClusterOptions options{.data_server_count = kServerCount,
                          .failure_domain_count = failure_domain_count};
   options.metadata.stripe_unit = 64 * kKiB;
   options.data.compaction_min_garbage_bytes = 64 * kKiB;
+  options.data.capacity_bytes = capacity_bytes;
   return options;
 }
 
@@ -29,8 +30,8 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     std::string content;
   };
 
-  explicit SpaceTest(size_t failure_domain_count = 0)
-      : cluster(simulator, make_options(failure_domain_count)) {}
+  explicit SpaceTest(size_t failure_domain_count = 0, uint64_t capacity_bytes = 0)
+      : cluster(simulator, make_options(failure_domain_count, capacity_bytes)) {}
 
   void SetUp() override {
     for (const auto& machine : cluster.get_data_machines()) {
@@ -127,6 +128,14 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     active->start_process();
   }
 
+  void interrupt_power_of_data_servers() {
+    for (const auto& machine : cluster.get_data_machines()) {
+      machine->crash_process(CrashKind::kPowerLoss);
+    }
+    simulator.run_for(simulator.get_random().draw_duration({0s, 5s}));
+    for (const auto& machine : cluster.get_data_machines()) machine->start_process();
+  }
+
   // Fills the cluster from several clients, and calls `inject_fault` meanwhile.
   void fill_concurrently(const std::function<void()>& inject_fault) {
     std::vector<Writer*> writers(5);
@@ -169,6 +178,26 @@ TEST_P(SpaceTest, GrantsSurviveDataServerRestart) {
     simulator.run_for(simulator.get_random().draw_duration({0s, 2s}));
     machine.start_process();
   });
+}
+
+TEST_P(SpaceTest, GrantsSurviveRestartOfAllDataServers) {
+  fill_concurrently([&] { interrupt_power_of_data_servers(); });
+}
+
+TEST_P(SpaceTest, ServersThatAreDownGrantOnlyTheirFreeSpace) {
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 4 * kKiB), 1s), is_ok());
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->crash_process(CrashKind::kPowerLoss);
+  }
+  if (simulator.get_random().draw_boolean()) fail_over();
+  simulator.run_for(5s);
+  TaskGroup tasks(cluster.get_operator_node());
+  tasks.spawn_task(write_bytes(writer, 4 * kKiB, kClusterBytes));
+  simulator.run_for(2s);
+  for (const auto& machine : cluster.get_data_machines()) machine->start_process();
+  EXPECT_THAT(simulator.run_task(tasks.finish(), 30s), fails_with(ErrorCode::kNoSpace));
+  expect_saved(writer);
 }
 
 TEST_P(SpaceTest, GrantsSurviveLossOfDataServer) {
@@ -294,6 +323,25 @@ TEST_P(TwoRackSpaceTest, FullClusterHasRoomToReplaceServerInItsRack) {
   expect_replacement_on_full_cluster(open_writer("/file"));
 }
 
+// The disks are large, and the `capacity` setting limits the servers.
+class CapacityTest : public SpaceTest {
+ protected:
+  CapacityTest() : SpaceTest(0, kDiskBytes) {}
+
+  void SetUp() override {
+    SpaceTest::SetUp();
+    for (const auto& machine : cluster.get_data_machines()) {
+      machine->get_disk().get_options().capacity_bytes = 1024 * kGiB;
+    }
+    simulator.run_for(2s);
+  }
+};
+
+TEST_P(CapacityTest, GrantsSurviveRestartOfAllDataServers) {
+  fill_concurrently([&] { interrupt_power_of_data_servers(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackSpaceTest, testing::Range<uint64_t>(1, 9));
 

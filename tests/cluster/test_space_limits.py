@@ -1,0 +1,58 @@
+"""What takes a data server's space besides file data: inodes and preallocation."""
+
+import errno
+import subprocess
+
+import pytest
+
+from cluster.workloads import MIB, generate_bytes
+from support.client import ClientError
+from support.loop_disk import limit_disk_sizes
+from support.users import needs_root
+
+
+@needs_root
+@pytest.mark.parametrize("keeps_files_open", [False, True])
+def test_write_that_returns_has_its_inodes(start_cluster, request, keeps_files_open: bool) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    limit_disk_sizes(cluster, 256 * MIB, request.addfinalizer)
+    cluster.kill_nodes("ds0")
+    subprocess.run(["mount", "-o", "remount,nr_inodes=64", cluster.get_disk_path("ds0")], check=True)
+    cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    client = cluster.start_client()
+    data = generate_bytes(4096)
+    paths, open_files = [], []
+    for index in range(100):
+        try:
+            file = client.open_file(f"/file{index}", "w")
+            file.write(0, data)
+        except ClientError as error:
+            assert error.errno == errno.ENOSPC, error
+            break
+        paths.append(f"/file{index}")
+        if keeps_files_open:
+            open_files.append(file)
+        else:
+            file.close()
+    for file in open_files:
+        file.close()
+    assert 32 <= len(paths) < 64
+    for path in paths:
+        assert client.read_file(path) == data
+        client.remove_file(path)
+    cluster.wait_for_status(
+        lambda status: all(server["used_bytes"] == 0 and not server["problem"]
+                           for server in status["data_servers"]), "the inodes are free")
+    client.write_file("/after", data)
+
+
+def test_capacity_bounds_preallocation(start_cluster) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=2, capacity="128MiB")
+    with cluster.start_client().open_file("/file", "w", striping={
+            "stripe_count": 96, "stripe_unit": MIB // 4}) as file:
+        # Each log starts a second segment in the last round.
+        for index in range(5):
+            file.write(index * 24 * MIB, generate_bytes(24 * MIB - index // 4 * 6 * MIB))
+            file.sync()
+            assert cluster.get_disk_usage("ds0") <= 128 * MIB
