@@ -1,5 +1,6 @@
-"""What takes a data server's space besides file data: inodes and preallocation."""
+"""The limits of space grants: inodes, `capacity`, other programs and room for replacements."""
 
+import contextlib
 import errno
 import subprocess
 
@@ -56,3 +57,35 @@ def test_capacity_bounds_preallocation(start_cluster) -> None:
             file.write(index * 24 * MIB, generate_bytes(24 * MIB - index // 4 * 6 * MIB))
             file.sync()
             assert cluster.get_disk_usage("ds0") <= 128 * MIB
+
+
+@needs_root
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="granted space is not reserved in the data server's file system")
+def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster, request) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    limit_disk_sizes(cluster, 32 * MIB, request.addfinalizer)
+    file = cluster.start_client().open_file("/file", "w")
+    file.write(0, generate_bytes(4096))
+    with open(cluster.get_disk_path("ds0") / "foreign", "wb", buffering=0) as foreign:
+        with contextlib.suppress(OSError):
+            while True:
+                foreign.write(bytes(MIB))
+    try:
+        file.close()
+    except ClientError as error:
+        raise AssertionError(f"a write that returned was not saved: {error}") from error
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the space kept for replacing a server is unavailable to overwrites")
+def test_file_at_70_percent_of_the_capacity_can_be_rewritten(start_cluster) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=8, capacity="32MiB")
+    data = generate_bytes(2 * MIB)
+    try:
+        with cluster.start_client().open_file("/file", "w") as file:
+            for offset in 2 * list(range(0, 90 * MIB, len(data))):
+                file.write(offset, data)
+                file.sync()
+    except ClientError as error:
+        raise AssertionError(f"rewriting 90 of 128 MiB failed: {error}") from error

@@ -329,13 +329,13 @@ class RealDisk final : public Disk {
 
   Future<Result<DiskSpace>> get_space() override {
     return workers_->run_blocking(workers_->status_thread, [this]() -> Result<DiskSpace> {
-      struct statvfs status {};
+      struct statvfs status{};
       RETURN_IF_ERROR(
           check_call(fstatvfs(directory_->buffered, &status), "measure", directory_->name));
-      struct stat directory {};
+      struct stat directory{};
       RETURN_IF_ERROR(
           check_call(fstat(directory_->buffered, &directory), "stat", directory_->name));
-      struct stat current {};
+      struct stat current{};
       const bool is_unlinked =
           stat(options_.directory.c_str(), &current) == 0
               ? current.st_dev != directory.st_dev || current.st_ino != directory.st_ino
@@ -368,7 +368,7 @@ class RealDisk final : public Disk {
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
     posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
-    struct stat status {};
+    struct stat status{};
     RETURN_IF_ERROR(check_call(fstat(file->buffered, &status), "stat", name));
     return OpenedFile{std::make_shared<RealFile>(*workers_, file),
                       static_cast<uint64_t>(status.st_size)};
@@ -379,7 +379,7 @@ class RealDisk final : public Disk {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(options_.directory, error), end;
          !error && entry != end; entry.increment(error)) {
-      struct stat file {};
+      struct stat file{};
       const Status status = check_call(stat(entry->path().c_str(), &file), "stat", entry->path());
       if (status ? S_ISREG(file.st_mode) : !has_error(status, ErrorCode::kNotFound)) {
         entries.push_back({entry->path().filename(), static_cast<uint64_t>(file.st_size), status});
@@ -410,7 +410,7 @@ Result<std::unique_ptr<Disk>> open_real_disk(RealRuntime& runtime, const RealDis
                       "another data server, or another entry of data_dir, is using {}",
                       directory->name);
   }
-  struct statfs file_system {};
+  struct statfs file_system{};
   const bool is_in_memory =
       fstatfs(directory->buffered, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
   // A directory that was just created, copied or restored may exist only in the page cache.
