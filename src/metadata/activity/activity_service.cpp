@@ -76,10 +76,14 @@ void ActivityService::add_report(const Caller& caller, const pb::ActivityReport&
 }
 
 Result<pb::GetActivity::Reply> ActivityService::get_activity(
-    const Caller& /*caller*/, const pb::GetActivity::Request& request) {
+    const Caller& caller, const pb::GetActivity::Request& request) {
   if (!pb::ActivityGrouping_IsValid(request.grouping())) {
     return make_error(ErrorCode::kInvalidArgument, "grouping {} is outside 0 to {}",
                       static_cast<int>(request.grouping()), kGroupingCount - 1);
+  }
+  const std::optional<uint32_t> key_user_id = caller.channel->get_peer().user_id;
+  if (key_user_id && request.grouping() == pb::GROUPING_CLIENT) {
+    return make_error(ErrorCode::kNotPermitted, "a per-user key cannot list client machines");
   }
   struct OutputRow {
     pb::GetActivity::Row* row = nullptr;
@@ -88,6 +92,7 @@ Result<pb::GetActivity::Reply> ActivityService::get_activity(
   pb::GetActivity::Reply reply;
   absl::flat_hash_map<std::string, OutputRow> output_rows;
   for (const auto& [name, table_row] : tables_[request.grouping()].get_rows()) {
+    if (key_user_id && table_row.user_id != std::to_string(*key_user_id)) continue;
     pb::GetActivity::Row& row = *reply.add_rows();
     row.set_name(name);
     row.set_user_id(table_row.user_id);
