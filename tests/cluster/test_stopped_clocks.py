@@ -1,0 +1,114 @@
+"""Known issues: a node cannot see a stop of its own clock before it has received a message."""
+
+import concurrent.futures
+import contextlib
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from support.build import REPOSITORY
+from support.client import ClientError
+from support.cluster import Cluster
+from support.processes import pause_process
+from support.protocol import ManualSession, Protocol
+
+
+class StoppableClock:
+    """The monotonic clock of the processes that it is applied to."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / "clock"
+        self._path.write_bytes(bytes(8))
+        library_path = directory / "stopped_clock.so"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library_path,
+                        REPOSITORY / "tests/support/stopped_clock.c"], check=True)
+        self._environment = {"LD_PRELOAD": str(library_path), "LEASEFS_CLOCK_FILE": str(self._path)}
+
+    def apply_to_new_processes(self, cluster: Cluster) -> contextlib.AbstractContextManager:
+        return mock.patch.dict(cluster.environment, self._environment)
+
+    @contextlib.contextmanager
+    def pause_with_process(self, pid: int) -> Iterator[None]:
+        with pause_process(pid):
+            start_ns = time.monotonic_ns()
+            yield
+            with open(self._path, "r+b") as file:
+                file.write(struct.pack("q", time.monotonic_ns() - start_ns))
+
+
+def expect_race(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a data server that is cut off cannot see that its clock has stopped")
+def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluster, work_directory):
+    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s")
+    clock = StoppableClock(work_directory)
+    cluster.kill_nodes("ds0")
+    with clock.apply_to_new_processes(cluster):
+        cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    protocol = Protocol(cluster.start_client())
+    session = ManualSession(protocol)
+    layout = session.open_file("/file")
+    session.write_transaction("/file", layout, b"in time")
+    address = cluster.read_node_config("ds0")["listen_address"]
+    with contextlib.ExitStack() as partition:
+        with clock.pause_with_process(cluster.get_pid("ds0")):
+            partition.enter_context(cluster.partition_from_group("ds0", "mds"))
+            time.sleep(8)
+        try:
+            protocol.send_write(address, layout["ticket"], timeout=5)
+        except ClientError:
+            return
+    raise AssertionError("the write was accepted")
+
+
+@expect_race("a view lease runs on the stopped clock, for up to 0.5 s")
+def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directory):
+    cluster = start_cluster(is_partitionable=True, lease="30s")
+    clock = StoppableClock(work_directory)
+    with clock.apply_to_new_processes(cluster):
+        reader = cluster.start_client("paused")
+    writer = cluster.start_client()
+    writer.write_file("/file", b"old")
+    handle = reader.open_file("/file", "r")
+    for _ in range(3):
+        handle.read(0, 100)
+    with contextlib.ExitStack() as partition:
+        with clock.pause_with_process(reader.process.pid):
+            partition.enter_context(cluster.partition_from_group("paused", "mds"))
+            writer_handle = writer.open_file("/file", "w")
+            writer_handle.write(3, b"new")
+            writer_handle.close()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            content = executor.submit(handle.read, 3, 100)
+            concurrent.futures.wait([content], timeout=2)
+            partition.close()
+    assert content.result() == b"new"
+
+
+@expect_race("nothing relates the clocks of two terms")
+def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
+    lagging, other = cluster.start_client(), cluster.start_client()
+    lagging_handle, other_handle = (client.open_file("/file", "w") for client in (lagging, other))
+    active_server = cluster.get_active_metadata_server()
+    for handle in (lagging_handle, other_handle):
+        handle.write(100, b"ready")
+    cluster.kill_nodes(active_server)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(lagging.run_command, "stop_clock", milliseconds=300)
+        time.sleep(0.2)
+        other_handle.write(0, b"first")
+        future.result()
+    lagging_handle.write(0, b"later")
+    other_handle.close()
+    with contextlib.suppress(ClientError):
+        lagging_handle.close()
+        assert other.read_file("/file")[:5] == b"later"
