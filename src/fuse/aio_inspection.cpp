@@ -66,13 +66,14 @@ std::optional<std::vector<uint64_t>> read_write_flags(pid_t thread_id, uint64_t 
   return flags;
 }
 
-bool has_append_in_call(pid_t thread_id, const SystemCall& call, uint64_t inode_number) {
+bool has_flag_in_call(pid_t thread_id, const SystemCall& call, uint64_t inode_number,
+                      uint64_t flag) {
   for (uint64_t index = 0; index < call.arguments[1]; index += kMaxControlBlockCount) {
     const auto flags =
         read_write_flags(thread_id, call.arguments[2] + index * sizeof(void*),
                          std::min(kMaxControlBlockCount, call.arguments[1] - index), inode_number);
     if (!flags) break;
-    if (std::ranges::any_of(*flags, [](uint64_t value) { return (value & RWF_APPEND) != 0; })) {
+    if (std::ranges::any_of(*flags, [&](uint64_t value) { return (value & flag) != 0; })) {
       return true;
     }
   }
@@ -80,11 +81,11 @@ bool has_append_in_call(pid_t thread_id, const SystemCall& call, uint64_t inode_
 }
 
 // Some kernels before 6.12 map a submission queue so that no other process can read it.
-bool has_append_in_rings(pid_t thread_id, uint64_t inode_number) {
-  const auto is_append = [&](const io_uring_sqe& entry) {
+bool has_flag_in_rings(pid_t thread_id, uint64_t inode_number, uint64_t flag) {
+  const auto has_flag = [&](const io_uring_sqe& entry) {
     return (entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
             entry.opcode == IORING_OP_WRITE_FIXED) &&
-           (entry.rw_flags & RWF_APPEND) != 0 &&
+           (entry.rw_flags & flag) != 0 &&
            ((entry.flags & IOSQE_FIXED_FILE) != 0 ||
             is_descriptor_of(thread_id, entry.fd, inode_number));
   };
@@ -101,7 +102,7 @@ bool has_append_in_rings(pid_t thread_id, uint64_t inode_number) {
     const uint64_t size = std::min(end - start, kMaxSubmissionQueueSize);
     std::vector<io_uring_sqe> entries(size / sizeof(io_uring_sqe));
     if (read_memory(thread_id, std::array{make_remote_range(start, size)}, entries) &&
-        std::ranges::any_of(entries, is_append)) {
+        std::ranges::any_of(entries, has_flag)) {
       return true;
     }
   }
@@ -117,12 +118,12 @@ std::optional<std::vector<uint64_t>> list_aio_write_flags(pid_t thread_id, const
   return flags && !flags->empty() ? std::move(flags) : std::nullopt;
 }
 
-bool has_submitted_append(pid_t thread_id, uint64_t inode_number) {
+bool has_submitted_flag(pid_t thread_id, uint64_t inode_number, uint64_t flag) {
   announce_blocking();
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call) return false;
-  return call->number == SYS_io_submit ? has_append_in_call(thread_id, *call, inode_number)
-                                       : has_append_in_rings(thread_id, inode_number);
+  return call->number == SYS_io_submit ? has_flag_in_call(thread_id, *call, inode_number, flag)
+                                       : has_flag_in_rings(thread_id, inode_number, flag);
 }
 
 bool may_write_asynchronously(pid_t thread_id) {

@@ -17,9 +17,9 @@ std::optional<std::vector<uint64_t>> list_aio_write_flags(pid_t thread_id, const
                                                           uint64_t inode_number);
 
 // For a write whose flags are hidden. True if the thread's io_submit(), or a submission queue of
-// its process, has a write to the inode with RWF_APPEND. That need not be the write in question,
-// and a program may have reused its entry. It reads all entries, so it is slow.
-bool has_submitted_append(pid_t thread_id, uint64_t inode_number);
+// its process, has a write to the inode with the RWF_* `flag`. That need not be the write in
+// question, and a program may have reused its entry. It reads all entries, so it is slow.
+bool has_submitted_flag(pid_t thread_id, uint64_t inode_number, uint64_t flag);
 
 // False if /proc shows that the thread is no worker of io_uring and has no context for native aio.
 // It needs no permission to trace the thread. May block.

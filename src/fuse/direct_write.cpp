@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
+#include <sys/uio.h>
 
 #include <string>
 
@@ -79,7 +80,8 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
   *message.mutable_location() = make_location(handle.file_id);
   message.set_read(true);
   request.authorize_message(message);
-  if (size > piece.offset && !has_submitted_append(request.get_thread_id(), handle.file_id) &&
+  if (size > piece.offset && (write.flags & O_APPEND) == 0 &&
+      !has_submitted_flag(request.get_thread_id(), handle.file_id, RWF_APPEND) &&
       request.run_task(has_only_zeros(file_system.session, std::move(message), piece))
           .value_or(false)) {
     return write_in_place(request, handle, write);

@@ -63,7 +63,10 @@ Result<WriteKind> classify_write(const Request& request, FuseHandle& handle,
       return make_error(ErrorCode::kNotSupported, "cannot confirm RWF_NOAPPEND for offset {}",
                         write.piece.offset);
     }
-    if (has_append_flag) return WriteKind::kAppend;
+    if (has_append_flag) {
+      return has_submitted_flag(thread_id, handle.file_id, kNoAppendFlag) ? WriteKind::kAmbiguous
+                                                                          : WriteKind::kAppend;
+    }
     return !call && is_rank_writing(thread_id, handle) ? WriteKind::kPositional
                                                        : WriteKind::kAmbiguous;
   }

@@ -10,6 +10,7 @@ from collections.abc import Callable
 import pytest
 
 from applications.interpreter import execute_successfully, send_line, start_interpreter
+from applications.scenarios.sizes import RWF_NOAPPEND
 from applications.system_calls import expect_error, open_descriptor, submit_aio_writes
 from applications.test_hidden_flags import needs_io_uring, write_through_ring
 from applications.test_mount_consistency import LEASE_SECONDS, expire_lease, start_program
@@ -139,3 +140,16 @@ def test_hidden_append_skips_a_hole(cluster: Cluster, append: Callable[[int, byt
         os.truncate(other_path, 10)
         append(descriptor, b"record")
     assert other_path.read_bytes() == bytes(10) + b"record"
+
+
+@needs_io_uring
+@needs_tracing
+@pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="the mount may not read the ring")
+def test_hidden_no_append_flag_at_an_outdated_size(cluster: Cluster) -> None:
+    path, other_path = [cluster.mount().path / "file" for _ in range(2)]
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+        other_path.write_bytes(b"saved")
+        with expect_error(errno.EOPNOTSUPP):
+            write_through_ring(descriptor, b"S", 0, RWF_NOAPPEND)
+        assert write_through_ring(descriptor, b" appended", 0) == len(b" appended")
+    assert other_path.read_bytes() == b"saved appended"
