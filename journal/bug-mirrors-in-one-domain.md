@@ -11,7 +11,7 @@ Status, commits and the planner's test for a regular stripe counted servers.
 
 ## Fix
 
-`ReplicaIndex::count_mirrors` counts domains for all of them. The index counts the stripes with too few domains by
+`ReplicaIndex::count_mirrors` counts domains for all of them, and for `fsck`. The index counts the stripes with too few domains by
 server, and repair visits those servers' files. Unwritten stripes are checked before a write if their ring is from
 before the change.
 
@@ -22,4 +22,5 @@ A change of domain starts copies at once, without the rate limit.
 ## Test
 
 `tests/unit/metadata/placement/placement_safety_test.cpp`: `TwoReplicasInOneFailureDomainAreOneMirror`,
-`ChangedFailureDomainMovesIdleAndUnwrittenStripes`.
+`ChangedFailureDomainMovesIdleAndUnwrittenStripes`. `tests/cluster/test_operations.py`:
+`test_fsck_reports_mirrors_in_one_failure_domain`.

@@ -8,6 +8,25 @@
 #include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
+namespace {
+
+// Returns what a comparison of the file with its replicas cannot show.
+std::string describe_file_problem(const State& state, const File& file) {
+  if (const Status status = check_inventories(state, file); !status) return status.error().message;
+  for (const auto& entry : file.stripes.get_entries()) {
+    const StripePlacement stripe = file.placement.stripes[entry.index];
+    const uint32_t count = state.replicas.count_mirrors(stripe, [](ServerId) { return true; });
+    if (count < file.mirror_count &&
+        count <
+            std::ranges::count(stripe.replicas, pb::REPLICA_IN_SYNC, &ReplicaPlacement::state)) {
+      return fmt::format("stripe {}: its replicas are in {} of {} failure domains", entry.index,
+                         count, file.mirror_count);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<pb::GetServers::Reply> StatusService::get_servers(
     const Caller& /*caller*/, const pb::GetServers::Request& /*request*/) {
@@ -156,9 +175,7 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
       file->placement, is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded);
   *reply.mutable_view() = encode_view(*file, is_compact);
   reply.set_mirror_count(file->mirror_count);
-  if (const Status status = check_inventories(state, *file); !status) {
-    reply.set_problem(status.error().message);
-  }
+  reply.set_problem(describe_file_problem(state, *file));
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
   for (const Layout* layout : layouts) {

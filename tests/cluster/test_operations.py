@@ -95,6 +95,19 @@ def test_mirrors_are_in_different_failure_domains(cluster):
     files.verify_files()
 
 
+def test_fsck_reports_mirrors_in_one_failure_domain(start_cluster):
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.reconfigure_node("ds0", failure_domain="rack0")
+    ExpectedFiles(cluster).write_files(count=1, size=MIB)
+    cluster.stop_node("ds1")
+    config_path = cluster.directory / "ds1/config.toml"
+    config_path.write_text(config_path.read_text().replace('domain = "ds1"', 'domain = "rack0"'))
+    cluster.start_node("ds1")
+    cluster.wait_for_server_state("ds1", "up")
+    (problem,) = cluster.run_json_command("fsck", check=False)["problems"]
+    assert "1 of 2 failure domains" in str(problem)
+
+
 def test_rolling_restart_under_load(cluster):
     files = ExpectedFiles(cluster).write_files(count=2)
     with Checkpoint(files, sync_interval=20) as checkpoint:
