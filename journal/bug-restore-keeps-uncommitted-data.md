@@ -13,10 +13,16 @@ The restore dropped the pending aborts, because an abort record would take a ver
 If the inventory has found uncommitted batches, the file's first change also aborts every layout from before the
 restore.
 
+## What failed
+
+After a second restore, the inventory took that abort record for one of the lost history, and set good replicas aside.
+Its last layout id, which no layout has, now marks a replica as one of the new history.
+
 ## Cost
 
 None. The space stays in use until the file is changed or deleted.
 
 ## Test
 
-`tests/cluster/test_restore.py`: `test_uncommitted_writes_are_errors_until_the_loss_is_accepted`.
+`tests/cluster/test_restore.py`: `test_uncommitted_writes_are_errors_until_the_loss_is_accepted`,
+`test_abort_of_the_lost_history_survives_a_second_restore`.

@@ -270,6 +270,30 @@ def test_uncommitted_writes_are_errors_until_the_loss_is_accepted(start_cluster)
     wait_until(lambda: cluster.get_disk_usage() < 32 * MIB, "the batches are freed")
 
 
+def test_abort_of_the_lost_history_survives_a_second_restore(start_cluster):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 2 * MIB, stripe_count=2)
+    backup_path = take_backup(cluster)
+    writer = cluster.start_client()
+    data = generate_bytes(64 * MIB)
+    writer.open_file("/file", "w").write(0, data)
+    wait_until(lambda: cluster.has_bytes_on_disk("ds0", data[:64]), "a batch has arrived")
+    cluster.kill_nodes("mds0")
+    writer.process.kill()
+    stop_data_servers(cluster)
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, ["ds0", "ds1"])
+    cluster.run_command("accept-loss", "/file")
+    files.write_range("/file", 0, 1000)
+    wait_until(lambda: count_records(cluster, "/file") == 5, "both stripes have the abort record")
+    shut_down_and_restore(cluster, take_backup(cluster))
+
+    start_in_turn(cluster, ["ds0", "ds1"])
+    with cluster.start_client().open_file("/file") as file:
+        assert_same_bytes(file.read(0, 2 * MIB), files.contents["/file"], "/file")
+
+
 def test_holes_of_a_file_with_an_aborted_writer_are_errors(start_cluster):
     cluster = start_cluster(data_servers=2, **OPTIONS)
     files = ExpectedFiles(cluster)

@@ -10,6 +10,8 @@ namespace leasefs::data {
 namespace {
 
 constexpr SizeLimit kReplicasPerPage{"replicas_per_inventory_page", 256};
+// An entry has a few bytes for each writer that the replica had.
+constexpr size_t kMaxRequestBytes = kMiB;
 constexpr size_t kMaxRunningLoadCount = 32;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kUnloadPollInterval = 10ms;
@@ -99,19 +101,36 @@ class InventoryReporter {
         aside_prefix_(fmt::format("diverged-{}-", restore_number)) {}
 
   Task<Status> report_page(std::vector<RoutedReplica> page) {
-    pb::ReportInventory::Request request;
+    std::vector<pb::InventoryEntry> entries(page.size());
     TaskGroup loads(server_.runtime, kMaxRunningLoadCount);
-    for (const RoutedReplica& source : page) {
-      co_await loads.start_task(fill_entry(source, *request.add_entries()));
+    for (size_t index = 0; index < page.size(); ++index) {
+      co_await loads.start_task(fill_entry(page[index], entries[index]));
     }
     CO_RETURN_IF_ERROR(co_await loads.finish());
+    for (size_t first = 0, end = 0; first < page.size(); first = end) {
+      pb::ReportInventory::Request request;
+      for (size_t byte_count = 0; end < page.size() && byte_count < kMaxRequestBytes; ++end) {
+        byte_count += entries[end].ByteSizeLong();
+        *request.add_entries() = std::move(entries[end]);
+      }
+      CO_RETURN_IF_ERROR(
+          co_await send_entries(std::move(request), std::span(page).subspan(first, end - first)));
+    }
+    co_return Status();
+  }
+
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  Task<Status> send_entries(pb::ReportInventory::Request request,
+                            std::span<const RoutedReplica> sources) {
     CO_ASSIGN_OR_RETURN(const auto response,
                         co_await channel_->call<pb::ReportInventory>(request, kCallTimeout));
     if (response.reply.actions_size() != request.entries_size()) {
       co_return make_error(ErrorCode::kCorrupt, "the reply has {} actions for {} entries",
                            response.reply.actions_size(), request.entries_size());
     }
-    for (int index = 0; const RoutedReplica& source : page) {
+    for (int index = 0; const RoutedReplica& source : sources) {
       const pb::ReportInventory::Action action = response.reply.actions(index++);
       if (action == pb::ReportInventory::KEEP) continue;
       if (action != pb::ReportInventory::REMOVE) {
@@ -122,9 +141,6 @@ class InventoryReporter {
     co_return Status();
   }
 
-  [[nodiscard]] bool is_complete() const { return is_complete_; }
-
- private:
   // Always succeeds, so that the other replicas are reported too.
   Task<Status> fill_entry(RoutedReplica source, pb::InventoryEntry& entry) {
     Result<pb::InventoryEntry> description = co_await describe_replica(source);

@@ -14,6 +14,11 @@ struct RestoredView {
   bool has_abort = false;
 };
 
+// No layout has this id. It ends the abort record that a fork adds for the lost history.
+uint64_t get_last_skipped_id(const stored::Restoration& restoration) {
+  return restoration.first_id() - 1;
+}
+
 void store_stripe(stored::Restoration& restoration, const stored::RestoredStripe& stripe) {
   auto& stripes = *restoration.mutable_stripes();
   const auto index =
@@ -104,7 +109,7 @@ void RecordApplier::fork_file(File& file) {
   if (std::ranges::any_of(restoration.stripes(),
                           &stored::RestoredStripe::has_uncommitted_batches)) {
     // One abort record covers the ids between these two.
-    file.aborted_layout_ids.insert({1, restoration.first_id() - 1});
+    file.aborted_layout_ids.insert({1, get_last_skipped_id(restoration)});
     state_.file_ids_with_aborts.set_membership(file.id, true);
     effects_.files_with_new_aborts.push_back(file.id);
   }
@@ -126,10 +131,12 @@ void record_truncate(File& file, uint64_t size) {
 
 const stored::Restoration* find_missed_restoration(const File& file,
                                                    const pb::InventoryEntry& entry) {
-  const LayoutId layout_id =
-      std::max(entry.last_committed_layout_id(), entry.last_aborted_layout_id());
+  LayoutId layout_id = std::max(entry.last_committed_layout_id(), entry.last_aborted_layout_id());
+  for (const pb::UncommittedTransaction& transaction : entry.uncommitted()) {
+    layout_id = std::max(layout_id, transaction.layout_id());
+  }
   const auto found = std::ranges::find_if(file.restorations, [&](const auto& restoration) {
-    return layout_id < restoration.first_id() &&
+    return layout_id < get_last_skipped_id(restoration) &&
            entry.truncate().epoch() <= restoration.first_epoch();
   });
   return found == file.restorations.end() ? nullptr : &*found;
