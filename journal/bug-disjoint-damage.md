@@ -13,9 +13,13 @@ anew.
 **Rejected.** Writing no manifest while a record is blocked: the repair of a chunk and the copy of an intermediate version
 both need one.
 
-**Cost.** None for intact logs.
+A rebuilt or compacted replica had the same gap: only its manifest described its bytes. Each such log entry now lists its own
+extents, and a copy reuses them. Background maintenance writes no manifest over them while the replica is behind.
 
-**Remains.** Bytes are identified by their descriptor or index. If that is destroyed on one mirror, the bytes there cannot
+**Cost.** A few bytes for each copied extent.
+
+**Remains.** Bytes are identified by their descriptor or index. If all of those are destroyed on one mirror, the bytes there cannot
 repair the other.
 
-**Tests.** `MirrorsWithDifferentCorruptDescriptorsRecoverTheCommit` in `tests/unit/data/damage_test.cpp`.
+**Tests.** `MirrorsWithDifferentCorruptDescriptorsRecoverTheCommit` and
+`CopiedReplicaWithACorruptManifestSuppliesTheChunkThatItsMirrorLacks` in `tests/unit/data/damage_test.cpp`.

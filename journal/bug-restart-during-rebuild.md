@@ -5,11 +5,9 @@ attempt, and the stripe stayed degraded.
 
 **Cause.** Only memory described the fetched bytes, and an incomplete replica was never compacted.
 
-**Fix.** A copy that starts from nothing first frees the segments without live bytes, once a peer has offered a later
-version.
+**Fix.** Each log entry of a copy lists its extents, so the next attempt reuses those since the last manifest. It first frees the
+other segments without live bytes, once a peer has offered a later version.
 
-**Rejected.** Storing the list of fetched extents, which needs a new format.
+**Cost.** Bytes from before a manifest are fetched again. Older programs ignore the list, so the format version stays.
 
-**Cost.** The bytes are fetched again.
-
-**Tests.** `RebuildThatWasInterruptedByARestartFitsItsDisk` in `tests/unit/data/damage_test.cpp`.
+**Tests.** `InterruptedRebuildTest` in `tests/unit/data/damage_test.cpp`.

@@ -1,5 +1,6 @@
 """An operator who waits until the tools report full redundancy loses nothing with the next disk."""
 
+import concurrent.futures
 import mmap
 import os
 import subprocess
@@ -112,6 +113,19 @@ def test_next_disk_can_be_replaced_after_a_scrub(
     cluster.start_node("ds1")
     files.verify_without_each_server()
     assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
+
+
+def test_scrub_finds_nothing_in_replicas_that_are_written_and_compacted(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="256M")
+    files = ExpectedFiles(cluster)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        writes = pool.submit(lambda: [files.write_range("/file", index * 4099, 16 * MIB)
+                                      for index in range(30)])
+        while not writes.done():
+            assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
+        writes.result()
+    files.verify_files()
 
 
 def test_replicas_of_a_dead_single_disk_are_degraded_and_rebuilt(

@@ -151,7 +151,10 @@ Task<> Copier::run_job(ReplicaKey key, size_t& running_count) {
 
 Task<Status> Copier::run_round(Replica& replica, Job& job) {
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
-  if (std::exchange(job.staged_store, store).lock() != store) job.staged = {};
+  if (std::exchange(job.staged_store, store).lock() != store) {
+    job.staged = store->take_unreferenced_extents();
+    job.has_freed_segments = false;
+  }
   if (store->needs_verification()) {
     co_await verify_file_data(server_.runtime, *store, [](uint64_t) -> Task<> { co_return; });
   }
@@ -246,7 +249,7 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
 
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
   if (replica.is_behind() && summary.version > store.get_version()) {
-    if (round.job.staged.get_extent_count() == 0) {
+    if (!std::exchange(round.job.has_freed_segments, true)) {
       co_await free_abandoned_segments(round.job.staged_store.lock());
     }
     CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));

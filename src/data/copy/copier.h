@@ -31,6 +31,7 @@ class Copier {
     std::optional<Promise<bool>> retry_signal;  // Ends the retry delay.
     ExtentIndex staged;                         // Fetched into `staged_store` by failed rounds.
     std::weak_ptr<ReplicaStore> staged_store;
+    bool has_freed_segments = false;  // Of `staged_store`.
   };
   // A peer's reply to OpenCopy.
   struct Source {
@@ -51,7 +52,7 @@ class Copier {
   Task<Status> run_round(Replica& replica, Job& job);
   Task<> open_source(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
   Task<Status> copy_from_peer(Round& round, Source source);
-  // Frees what an earlier attempt, of which only the bytes remain, has fetched into `store`.
+  // Frees what was fetched into `store` before a restart, and is not staged.
   Task<> free_abandoned_segments(StorePointer store);
 
   DiskContext& server_;

@@ -21,6 +21,15 @@ uint64_t get_total_length(const StoredExtents& extents) {
   return total_length;
 }
 
+void assign_payload(const PayloadPointer& payload, StoredExtents& extents) {
+  uint32_t payload_offset = 0;
+  for (StoredExtent& extent : extents) {
+    extent.payload = payload;
+    extent.payload_offset = payload_offset;
+    payload_offset += extent.length;
+  }
+}
+
 ExtentIndex::Iterator::Iterator(const ExtentIndex& index, uint64_t offset)
     : index_(&index), next_page_(index.find_page(offset)) {
   advance_beyond(offset);

@@ -32,6 +32,8 @@ struct StoredExtent {
 using StoredExtents = std::vector<StoredExtent>;
 
 uint64_t get_total_length(const StoredExtents& extents);
+// `payload` holds the concatenation of `extents`.
+void assign_payload(const PayloadPointer& payload, StoredExtents& extents);
 
 // A set of disjoint extents. Iteration is in offset order.
 class ExtentIndex {

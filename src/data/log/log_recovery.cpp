@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "data/log/log_scanner.h"
+#include "data/log/state_codec.h"
 
 namespace leasefs::data {
 namespace {
@@ -53,6 +54,20 @@ void replay_records(const pb::StripeRecords& message, RecoveredReplica& replica)
   }
 }
 
+void collect_extents(const pb::LogEntry& entry, LogLocation location, ExtentIndex& index) {
+  pb::PayloadLocation message;
+  message.set_position(location.position);
+  message.set_size(entry.payload_size());
+  *message.mutable_chunk_checksums() = entry.chunk_checksums();
+  *message.mutable_blocks() = entry.blocks();
+  const auto payload = decode_location(message, location.segment->get_end());
+  auto extents = decode_extents(entry.extents());
+  if (!payload || !extents || get_total_length(*extents) != (*payload)->get_original_size()) return;
+  (*payload)->segment = std::move(location.segment);
+  assign_payload(*payload, *extents);
+  for (const StoredExtent& extent : *extents) index.insert(extent);
+}
+
 // Adds all batches before any record, because a batch that corruption destroyed may have been
 // fetched again after its commit record.
 void apply_groups(const std::vector<Group>& groups, RecoveredReplica& replica) {
@@ -66,6 +81,9 @@ void apply_groups(const std::vector<Group>& groups, RecoveredReplica& replica) {
       if (entry.has_records()) {
         record_entries.push_back(&entry.records());
         replica.record_segments.insert(segment->id.start);
+      }
+      if (entry.has_extents()) {
+        collect_extents(entry, {segment, group.payload_positions[i]}, replica.unreferenced_extents);
       }
       if (!entry.has_batch()) continue;
       auto batch = StoredBatch::decode(entry.batch(), {segment, group.payload_positions[i]},
@@ -82,7 +100,7 @@ Task<> replay_groups(Storage& storage, std::vector<Group> groups, RecoveredRepli
   uint64_t item_count = 0;
   for (const Group& group : groups) {
     for (const pb::LogEntry& entry : group.descriptor.entries()) {
-      item_count += 1 + entry.batch().lengths_size();
+      item_count += 1 + entry.batch().lengths_size() + entry.extents().lengths_size();
     }
   }
   const auto result = std::make_shared<RecoveredReplica>(std::move(replica));

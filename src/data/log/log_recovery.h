@@ -17,6 +17,8 @@ struct RecoveredReplica {
   bool has_missing_bytes = false;  // See DecodedImage.
   // By version: the stored records that corruption keeps from being applied.
   absl::btree_map<uint64_t, StripeRecord> blocked_records;
+  // Copied or relocated bytes whose manifest was never written, or is damaged.
+  ExtentIndex unreferenced_extents;
 };
 
 // Removes the torn tail and makes the rest durable. Corruption is not an error: the state stops at

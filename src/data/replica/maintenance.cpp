@@ -78,7 +78,11 @@ Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
     released_bytes = co_await compact_replica(
         server_, store, is_idle ? CompactionMode::kIdle : CompactionMode::kBusy);
   }
-  if (store->is_manifest_due()) CO_RETURN_IF_ERROR(co_await store->write_manifest());
+  // The entries after a corrupt region may hold bytes that a copy can reuse, also after a restart.
+  const bool is_recovering = replica.is_behind() && store->get_corrupt_region_count() > 0;
+  if (store->is_manifest_due() && !is_recovering) {
+    CO_RETURN_IF_ERROR(co_await store->write_manifest());
+  }
   co_await store->seal();
   CO_RETURN_IF_ERROR(released_bytes);
   if (is_idle && !store->has_retired_segments()) co_return Status();

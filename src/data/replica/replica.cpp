@@ -181,6 +181,9 @@ Task<> Replica::reconcile_assignment() {
 void Replica::refresh() {
   if (store_) {
     apply_queued_records();
+    if (assignment_.epoch > 0 && store_->get_version() >= assignment_.version) {
+      store_->take_unreferenced_extents();
+    }
     LogWriter& log = store_->get_log();
     if (version_ != store_->get_version() || stored_bytes_ != log.get_stored_bytes()) {
       schedule_maintenance();

@@ -5,6 +5,7 @@
 #include "common/arithmetic.h"
 #include "common/checksum.h"
 #include "data/log/log_verification.h"
+#include "data/log/state_codec.h"
 #include "data/log/stored_parts.h"
 #include "protocol/compression/piece_map.h"
 
@@ -65,6 +66,7 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
       durable_version_(state_.get_version()),
       appended_version_(durable_version_),
       blocked_records_(std::move(recovered.blocked_records)),
+      unreferenced_extents_(std::move(recovered.unreferenced_extents)),
       manifest_(std::move(recovered.manifest)),
       entry_count_(recovered.replayed_entry_count),
       replay_segments_(std::move(recovered.record_segments)),
@@ -120,16 +122,13 @@ Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
   CO_ASSIGN_OR_RETURN(CompressedPayload payload,
                       co_await make_payload(storage_, std::move(data), get_total_length(extents)));
   ++entry_count_;
+  pb::LogEntry entry;
+  *entry.mutable_extents() = encode_extents(extents);
   CO_ASSIGN_OR_RETURN(
       const PayloadPointer location,
-      co_await log_.append_payload({}, std::move(payload.bytes), std::move(payload.chunk_checksums),
-                                   std::move(payload.blocks)));
-  uint32_t payload_offset = 0;
-  for (StoredExtent& extent : extents) {
-    extent.payload = location;
-    extent.payload_offset = payload_offset;
-    payload_offset += extent.length;
-  }
+      co_await log_.append_payload(std::move(entry), std::move(payload.bytes),
+                                   std::move(payload.chunk_checksums), std::move(payload.blocks)));
+  assign_payload(location, extents);
   co_return extents;
 }
 

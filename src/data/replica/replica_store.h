@@ -29,9 +29,9 @@ class ReplicaStore {
   // `batch` must be valid, with `extents` as its decoded form, and match `payload`. If it is
   // being appended already, as by a client and a copy at once, both calls share that append.
   Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
-  // Stores `data`, the concatenation of `extents`, and returns the extents with their new location.
-  // Data with pieces is stored compressed, and gives kCorrupt if they are malformed.
-  // They become visible through install_image() or relocate_extents().
+  // Stores `data`, the concatenation of ascending `extents`, and returns the extents with their new
+  // location. Data with pieces is stored compressed, and gives kCorrupt if they are malformed. They
+  // become visible through install_image() or relocate_extents().
   Task<Result<StoredExtents>> append_extents(StoredExtents extents, ChecksummedData data);
   // See ReplicaState::apply_record().
   bool apply_record(const StripeRecord& record);
@@ -39,6 +39,8 @@ class ReplicaStore {
   // possible. Forgets those above `max_version`, whose versions a restored metadata server assigns
   // anew.
   void apply_blocked_records(uint64_t max_version);
+  // See RecoveredReplica. Their segments are not freed while anything holds them.
+  ExtentIndex take_unreferenced_extents() { return std::exchange(unreferenced_extents_, {}); }
   // Starts to make the applied records durable.
   void flush_records();
   // Waits until the records applied so far are durable.
@@ -168,6 +170,7 @@ class ReplicaStore {
   uint64_t appended_version_;                  // The records up to it are in the log's queue.
   std::deque<StripeRecord> unsynced_records_;  // Those after durable_version_.
   absl::btree_map<uint64_t, StripeRecord> blocked_records_;  // By version.
+  ExtentIndex unreferenced_extents_;
   Manifest manifest_;
   uint64_t entry_count_;  // Appended since manifest_.replay_position.
   // The segments with records, or with batches that were committed, since manifest_. It contains

@@ -120,7 +120,7 @@ TEST_F(DamageTest, NewReplicaStaysIncompleteWhileASourceGivesReadErrors) {
   EXPECT_TRUE(has_bytes(read_content(2), content_));
 }
 
-// Each server restarts once while it lacks its batch, after the maintenance of the replica.
+// Each server restarts once while it lacks its batch, after a scrub has written a manifest.
 TEST_F(DamageTest, MirrorsWithDifferentCorruptDescriptorsRecoverTheCommit) {
   content_ = generate_bytes(2 * kMiB, 1);
   for (const uint32_t sequence : {0, 1}) {
@@ -138,13 +138,34 @@ TEST_F(DamageTest, MirrorsWithDifferentCorruptDescriptorsRecoverTheCommit) {
     hosts_[host].disk.flip_bit(kLogName, kFirstDescriptorPosition + host * (kBlockSize + kMiB));
     get_value(start_server(host));
     EXPECT_FALSE(read_content(host));
-    simulator_.run_for(kSealDelay);
+    EXPECT_EQ(run_scrub(host).repaired_count(), 0);
     cut_power(host);
   }
   for (const size_t host : {0, 1}) get_value(start_server(host));
   for (const size_t host : {0, 1}) ASSERT_TRUE(wait_until_complete(host));
   EXPECT_TRUE(has_bytes(read_content(1), content_));
   simulator_.run_for(kSealDelay);
+  expect_intact_replica();
+}
+
+TEST_F(DamageTest, CopiedReplicaWithACorruptManifestSuppliesTheChunkThatItsMirrorLacks) {
+  commit_bytes(0, kMiB);
+  trim_records();
+  cut_power(0);
+  hosts_[0].disk.wipe_files();
+  get_value(start_server(0));
+  ASSERT_TRUE(wait_until_complete(0));
+  simulator_.run_for(kSealDelay);
+  for (const size_t host : {0, 1}) cut_power(host);
+  const uint64_t log_size = hosts_[0].disk.take_snapshot().at(kLogName).get_size();
+  hosts_[0].disk.flip_bit(kLogName, log_size - kBlockSize + 200);
+  hosts_[1].disk.flip_bit(kLogName, kFirstPayloadPosition);
+  get_value(start_server(0));
+  ASSERT_FALSE(read_content(0));
+  simulator_.run_for(kSealDelay);
+  restart_server(0);
+  get_value(start_server(1));
+  ASSERT_TRUE(wait_until_complete(0));
   expect_intact_replica();
 }
 
@@ -265,7 +286,10 @@ TEST_F(DamageTest, ServerReportsAStallIfItsOnlyDiskHangsWhileIdle) {
   EXPECT_GE(Duration(get_state(0).heartbeat.disk_stall_ns()), 30s);
 }
 
-TEST_F(DamageTest, RebuildThatWasInterruptedByARestartFitsItsDisk) {
+// The parameter tells whether a manifest precedes the restart, and hides the fetched bytes.
+class InterruptedRebuildTest : public DamageTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(InterruptedRebuildTest, RebuildFitsItsDisk) {
   for (uint64_t index = 0; index < 4; ++index) commit_bytes(index * 4 * kMiB, 4 * kMiB);
   trim_records();
   cut_power(0);
@@ -275,11 +299,23 @@ TEST_F(DamageTest, RebuildThatWasInterruptedByARestartFitsItsDisk) {
   get_value(start_server(0));
   ASSERT_TRUE(
       simulator_.run_until([&] { return hosts_[0].disk.get_used_bytes() > 12 * kMiB; }, 10s));
+  cut_power(1);
+  if (GetParam()) {
+    // Enough entries make a manifest due.
+    for (uint32_t sequence = 0; sequence < 64; ++sequence) {
+      get_value(write_batch(0, {{1, 1, sequence}, 0, "abc", 1}));
+    }
+    simulator_.run_for(kSealDelay);
+  }
   restart_server(0);
   ASSERT_EQ(get_state(0).was_incomplete_when_ready, true);
+  get_value(start_server(1));
   ASSERT_TRUE(wait_until_complete(0, 60s));
+  if (!GetParam()) EXPECT_LT(get_state(0).heartbeat.copied_bytes(), 8 * kMiB);
   expect_intact_replica();
 }
+
+INSTANTIATE_TEST_SUITE_P(HasManifest, InterruptedRebuildTest, testing::Bool());
 
 // Server 0 has two disks. The one with the only intact chunk fails, and later returns.
 class ReturningDiskTest : public DamageTest {
