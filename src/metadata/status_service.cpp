@@ -34,7 +34,10 @@ Result<pb::GetServers::Reply> StatusService::get_servers(
 }
 
 Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
-    const Caller& /*caller*/, const pb::GetStatus::Request& request) {
+    const Caller& caller, const pb::GetStatus::Request& request) {
+  if (request.list_clients() && caller.is_confined()) {
+    co_return make_error(ErrorCode::kNotPermitted, "a per-user key cannot list the clients");
+  }
   const absl::flat_hash_set<ServerId> silent_ids = co_await probes_.find_silent_servers();
   const auto is_up = [&](ServerId id) {
     return servers_.get_server(id).is_up() && !silent_ids.contains(id);

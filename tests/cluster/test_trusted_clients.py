@@ -1,0 +1,54 @@
+"""What the holder of a key can see, and can do with a modified client."""
+
+from pathlib import Path
+
+import pytest
+
+from cluster.test_user_keys import USER, write_user_config
+from cluster.workloads import MIB
+from support.client import ClientError
+from support.cluster import Cluster
+from support.protocol import ManualSession, Protocol
+from support.processes import wait_until
+
+
+def test_per_user_key_sees_only_the_activity_of_its_user(cluster: Cluster) -> None:
+    config_path = write_user_config(cluster, USER.pw_uid)
+    cluster.environment["SLURM_JOB_ID"] = "other"
+    cluster.run_command("mkdir", "/directory")
+    cluster.environment["SLURM_JOB_ID"] = "own"
+    cluster.run_command("stat", "/directory", "--config", config_path)
+
+    def list_jobs(*arguments: str | Path) -> set[str]:
+        sample = cluster.run_json_command("top", "--by=job", "--count=1", "--interval=1ms",
+                                          *arguments)
+        return {row["job"] for row in sample["jobs"]}
+
+    wait_until(lambda: list_jobs() >= {"own", "other"}, "both jobs have reported")
+    assert "other" not in list_jobs("--config", config_path)
+    cluster.run_command("stat", "/directory", "--config", config_path)
+    wait_until(lambda: list_jobs("--config", config_path) == {"own"}, "the user sees its job")
+
+
+@pytest.mark.parametrize("arguments",
+                         [("status", "--clients"), ("top", "--by=client", "--count=1")])
+def test_per_user_key_does_not_list_clients(cluster: Cluster, arguments: tuple[str, ...]) -> None:
+    config_path = write_user_config(cluster, USER.pw_uid)
+    cluster.run_command(*arguments)
+    cluster.run_command("status", "--config", config_path)
+    assert "per-user key" in cluster.run_command(*arguments, "--config", config_path,
+                                                 check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients enforce byte limits")
+def test_modified_client_cannot_pass_a_byte_limit(cluster: Cluster) -> None:
+    cluster.run_command("mkdir", "/limited")
+    cluster.run_command("quota", "set", "--directory", "/limited", "--bytes", "4K")
+    session = ManualSession(Protocol(cluster.start_client()))
+    layout = session.open_file("/limited/file")
+    try:
+        session.commit_transaction(
+            session.write_transaction("/limited/file", layout, bytes(MIB // 16)))
+    except ClientError:
+        return
+    assert cluster.start_client().get_size("/limited/file") <= 4096
