@@ -13,8 +13,8 @@ the commits of a job's ranks. A handle is not idle while a call is in progress, 
 buffer is full, so a checkpoint that waits for the servers does not commit each second. Writes go to the next transaction meanwhile.
 
 No caller waits for such a commit, so a timeout would only destroy data. Commits and batches are therefore repeated while the lease
-holds, until a call has waited for them for the operation timeout. That call may take up to twice the timeout. A repeated commit has a new
-request id: if the first one took effect unanswered and the lease then expires, the handle reports a loss that did not happen.
+holds, until a call has waited for them for the operation timeout. That call may take up to twice the timeout. A repeated commit
+[keeps its request id](bug-false-loss-after-background-commit.md).
 
 `syncfs` cannot be used. Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk` servers. A flag for other servers has been proposed, and
 the kernel at hand (7.3, protocol 7.46) does not offer it in INIT.

@@ -192,6 +192,7 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   result["open_transaction_count"] = attributes.open_transaction_count();
   result["lost_transaction_count"] = attributes.lost_transaction_count();
   result["is_incomplete"] = attributes.is_incomplete();
+  result["may_be_incomplete"] = attributes.may_be_incomplete();
   if (S_ISREG(attributes.mode())) {
     result["allocated_bytes"] = get_allocated_bytes(attributes);
     result["stored_bytes"] = estimate_compressed_bytes(attributes);
@@ -215,8 +216,10 @@ Status accept_loss(ClusterConnection& cluster, const FileOptions& options) {
   for (const pb::Range& range : reply.lost_ranges()) {
     ranges.push_back({{"offset", range.offset()}, {"end", range.end()}});
   }
-  cluster.print_result(
-      {{"path", path.text}, {"was_incomplete", !ranges.empty()}, {"lost_ranges", ranges}});
+  cluster.print_result({{"path", path.text},
+                        {"was_incomplete", !ranges.empty()},
+                        {"lost_ranges", ranges},
+                        {"had_unreported_loss", reply.had_unreported_loss()}});
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <coroutine>
 
 #include "common/result.h"
+#include "common/units.h"
 
 namespace leasefs {
 
@@ -16,6 +17,10 @@ class Precondition {
   // Runs on the Runtime. An error becomes the operation's result. With `is_resend`, an earlier
   // transmission of the same request may have taken effect.
   virtual Status check_attempt(bool is_resend) = 0;
+  // Runs on the Runtime before check_attempt(). If that succeeds, the caller must not be released
+  // without the operation's result for `duration`. See pb::RequestContext::caller_deadline.
+  // Returns false if it cannot promise that, as for a thread of this process.
+  virtual bool hold_caller(Duration /*duration*/) { return false; }
 };
 
 namespace internal {

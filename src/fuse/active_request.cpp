@@ -93,9 +93,21 @@ bool ActiveRequest::begin_reply() {
   return (state_.fetch_or(kReplyBegun) & kAbandoned) == 0;
 }
 
+void ActiveRequest::hold_caller(Clock::time_point end_time) {
+  const MutexLock lock(hold_mutex_);
+  hold_end_ = end_time;
+}
+
+ActiveRequest::Clock::time_point ActiveRequest::get_hold_end() const {
+  const MutexLock lock(hold_mutex_);
+  return hold_end_;
+}
+
 // EINTR says that nothing has happened, and programs repeat the call. After close(), they take it
 // for success. So a call that may still take effect reports ETIMEDOUT, as after operation_timeout.
 std::optional<int> ActiveRequest::abandon() {
+  const MutexLock lock(hold_mutex_);
+  if (Clock::now() < hold_end_) return std::nullopt;
   unsigned state = state_;
   do {
     if ((state & kReplyBegun) != 0) return std::nullopt;

@@ -4,10 +4,12 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
 
+#include "common/mutex.h"
 #include "common/result.h"
 
 namespace leasefs::fuse {
@@ -20,6 +22,8 @@ inline constexpr size_t kMinFullRequestSize = 255 * 4096 + 1;
 // see interrupt_monitor.h. The kernel rejects that handler's own reply.
 class ActiveRequest {
  public:
+  using Clock = std::chrono::steady_clock;
+
   // `message` is the request as read from /dev/fuse. The object is the calling thread's current
   // request until it is destroyed.
   explicit ActiveRequest(std::span<const char> message);
@@ -34,8 +38,11 @@ class ActiveRequest {
   // Returns false if it is abandoned. Otherwise the kernel will get the handler's own reply, so the
   // handler must not block afterwards.
   bool begin_reply();
-  // Returns the errno value that describes the outcome, or nothing after begin_reply().
-  // Thread-safe.
+  // Refuses abandon() until `end_time`. Thread-safe, as is the next.
+  void hold_caller(Clock::time_point end_time);
+  [[nodiscard]] Clock::time_point get_hold_end() const;
+  // Returns the errno value that describes the outcome, or nothing after begin_reply() and during a
+  // hold. Thread-safe.
   std::optional<int> abandon();
   [[nodiscard]] bool has_begun_effect() const { return (state_ & kEffectBegun) != 0; }
   [[nodiscard]] bool is_abandoned() const { return (state_ & kAbandoned) != 0; }
@@ -65,6 +72,8 @@ class ActiveRequest {
   static constexpr unsigned kReplyBegun = 4;
 
   std::atomic<unsigned> state_ = 0;
+  mutable Mutex hold_mutex_;
+  Clock::time_point hold_end_ ABSL_GUARDED_BY(hold_mutex_);
 };
 
 }  // namespace leasefs::fuse

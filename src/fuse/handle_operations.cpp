@@ -98,6 +98,7 @@ Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info)
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
   if (message.truncate() && !message.write()) RETURN_IF_ERROR(check_not_executing(request, inode));
+  RETURN_IF_ERROR(file_system.refused_renames.check_open(request, message));
   if (message.truncate()) commit_local_writes(request, inode);
   RETURN_IF_ERROR(mark_missing_as_stale(open_handle(request, message, *info)));
   const OpenInode& open_inode = *get_handle(info).inode;
@@ -145,12 +146,30 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   return {};
 }
 
+// No signal ends the closes of an exiting process. If they committed one at a time, their timeouts
+// would add up.
+void flush_process_handles(const Request& request, const FuseHandle& handle) {
+  FileSystem& file_system = request.get_file_system();
+  bool has_writes = false;
+  file_system.context.get_runtime().run_locked(
+      [&] { has_writes = handle.file->get_uncommitted_end() > 0; });
+  if (!has_writes || handle.opening_process_id == 0) return;
+  auto handles = file_system.open_files.list_all_handles();
+  std::erase_if(handles, [&](const auto& other) {
+    return other->opening_process_id != handle.opening_process_id;
+  });
+  flush_handles(request, handles);
+}
+
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
   handle.confirm_open();
-  if (handle.is_writable)
-    handle.is_unfinished = get_signal_state(request.get_thread_id()) == SignalState::kKilled;
+  if (handle.is_writable) {
+    const std::optional<SignalState> state = get_signal_state(request.get_thread_id());
+    handle.is_unfinished = state == SignalState::kKilled;
+    if (state == SignalState::kSucceeding) flush_process_handles(request, handle);
+  }
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
@@ -158,6 +177,14 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   request.get_file_system().inode_barrier.wait_for_private_directory();
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
+}
+
+// fsync() covers the writes of every descriptor of the file.
+Task<Status> sync_handle(FuseHandle& handle) {
+  Task<Status> commit = handle.is_writable ? handle.file->flush() : handle.file->sync();
+  const Status status = co_await commit;
+  const Status loss = handle.file->take_write_loss();
+  co_return status ? loss : status;
 }
 
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
@@ -168,8 +195,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
-  return request.reply_status(
-      request.run_task(handle.is_writable ? handle.file->flush() : handle.file->sync()));
+  return request.reply_status(request.run_task(sync_handle(handle)));
 }
 
 // The kernel sends this request after the last close(), and does not wait for the reply.

@@ -89,7 +89,11 @@ void InterruptMonitor::run_monitor() {
   while (!is_stopping_) {
     is_idle_ = entries_.empty() && interrupted_threads_.empty() && overdue_threads_.empty();
     while (is_idle_ && !is_stopping_) wakeup_.wait(lock);
-    if (!is_check_due_ && !is_stopping_) wakeup_.wait_for(lock, kCheckInterval);
+    const Duration hold_duration = std::exchange(hold_end_, {}) - Clock::now();
+    if (!is_check_due_ && !is_stopping_) {
+      wakeup_.wait_for(
+          lock, hold_duration > 0s ? std::min(hold_duration, kCheckInterval) : kCheckInterval);
+    }
     is_check_due_ = false;
     for (auto* threads : {&interrupted_threads_, &overdue_threads_}) {
       std::erase_if(*threads,
@@ -135,9 +139,9 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   const Clock::time_point now = Clock::now();
   const bool is_cleanup =
       request.opcode == FUSE_FLUSH && interrupted_threads_.contains(request.thread_id);
-  const bool is_exiting = state == SignalState::kSucceeding || state == SignalState::kFailing;
-  if (state == SignalState::kKilled || (state == SignalState::kFailing && is_cleanup) ||
-      (is_exiting && is_exit_overdue(entry, now))) {
+  // An exit with status 0 waits until its writes are committed or marked as lost.
+  if (state == SignalState::kKilled ||
+      (state == SignalState::kFailing && (is_cleanup || is_exit_overdue(entry, now)))) {
     if (now < entry.due_time) return;
     kill_window_end_ = now + kGraceDuration;
     abandon_request(request);
@@ -174,7 +178,10 @@ bool InterruptMonitor::is_exit_overdue(const Entry& entry, Clock::time_point now
 
 void InterruptMonitor::abandon_request(ActiveRequest& request) {
   const std::optional<int> error_number = request.abandon();
-  if (!error_number) return;
+  if (!error_number) {
+    hold_end_ = request.get_hold_end();
+    return;
+  }
   ++abandoned_count_;
   const fuse_out_header reply{.len = sizeof(reply), .error = -*error_number, .unique = request.id};
   // ENOENT means that the handler has just replied.

@@ -37,7 +37,7 @@ class InterruptMonitor {
   void remove_blocked_request(const ActiveRequest& request);
 
  private:
-  using Clock = std::chrono::steady_clock;
+  using Clock = ActiveRequest::Clock;
 
   struct Entry {
     ActiveRequest* request;
@@ -62,6 +62,7 @@ class InterruptMonitor {
   // Used only by `thread_`.
   uint64_t transfer_count_ = 0;
   Clock::time_point progress_time_;
+  Clock::time_point hold_end_;  // Of the last request whose hold has refused its abandonment.
 
   Mutex mutex_;
   std::map<uint64_t, Entry> entries_ ABSL_GUARDED_BY(mutex_);  // By request id.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -49,8 +50,10 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
+// Sets `is_terminated` if it ends while the file system is mounted.
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
-                    Duration operation_timeout, const std::function<void()>& on_mounted) {
+                    Duration operation_timeout, const std::function<void()>& on_mounted,
+                    bool& is_terminated) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
   MountAttachment attachment(options.mount_point);
   fuse_session* session = create_kernel_session(file_system, options);
@@ -89,7 +92,10 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RequestLoop request_loop(session, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
-  return request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
+  Status status = request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
+  pollfd device{.fd = fuse_session_fd(session)};
+  is_terminated = poll(&device, 1, 0) <= 0 || (device.revents & POLLERR) == 0;
+  return status;
 }
 
 Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,
@@ -142,12 +148,23 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point)};
   Status status = select_subdirectory(file_system, options.subdirectory);
-  if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
+  bool is_terminated = false;
+  if (status) {
+    status =
+        serve_kernel(file_system, resolved_options, operation_timeout, on_mounted, is_terminated);
+  }
+  // A program that is still writing has not finished its file. A layout that ends with the lease
+  // tells the metadata server so.
   for (const auto& handle : file_system.open_files.list_all_handles()) {
-    close_handle(file_system, *handle);
+    if (!is_terminated || !handle->is_writable || !context.run_task(flush_if_open(*handle))) {
+      close_handle(file_system, *handle);
+    }
   }
   file_system.stale_retries.release_files();
   const Status disconnect_status = context.run_task(session->disconnect());
+  for (const auto& handle : file_system.open_files.list_all_handles()) {
+    close_handle(file_system, *handle);
+  }
   context.release(session);
   return status ? disconnect_status : status;
 }

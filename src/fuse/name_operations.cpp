@@ -166,8 +166,11 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   message.set_no_replace(flags == RENAME_NOREPLACE);
   message.set_flushes_own_writers(true);
   message.set_expected_target_id(find_looked_up_directory(request, target_parent, target_name));
-  const auto reply = request.call(std::move(message));
+  const auto reply = request.call(message);
   if (has_error(reply, ErrorCode::kWouldBlock)) return request.reply_stale_name();
+  if (has_error(reply, ErrorCode::kDataLost)) {
+    request.get_file_system().refused_renames.record_refusal(request, message);
+  }
   RETURN_IF_ERROR(reply);
   record_entry_change(request, source_parent, source_name);
   record_entry_change(request, target_parent, target_name);

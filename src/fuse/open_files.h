@@ -67,8 +67,8 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::shared_ptr<client::File> file;
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
-  pid_t opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
-  bool is_synchronous = false;   // O_SYNC or O_DSYNC.
+  std::atomic<pid_t> opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
+  bool is_synchronous = false;                // O_SYNC or O_DSYNC.
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
 

@@ -20,6 +20,7 @@
 #include "fuse/node_table.h"
 #include "fuse/open_files.h"
 #include "fuse/path_prefetcher.h"
+#include "fuse/refused_renames.h"
 #include "fuse/request_loop.h"
 #include "fuse/resize_tracker.h"
 #include "fuse/stale_retries.h"
@@ -52,6 +53,7 @@ struct FileSystem {
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
+  RefusedRenames refused_renames;
 };
 
 // Keeps a request from taking effect after a signal has ended its call, or after its caller has
@@ -63,6 +65,10 @@ class CallerCheck final : public Precondition {
   // Call it before each run of the handler.
   Status admit_caller();
   Status check_attempt(bool is_resend) override;
+  bool hold_caller(Duration duration) override {
+    request_.hold_caller(ActiveRequest::Clock::now() + duration);
+    return true;
+  }
   // True if an attempt was refused only because locks have been lost since admit_caller().
   [[nodiscard]] bool must_restart() const { return must_restart_; }
 

@@ -99,6 +99,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   const auto target_start = static_cast<uint64_t>(target_offset);
   RETURN_IF_ERROR(
       check_copy_target(request, source, target, {target_start, target_start + length}));
+  RETURN_IF_ERROR(check_copy_end(request, source, source_offset + length));
   const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
   DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
   const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {

@@ -20,6 +20,13 @@ Result<bool> has_classic_netcdf_format(const Request& request, const FuseHandle&
          (signature[3] == 1 || signature[3] == 2 || signature[3] == 5);
 }
 
+pb::Attributes get_known_attributes(const Request& request, const FuseHandle& handle) {
+  pb::Attributes attributes;
+  request.get_file_system().context.get_runtime().run_locked(
+      [&] { attributes = handle.file->get_attributes(); });
+  return attributes;
+}
+
 }  // namespace
 
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
@@ -42,10 +49,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
   const bool is_partial = result ? *result < size : result.error().code == ErrorCode::kDataLost;
   // If a later request of the call fails, the kernel returns the count of the earlier ones.
   if (!is_partial && size < kMinFullRequestSize) return {};
-  bool is_incomplete = false;
-  request.get_file_system().context.get_runtime().run_locked(
-      [&] { is_incomplete = handle.file->get_attributes().is_incomplete(); });
-  if (!is_incomplete) return {};
+  if (!get_known_attributes(request, handle).is_incomplete()) return {};
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
   if (is_partial && is_mpi_rank(thread_id)) {
@@ -64,6 +68,15 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
                     "netCDF file {} is incomplete, and netCDF would pad a short read of {} bytes "
                     "with zeros; its saved bytes can be read in calls below {} bytes",
                     handle.file_id, size, kMinFullRequestSize);
+}
+
+Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t end_offset) {
+  const pb::Attributes attributes = get_known_attributes(request, source);
+  if (!attributes.is_incomplete() || end_offset < attributes.size()) return {};
+  char byte = 0;
+  const client::ReadPiece piece{attributes.size(), {&byte, 1}};
+  RETURN_IF_ERROR(request.run_task(source.file->read({&piece, 1})));
+  return {};
 }
 
 }  // namespace leasefs::fuse

@@ -26,6 +26,7 @@ Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestCon
 Status Sessions::start_request(Caller& caller, const pb::RequestContext& context) {
   caller.client_id = caller.channel->get_owner_id();
   caller.request_id = context.request_id();
+  if (context.has_caller_deadline()) caller.deadline = context.caller_deadline();
   RETURN_IF_ERROR(check_channel(caller));
   ClientSession& session = sessions_.at(caller.client_id);
   const Client& client = term_.state.clients.at(caller.client_id);
@@ -94,6 +95,17 @@ Status Sessions::check_caller(const Caller& caller) const {
                       caller.request_id, completed_below);
   }
   return {};
+}
+
+Status Sessions::check_deadline(const Caller& caller, const pb::Location& location,
+                                bool includes_tree) const {
+  if (!caller.deadline || !recent_changes_.may_have_changed(caller.credentials, location,
+                                                            *caller.deadline, includes_tree)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFenced,
+                    "a file of request {} has changed since its caller_deadline",
+                    caller.request_id);
 }
 
 void Sessions::write_outcome(const Caller& caller, stored::Record record, uint64_t result_id,

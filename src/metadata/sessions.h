@@ -1,6 +1,7 @@
 // The connections and leases of clients in this term, and exactly-once execution of their requests.
 #pragma once
 
+#include "metadata/recent_changes.h"
 #include "metadata/term.h"
 #include "rpc/channel.h"
 
@@ -15,6 +16,7 @@ struct Caller {
   // Set if an earlier attempt succeeded. The handler then only builds the reply from this id.
   std::optional<uint64_t> outcome;
   FileId outcome_file_id = 0;
+  std::optional<ClusterTime> deadline;  // See pb::RequestContext::caller_deadline.
 
   // True for the holder of a per-user key; see Confinement.
   [[nodiscard]] bool is_confined() const { return channel->get_peer().user_id.has_value(); }
@@ -51,6 +53,10 @@ class Sessions {
   void finish_request(const Caller& caller, const Error* error);
   // Checks that the request may still take effect. Required after every suspension.
   [[nodiscard]] Status check_caller(const Caller& caller) const;
+  // Fails with kFenced if `location` has changed since the caller's deadline. Call it last
+  // before a record that removes or replaces something there. See RecentChanges.
+  [[nodiscard]] Status check_deadline(const Caller& caller, const pb::Location& location,
+                                      bool includes_tree = false) const;
   // Writes `record` together with the request's outcome.
   void write_outcome(const Caller& caller, stored::Record record, uint64_t result_id = 0,
                      FileId file_id = 0);
@@ -69,6 +75,7 @@ class Sessions {
   Status start_attempt(Caller& caller, ClientSession& session);
 
   Term& term_;
+  RecentChanges recent_changes_{term_};
   absl::node_hash_map<ClientId, ClientSession> sessions_;
 };
 

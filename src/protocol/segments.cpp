@@ -33,8 +33,17 @@ ByteRange decode_range(const pb::Range& message) {
 SegmentSet SegmentSet::decode_segments(const Messages& messages) {
   SegmentSet set;
   for (const pb::Segment& message : messages) {
-    if (pb::Iomode_IsValid(message.iomode()))
-      set.raise_iomode(decode_range(message.range()), message.iomode());
+    if (!pb::Iomode_IsValid(message.iomode()) || message.iomode() == pb::IOMODE_NONE) continue;
+    const Segment segment{decode_range(message.range()), message.iomode()};
+    // raise_iomode() takes linear time, and encoded segments are already in order.
+    const Segment* last = set.segments_.empty() ? nullptr : &set.segments_.back();
+    if (!segment.range.is_empty() &&
+        (last == nullptr || last->range.end < segment.range.offset ||
+         (last->range.end == segment.range.offset && last->iomode != segment.iomode))) {
+      set.segments_.push_back(segment);
+    } else {
+      set.raise_iomode(segment.range, segment.iomode);
+    }
   }
   return set;
 }

@@ -175,6 +175,9 @@ def test_expired_mount_fails_its_handles_and_continues(start_cluster, set_lock):
             function(writer, *arguments)
     assert os.read(reader, 10) == b"other"
     os.close(reader)
-    assert (mount.path / "file").read_bytes() == b"saved"
+    with open_descriptor(mount.path / "file", os.O_RDONLY) as descriptor:
+        assert os.read(descriptor, 99) == b"saved"
+        with expect_error(errno.EIO):
+            os.read(descriptor, 99)
     (mount.path / "file").write_bytes(b"new lease")
     assert (other_path / "file").read_bytes() == b"new lease"

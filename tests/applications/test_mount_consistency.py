@@ -57,6 +57,8 @@ def test_stores_beside_a_failed_descriptor_fail_visibly(cluster, lost_state):
         os.write(failed_descriptor, b"abc")
     expire_lease(mount)
     descriptor = os.open(mount.path / "file", os.O_RDWR)
+    if lost_state == "write":  # The overwritten bytes are unreadable until they are written again.
+        other_path.write_bytes(b"...")
     mapping = mmap.mmap(descriptor, 3)
     mapping[0:1] = b"x"
     failed_mapping[1:2] = b"y"

@@ -226,8 +226,22 @@ def test_normal_exit_waits_for_the_commit(cluster):
     assert other_path.read_bytes() == b"data"
 
 
-@pytest.mark.parametrize("exit_status", [0, 3])
-def test_exit_during_a_long_outage_ends_before_the_commit(cluster, exit_status):
+def test_successful_exit_waits_until_its_lost_writes_are_marked(cluster):
+    """One operation_timeout applies to all files of the process."""
+    path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="6s")).path
+    with start_interpreter(path / "file") as interpreter:
+        execute_successfully(
+            interpreter, "numbers = [os.open(f'{sys.argv[1]}{index}', os.O_WRONLY | os.O_CREAT) "
+            "for index in range(20)]", "for number in numbers: os.write(number, b'saved')",
+            "for number in numbers: os.fsync(number)")
+        with pause_servers(cluster, "ds"):
+            send_line(interpreter, "[os.write(number, b'lost') for number in numbers]; os._exit(0)")
+            assert interpreter.wait(60) == 0
+            for index in range(20):
+                assert cluster.run_json_command("stat", f"/file{index}")["is_incomplete"]
+
+
+def test_failing_exit_during_a_long_outage_ends_before_the_commit(cluster):
     config_path = cluster.write_client_config(operation_timeout="24s")
     path = cluster.mount(config_path=config_path).path
     with start_interpreter(path / "file") as interpreter:
@@ -235,7 +249,7 @@ def test_exit_during_a_long_outage_ends_before_the_commit(cluster, exit_status):
             interpreter, "for index in range(20): os.write(os.open(f'{sys.argv[1]}{index}', "
             "os.O_WRONLY | os.O_CREAT), b'acknowledged')")
         with pause_servers(cluster, "mds", "ds"):
-            send_line(interpreter, f"os.write(4, b'!'); os._exit({exit_status})")
-            assert interpreter.wait(20) == exit_status
+            send_line(interpreter, "os.write(4, b'!'); os._exit(3)")
+            assert interpreter.wait(20) == 3
     assert [(path / f"file{index}").read_bytes() for index in range(20)] == [
         b"acknowledged!", *[b"acknowledged"] * 19]

@@ -47,17 +47,18 @@ def wait_for_lost_transaction(machines, name):
     wait_until(has_lost_transaction, f"the lease of a writer of {name} has expired")
 
 
-def lose_write(machines, name, offset, data):
+def lose_write(machines, name, offset, data, *further_writes):
     """The write's descriptor belongs to a child, because each fork would flush it."""
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
-        os.pwrite(descriptor, sys.argv[3].encode(), int(sys.argv[2]))
-        os.kill(int(sys.argv[4]), signal.SIGSTOP)
+        for offset, data in zip(sys.argv[3::2], sys.argv[4::2]):
+            os.pwrite(descriptor, data.encode(), int(offset))
+        os.kill(int(sys.argv[2]), signal.SIGSTOP)
         os.close(descriptor)
     """
     mount_pid = machines.mounts[0].process.pid
-    writer = start_script(source, machines.paths[0] / name, offset, data, mount_pid,
-                          stderr=subprocess.PIPE, text=True)
+    writer = start_script(source, machines.paths[0] / name, mount_pid, offset, data,
+                          *sum(further_writes, ()), stderr=subprocess.PIPE, text=True)
     try:
         wait_for_lost_transaction(machines, name)
     finally:
@@ -78,16 +79,17 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
     with open_descriptor(path) as descriptor:
         os.pwrite(descriptor, b"head", 0)
         os.pwrite(descriptor, b"tail", 8)
-    lose_write(machines, "file", 4, "LOSTlostLOST")
+    lose_write(machines, "file", 4, "LOST", (12, "LOST"))
 
     assert get_attributes(machines, "file")["is_incomplete"]
-    assert os.listxattr(path) == [ATTRIBUTE_NAME] and os.getxattr(path, ATTRIBUTE_NAME) == b"4-16"
+    assert os.listxattr(path) == [ATTRIBUTE_NAME]
+    assert os.getxattr(path, ATTRIBUTE_NAME) == b"4-8,12-16"
     with expect_error(errno.EPERM):
         os.removexattr(path, ATTRIBUTE_NAME)
     with open_descriptor(path, os.O_RDONLY) as descriptor:
-        for offset, expected in [(0, b"head"), (8, b"tail"), (12, b"")]:
+        for offset, expected in [(0, b"head"), (8, b"tail")]:
             assert os.pread(descriptor, 99, offset) == expected
-        for offset in (4, 13):
+        for offset in (4, 12, 13):
             with expect_error(errno.EIO):
                 os.pread(descriptor, 99, offset)
         with tempfile.TemporaryFile() as sink:
@@ -116,7 +118,7 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
                "the metric counts the file")
 
     assert cluster.run_json_command("accept-loss", "/file")["lost_ranges"] == [
-        {"offset": 4, "end": 16}]
+        {"offset": 4, "end": 8}, {"offset": 12, "end": 16}]
     assert path.read_bytes() == b"head\0\0\0\0tail" and os.listxattr(path) == []
     path.rename(path.with_name("renamed"))
     cluster.run_command("fsck")

@@ -6,7 +6,7 @@ namespace {
 auto make_loss_error(const Layout& layout, uint64_t offset) {
   return make_error(ErrorCode::kDataLost,
                     "file {} is incomplete: a write at offset {} was lost; `leasefs accept-loss` "
-                    "makes it read as zeros",
+                    "makes it read as the older bytes, or zeros",
                     layout.get_file_id(), offset);
 }
 
@@ -38,10 +38,14 @@ Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const Read
   }
   const RangeSet& lost_ranges = layout.get_view().get_lost_ranges();
   for (const ReadPiece& piece : pieces) {
-    if (lost_ranges.is_empty() || piece.offset <= file_size) continue;
-    const RangeSet overlap =
-        lost_ranges.intersect({piece.offset, piece.offset + piece.destination.size()});
-    if (!overlap.is_empty()) return make_loss_error(layout, overlap.get_ranges().front().offset);
+    if (lost_ranges.is_empty() || piece.offset >= kMaxFileSize || piece.destination.empty() ||
+        piece.offset + piece.destination.size() <= file_size) {
+      continue;
+    }
+    // The caller reads again after a short count, and must not take the result for the end.
+    if (pieces.size() == 1 && piece.may_stop_at_lost_byte && piece.offset < file_size) continue;
+    const RangeSet tail = lost_ranges.intersect({std::max(piece.offset, file_size), kMaxFileSize});
+    if (!tail.is_empty()) return make_loss_error(layout, tail.get_ranges().front().offset);
   }
   return plan.get_byte_count();
 }

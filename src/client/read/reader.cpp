@@ -91,6 +91,10 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
       .get_lost_ranges()
       .intersect(read.range)
       .encode_ranges(*read.request.mutable_lost_ranges());
+  read.request.clear_lost_writes();
+  for (const pb::LostWrite& write : layout.get_view().get_lost_writes()) {
+    if (decode_range(write.range()).overlaps(read.range)) *read.request.add_lost_writes() = write;
+  }
   if (min_version == 0) {
     read.first_lost_offset = find_first_lost_offset(read, nullptr);
     if (read.destinations.empty()) {

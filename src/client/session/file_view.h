@@ -21,6 +21,8 @@ class FileView {
   [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
   // Not empty if the file is incomplete.
   [[nodiscard]] const RangeSet& get_lost_ranges() const { return lost_ranges_; }
+  [[nodiscard]] const auto& get_lost_writes() const { return view_.lost_writes(); }
+  [[nodiscard]] bool has_unreported_loss() const { return view_.has_unreported_loss(); }
   // Changes whenever data that was read earlier may have become outdated for this Session.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
 

@@ -260,6 +260,11 @@ Task<> Handle::accept_recall(pb::LayoutRecall::Request recall) {
 
 Task<> Handle::complete_recall(LayoutRelease release) {
   co_await writer_.wait_for_appended_record();
+  // A return of the whole file adds no segment.
+  if (!release.range.is_empty() && layout_.is_near_segment_limit()) {
+    release.range = kWholeFile;
+    release.retained_iomode = pb::IOMODE_NONE;
+  }
   // A failure ends the layout, which the next call on the handle reports.
   std::ignore = co_await release_rights(release);
 }

@@ -13,8 +13,10 @@ class Handle;
 // What the handles of one file in one Session share.
 struct SharedFile {
   FileView view;
-  std::vector<Handle*> handles;  // Those that are not retired.
-  uint64_t lock_loss_count = 0;  // Increases when locks on the file end with their lease.
+  std::vector<Handle*> handles;        // Those that are not retired.
+  uint64_t lock_loss_count = 0;        // Increases when locks on the file end with their lease.
+  uint64_t write_loss_count = 0;       // Of the handles that have lost writes.
+  uint64_t seen_write_loss_count = 0;  // See File::take_write_loss().
 
   // The committed size, extended by the handles' uncommitted writes.
   [[nodiscard]] uint64_t get_size() const;
@@ -57,6 +59,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Layout& get_layout() { return layout_; }
   Writer& get_writer() { return writer_; }
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
+  [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
 
   // `range` is the hull of `pieces`, and is not empty.

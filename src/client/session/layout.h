@@ -51,14 +51,15 @@ class Layout : public LayoutState {
   Task<Status> finish_release(LayoutRelease release);
 
   // Sends a request for this layout. Applies the state in the reply, and ends the layout if the
-  // server no longer has it.
+  // server no longer has it. See Lease::call() for `extends_timeout`.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request) {
+  Task<Result<typename M::Reply>> call(typename M::Request request,
+                                       std::function<bool()> extends_timeout = {}) {
     if (!get_status()) co_return tl::unexpected(get_status().error());
     request.set_layout_id(get_id());
     const uint64_t close_count = get_view().get_close_count();
     const Lease::ViewRequest view_request = get_lease()->start_view_request();
-    auto reply = co_await get_lease()->call<M>(std::move(request));
+    auto reply = co_await get_lease()->call<M>(std::move(request), std::move(extends_timeout));
     if (!reply && is_revocation(reply.error())) end(reply.error());
     if constexpr (requires { reply->layout(); }) {
       if (reply && reply->layout().has_view()) {

@@ -56,6 +56,11 @@ class LayoutState {
 
   // True if a new operation may use `iomode` on `range`: it is granted and not being released.
   [[nodiscard]] bool permits(ByteRange range, pb::Iomode iomode) const;
+  // True if the metadata server might refuse a return that splits a segment. The margin is for the
+  // grants that are on their way.
+  [[nodiscard]] bool is_near_segment_limit() const {
+    return segments_.get_segments().size() + 2 * releases_.size() > kMaxSegmentCount / 2;
+  }
   [[nodiscard]] bool is_only_writer() const;
   [[nodiscard]] bool is_ticket_valid() const;
   // As StampClock::take_stamps(), and only if the metadata server allows it.
@@ -71,7 +76,11 @@ class LayoutState {
   [[nodiscard]] const Status& get_status() const { return status_; }
   void end(Error cause);
   // Ends the layout after the metadata server has closed it.
-  void mark_closed() { end({ErrorCode::kBadStateid, "the handle is closed"}); }
+  void mark_closed() {
+    is_closed_ = true;
+    end({ErrorCode::kBadStateid, "the handle is closed"});
+  }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
   // `callback` is invoked after the placement has changed or the layout has ended.
   void set_change_callback(Callback callback) { on_change_ = std::move(callback); }
   // Returns false on timeout, and true after a change of the state or the end of the layout.
@@ -133,6 +142,7 @@ class LayoutState {
   ClusterTime ticket_expiry_ = 0;
   std::shared_ptr<const Placement> placement_;
   Status status_;
+  bool is_closed_ = false;
 
   LocalTime view_lease_end_;
   LocalTime view_renewal_time_;

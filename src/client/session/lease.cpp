@@ -32,6 +32,16 @@ void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const
   context.set_completed_below(*outstanding_ids_.begin());
 }
 
+Status Lease::ResendCheck::check_attempt(bool is_resend) {
+  if (is_resend && lease_.has_lost_outcomes_) {
+    return make_error(ErrorCode::kTimeout,
+                      "the metadata server has forgotten client {}, whose unanswered request may "
+                      "have taken effect",
+                      lease_.client_id_);
+  }
+  return check_precondition(precondition_, is_resend);
+}
+
 Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
   clock_.advance_term(term);
   pb::Connect::Request request;
@@ -48,6 +58,7 @@ Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
   if (has_error(response, ErrorCode::kExpired)) mark_expired();
   if (!response) co_return tl::unexpected(std::move(response.error()));
   if (response->reply.is_expired()) {
+    has_lost_outcomes_ = response->reply.has_lost_outcomes();
     mark_expired();
     co_return Status();
   }

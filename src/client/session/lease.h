@@ -7,6 +7,7 @@
 
 #include "client/links/data_server_pool.h"
 #include "client/read/extent_cache.h"
+#include "client/session/caller_deadline.h"
 #include "client/session/name_cache.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
@@ -60,22 +61,17 @@ class Lease {
   }
   void count_view_revocation() { ++view_revocation_count_; }
 
-  // Fills in the request's context and sends it, with one request id, until it has an outcome.
+  // Fills in the request's context and sends it until it has an outcome. Goes on after the
+  // operation timeout, with the same request id, if `extends_timeout` is set and returns true.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request) {
-    const uint64_t request_id = next_request_id_++;
-    outstanding_ids_.insert(request_id);
-    const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
-    if constexpr (std::is_same_v<M, pb::LayoutCommit>) space_grants_.add_stored_bytes(request);
-    if constexpr (requires { request.mutable_context(); }) {
-      fill_context(*request.mutable_context(), request_id);
+  Task<Result<typename M::Reply>> call(typename M::Request request,
+                                       std::function<bool()> extends_timeout = {}) {
+    if constexpr (std::is_same_v<M, pb::Open>) {
+      if (request.truncate()) return call_with_deadline<M>(std::move(request));
+    } else if constexpr (kMayReplace<M>) {
+      return call_with_deadline<M>(std::move(request));
     }
-    Precondition* precondition = nullptr;
-    if (needs_precondition<M>(request)) precondition = co_await get_precondition();
-    auto reply =
-        co_await link_.call<M>(std::move(request), options_.operation_timeout, precondition);
-    if (has_error(reply, ErrorCode::kExpired)) mark_expired();
-    co_return reply;
+    return call_once<M>(std::move(request), std::move(extends_timeout));
   }
 
   // Also fetches the server map, unless the pool has the current one.
@@ -86,16 +82,71 @@ class Lease {
   Task<Status> disconnect();
 
  private:
+  // Adds to a precondition, which may be null, that a request is not executed twice.
+  class ResendCheck final : public Precondition {
+   public:
+    ResendCheck(const Lease& lease, Precondition* precondition)
+        : lease_(lease), precondition_(precondition) {}
+    Status check_attempt(bool is_resend) override;
+
+   private:
+    const Lease& lease_;
+    Precondition* precondition_;
+  };
+
+  // True for the methods that remove or replace what another program may have saved.
+  template <typename M>
+  static constexpr bool kMayReplace =
+      std::is_same_v<M, pb::Remove> || std::is_same_v<M, pb::Rename> ||
+      std::is_same_v<M, pb::SetAttributes> || std::is_same_v<M, pb::SetExtendedAttribute>;
+
+  template <typename M>
+  Task<Result<typename M::Reply>> call_with_deadline(typename M::Request request) {
+    CallerDeadline deadline(runtime_, link_, co_await get_precondition(),
+                            options_.operation_timeout);
+    while (true) {
+      request.mutable_context()->set_caller_deadline(deadline.start_attempt());
+      auto reply = co_await call_once<M>(request);
+      if (!has_error(reply, ErrorCode::kFenced)) co_return reply;
+      CO_RETURN_IF_ERROR(deadline.prepare_retry(reply.error()));
+    }
+  }
+
+  // Uses one request id.
+  template <typename M>
+  Task<Result<typename M::Reply>> call_once(typename M::Request request,
+                                            std::function<bool()> extends_timeout = {}) {
+    const uint64_t request_id = next_request_id_++;
+    outstanding_ids_.insert(request_id);
+    const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
+    if constexpr (std::is_same_v<M, pb::LayoutCommit>) space_grants_.add_stored_bytes(request);
+    if constexpr (requires { request.mutable_context(); }) {
+      fill_context(*request.mutable_context(), request_id);
+    }
+    Precondition* precondition = nullptr;
+    if (needs_precondition<M>(request)) precondition = co_await get_precondition();
+    ResendCheck resend_check(*this, precondition);
+    if (changes_files<M>(request)) precondition = &resend_check;
+    Result<typename M::Reply> reply;
+    do {
+      reply = co_await link_.call<M>(request, options_.operation_timeout, precondition);
+    } while (has_error(reply, ErrorCode::kTimeout) && extends_timeout && extends_timeout());
+    if (has_error(reply, ErrorCode::kExpired)) mark_expired();
+    co_return reply;
+  }
+
   // True for the requests by which an application opens, locks or changes something.
   template <typename M>
   static bool needs_precondition(const typename M::Request& request) {
     if constexpr (std::is_same_v<M, pb::SetLock>) {
       return request.lock().type() != pb::LOCK_TYPE_UNLOCKED;
     }
-    return std::is_same_v<M, pb::Open> || std::is_same_v<M, pb::MakeNode> ||
-           std::is_same_v<M, pb::Link> || std::is_same_v<M, pb::Remove> ||
-           std::is_same_v<M, pb::Rename> || std::is_same_v<M, pb::SetAttributes> ||
-           std::is_same_v<M, pb::SetExtendedAttribute>;
+    return std::is_same_v<M, pb::Open> || changes_files<M>(request);
+  }
+  template <typename M>
+  static bool changes_files(const typename M::Request& request) {
+    if constexpr (std::is_same_v<M, pb::Open>) return request.create() || request.truncate();
+    return std::is_same_v<M, pb::MakeNode> || std::is_same_v<M, pb::Link> || kMayReplace<M>;
   }
 
   // For RENEW and DISCONNECT.
@@ -124,6 +175,7 @@ class Lease {
   Duration duration_{};
   uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
   bool is_expired_ = false;
+  bool has_lost_outcomes_ = false;  // As in pb::Connect::Reply.
   uint64_t view_revocation_count_ = 0;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;

@@ -2,39 +2,52 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/lost_writes.h"
+
 namespace leasefs::client {
 
 void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
-  report_ranges(layout, writer.get_uncommitted_ranges(), writer.get_last_stamp());
+  report_ranges(layout, writer.get_uncommitted_ranges(), writer.get_last_stamp(),
+                writer.list_uncommitted_writes());
 }
 
-void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp) {
+void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp,
+                                 std::span<const pb::LostWrite> lost_writes) {
   if (lost_ranges.is_empty()) return;
   lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
   pb::MarkIncomplete::Request request;
-  request.set_ticket(layout.get_ticket());
   request.set_last_stamp(last_stamp.time);
   lost_ranges.encode_ranges(*request.mutable_lost_ranges());
-  ++pending_count_;
+  const std::vector<pb::LostWrite> writes = clip_lost_writes(lost_writes, lost_ranges);
+  request.mutable_lost_writes()->Add(writes.begin(), writes.end());
   last_loss_time_ = runtime_.get_time();
+  start_report(layout, std::move(request));
+}
+
+void LossReporter::start_report(const Layout& layout, pb::MarkIncomplete::Request request) {
+  request.set_ticket(layout.get_ticket());
+  ++pending_count_;
   scope_.spawn(send_report(layout.get_lease(), layout.get_file_id(), std::move(request)));
 }
 
 Task<> LossReporter::send_report(std::shared_ptr<Lease> lease, FileId file_id,
                                  pb::MarkIncomplete::Request request) {
   co_await sleep_for(runtime_, 0s);  // A Session that is destroyed with its Files sends nothing.
-  spdlog::error(
-      "writes to bytes {} of file {} were lost; marking the file as incomplete. To clear the mark, "
-      "overwrite those bytes, truncate the file to 0, or run `leasefs accept-loss PATH` as its "
-      "owner",
-      RangeSet::decode_ranges(request.lost_ranges()).format_ranges(), file_id);
+  const bool has_loss = !request.lost_ranges().empty();
+  if (has_loss) {
+    spdlog::error(
+        "writes to bytes {} of file {} were lost; marking the file as incomplete. To clear the "
+        "mark, overwrite those bytes, truncate the file to 0, or run `leasefs accept-loss PATH` as "
+        "its owner",
+        RangeSet::decode_ranges(request.lost_ranges()).format_ranges(), file_id);
+  }
   Result<pb::MarkIncomplete::Reply> reply;
   do {
     reply = co_await lease->call<pb::MarkIncomplete>(request);
   } while (has_error(reply, ErrorCode::kTimeout));
   if (reply) {
     on_reply_(file_id, *reply);
-  } else {
+  } else if (has_loss) {
     spdlog::error("cannot mark file {} as incomplete: {}", file_id, reply.error().message);
   }
   --pending_count_;

@@ -19,7 +19,10 @@ class LossReporter {
   // Sends MARKINCOMPLETE in the background if `writer` has uncommitted ranges, over the connection
   // of the layout's lease, which may have expired. Repeats it until a metadata server answers.
   void report_loss(const Layout& layout, const Writer& writer);
-  void report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp);
+  void report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp,
+                     std::span<const pb::LostWrite> lost_writes = {});
+  // The same for a writable layout that the metadata server may have aborted, with nothing lost.
+  void report_no_loss(const Layout& layout) { start_report(layout, {}); }
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }
@@ -29,6 +32,7 @@ class LossReporter {
   Task<> delay_failure() { std::ignore = co_await wait_for_reports(last_loss_time_); }
 
  private:
+  void start_report(const Layout& layout, pb::MarkIncomplete::Request request);
   Task<Status> wait_for_reports(LocalTime start_time);
   Task<> send_report(std::shared_ptr<Lease> lease, FileId file_id,
                      pb::MarkIncomplete::Request request);

@@ -49,6 +49,7 @@ class OpenFile final : public File {
         handle_(std::move(opened.handle)),
         file_(handle_->get_file()),
         lock_loss_count_(file_->lock_loss_count),
+        write_loss_count_(file_->seen_write_loss_count),
         reopen_mutex_(session.get_runtime(), 1) {}
   ~OpenFile() override {
     if (is_closed_ && !reopen_request_.write()) return;  // The handle may be in use again.
@@ -160,6 +161,18 @@ class OpenFile final : public File {
     co_return check_locks();
   }
 
+  Status take_write_loss() override {
+    file_->seen_write_loss_count = file_->write_loss_count;
+    if (write_loss_count_ == file_->write_loss_count) return {};
+    write_loss_count_ = file_->write_loss_count;
+    if (file_->view.get_lost_ranges().is_empty() &&
+        !session_.get_loss_reporter().has_pending_reports()) {
+      return {};
+    }
+    return make_error(ErrorCode::kDataLost, "another descriptor has lost writes to file {}",
+                      get_file_id());
+  }
+
   Task<Status> truncate(uint64_t size, bool grow_only) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     if (size > kMaxFileSize) {
@@ -180,7 +193,9 @@ class OpenFile final : public File {
     is_closed_ = true;
     const auto permit = co_await reopen_mutex_.acquire();
     if (reopen_request_.write()) {
-      CO_RETURN_IF_ERROR(co_await commit_handle(handle_, Writer::CommitMode::kClose));
+      const Status status = co_await commit_handle(handle_, Writer::CommitMode::kClose);
+      if (!status) file_->seen_write_loss_count = file_->write_loss_count;
+      CO_RETURN_IF_ERROR(status);
     } else {
       session_.close_read_only({handle_, attributes_}, reopen_request_);
     }
@@ -193,6 +208,7 @@ class OpenFile final : public File {
       pb::LayoutCommit::Request request;
       request.set_close(true);
       request.set_abort(true);
+      request.set_has_saved_writes(true);
       Layout& layout = handle->get_layout();
       if (co_await layout.call<pb::LayoutCommit>(std::move(request))) layout.mark_closed();
     }
@@ -207,8 +223,16 @@ class OpenFile final : public File {
     for (const WritePiece& piece : pieces) {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
     }
-    co_return co_await run_on_handle<Status>(
+    const Status status = co_await run_on_handle<Status>(
         [&](Handle& handle) { return report_ranges(handle.get_layout(), range, ranges); });
+    const Layout& layout = handle_->get_layout();
+    if (status || is_closed_ || layout.get_ticket().empty()) co_return status;
+    // A handle that has lost writes or locks gets no new layout. The metadata server then takes the
+    // expiry of the old ticket for the time of the writes.
+    LossReporter& reporter = session_.get_loss_reporter();
+    reporter.report_ranges(layout, std::move(ranges), {.time = INT64_MAX});
+    co_await reporter.delay_failure();
+    co_return Status();
   }
 
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
@@ -263,7 +287,9 @@ class OpenFile final : public File {
     if (handle_->get_layout().get_status()) co_return Status();
     CO_RETURN_IF_ERROR(co_await commit_handle(handle_));
     CO_RETURN_IF_ERROR(check_locks());
-    auto opened = co_await session_.open_handle(reopen_request_, options_);
+    pb::Open::Request request = reopen_request_;
+    request.set_previous_ticket(handle_->get_layout().get_ticket());
+    auto opened = co_await session_.open_handle(std::move(request), options_);
     if (!opened) {
       const Error& error = opened.error();
       co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
@@ -356,7 +382,8 @@ class OpenFile final : public File {
   pb::Attributes attributes_;
   std::shared_ptr<Handle> handle_;
   std::shared_ptr<SharedFile> file_;
-  uint64_t lock_loss_count_;  // Of file_, at open.
+  uint64_t lock_loss_count_;   // Of file_, at open.
+  uint64_t write_loss_count_;  // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
   Semaphore reopen_mutex_;
 };

@@ -89,6 +89,9 @@ class File {
   virtual Task<Status> sync() = 0;
   // Commits every write that has returned. Sends no request if there is none.
   virtual Task<Status> flush() = 0;
+  // Fails once after any handle of the file in this Session has lost writes, unless the file has
+  // been repaired. As in Linux, a loss from before the open counts only if nobody has seen it.
+  virtual Status take_write_loss() = 0;
   // With `grow_only`, never lowers the size.
   virtual Task<Status> truncate(uint64_t size, bool grow_only) = 0;
   // Commits and closes. The handle is closed even if the result is an error.

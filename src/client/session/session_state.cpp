@@ -131,8 +131,14 @@ void SessionState::retire_handle(Handle& handle) {
     retained_files_.emplace_back(next_open_number_, handle.get_file());
   loss_reporter_.report_loss(layout, handle.get_writer());
   const Error& cause = layout.get_status().error();
-  if (Layout::is_revocation(cause)) return;
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
+  if (has_lost_writes) ++handle.get_file()->write_loss_count;
+  // A handle that the program has given up, or left open at a disconnect, may have been unfinished.
+  if (handle.is_writable() && !has_lost_writes && !layout.is_closed() && !is_disconnected_ &&
+      cause.code != ErrorCode::kBadHandle && !layout.get_ticket().empty()) {
+    loss_reporter_.report_no_loss(layout);
+  }
+  if (Layout::is_revocation(cause)) return;
   if (has_lost_writes) {
     spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
   }

@@ -115,6 +115,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_written_bytes(transaction.written_bytes);
   request.set_compressed_bytes(transaction.compressed_bytes);
   transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());
+  request.set_range_checksum(transaction.ranges.get_range_checksum());
   for (const auto& [stripe, writes] : transaction.stripes) {
     request.add_stripes(stripe);
     request.add_batch_counts(writes.sealed_count);
@@ -128,7 +129,8 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
 
 }  // namespace
 
-Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close) {
+Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close,
+                                std::function<bool()> extends_timeout) {
   Backoff backoff = layout.create_backoff();
   // The calls have their own timeouts, which progress extends, so only the delays count here.
   for (Duration total_delay = 0s; total_delay < layout.get_operation_timeout();) {
@@ -139,8 +141,9 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
       continue;
     }
     const uint64_t epoch = layout.get_epoch();
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await layout.call<pb::LayoutCommit>(
-                                              build_request(transaction, proof, epoch, close)));
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await layout.call<pb::LayoutCommit>(
+                            build_request(transaction, proof, epoch, close), extends_timeout));
     if (reply.is_applied()) {
       if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
       co_return Status();

@@ -9,6 +9,8 @@ namespace leasefs::client {
 // Commits `transaction`, whose batches have all been acknowledged, and with `close` also closes the
 // layout. Has each replica confirm the batches where its acknowledgements are not valid for the
 // current placement. After an error other than a revocation, the outcome may be unknown.
-Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close);
+// See Lease::call() for `extends_timeout`.
+Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close,
+                                std::function<bool()> extends_timeout);
 
 }  // namespace leasefs::client

@@ -341,7 +341,7 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
     }
   }
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
-  open_->ranges.record_write({offset, offset + bytes.size()}, layout_.get_view().get_lost_ranges(),
+  open_->ranges.record_write({offset, offset + bytes.size()}, stamp, layout_.get_view(),
                              layout_.get_lease()->get_options().marks_lost_writes);
   if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
   buffer_.seal_excess_batches();
@@ -359,6 +359,13 @@ RangeSet Writer::get_uncommitted_ranges() const {
   RangeSet ranges = committing_ ? committing_->ranges.get_superset() : RangeSet();
   for (const ByteRange range : open_->ranges.get_superset().get_ranges()) ranges.add_range(range);
   return ranges;
+}
+
+std::vector<pb::LostWrite> Writer::list_uncommitted_writes() const {
+  std::vector<pb::LostWrite> writes;
+  if (committing_) committing_->ranges.append_lost_writes(writes);
+  open_->ranges.append_lost_writes(writes);
+  return writes;
 }
 
 void Writer::handle_layout_change() {

@@ -60,6 +60,8 @@ class Writer {
   // A superset of those writes that is tighter than their hull. Empty without
   // SessionOptions::marks_lost_writes.
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
+  // A subset of them, which is likewise empty.
+  [[nodiscard]] std::vector<pb::LostWrite> list_uncommitted_writes() const;
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
   // While this is true, writes may still be saved although the layout has ended.

@@ -88,9 +88,12 @@ Task<Status> Writer::commit_open_transaction(bool close) {
 
   Status status = co_await wait_until_committable(last_stamp, close);
   if (status) {
+    const std::function<bool()> extends_timeout = [&] {
+      return !close && may_retry_after_timeout();
+    };
     do {
-      status = co_await commit_transaction(layout_, *committing_, close);
-    } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
+      status = co_await commit_transaction(layout_, *committing_, close, extends_timeout);
+    } while (has_error(status, ErrorCode::kTimeout) && extends_timeout());
   }
   if (!status) {
     layout_.end(std::move(status.error()));

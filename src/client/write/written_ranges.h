@@ -1,28 +1,45 @@
 // Bounded summaries of the bytes that one transaction has written.
 #pragma once
 
-#include "protocol/range_set.h"
+#include "client/session/file_view.h"
+#include "common/cluster_clock.h"
+#include "protocol/lost_writes.h"
 
 namespace leasefs::client {
 
 class WrittenRanges {
  public:
-  // `lost_ranges` are the file's. With `keeps_superset`, get_superset() will include `range`.
-  void record_write(ByteRange range, const RangeSet& lost_ranges, bool keeps_superset) {
+  // With `keeps_superset`, get_superset() will include `range`.
+  void record_write(ByteRange range, ClusterTime stamp, const FileView& view, bool keeps_superset) {
     if (keeps_superset) {
+      lowest_stamp_ = std::min(lowest_stamp_, stamp);
       superset_.add_range(range);
-      if (is_oversized(superset_)) superset_.fill_shortest_gaps(kMaxLostRangeCount);
+      if (is_oversized(superset_)) {
+        if (subset_.is_empty()) subset_ = superset_;
+        superset_.fill_shortest_gaps(kMaxLostRangeCount);
+      }
     }
-    if (lost_ranges.is_empty()) return;
-    const RangeSet overlap = lost_ranges.intersect(range);
-    for (const ByteRange part : overlap.get_ranges()) rewritten_.add_range(part);
+    if (view.has_unreported_loss()) {
+      rewritten_.add_range(range);
+      range_checksum_ += compute_range_checksum(range);
+    } else if (!view.get_lost_ranges().is_empty()) {
+      const RangeSet overlap = view.get_lost_ranges().intersect(range);
+      for (const ByteRange part : overlap.get_ranges()) rewritten_.add_range(part);
+    }
     if (is_oversized(rewritten_)) rewritten_.remove_shortest_ranges(kMaxLostRangeCount);
   }
 
-  // What to report if the transaction is lost.
+  // These two are what to report if the transaction is lost.
   [[nodiscard]] const RangeSet& get_superset() const { return superset_; }
-  // A subset of the written bytes that were in the file's lost ranges at the time.
+  void append_lost_writes(std::vector<pb::LostWrite>& writes) const {
+    for (const ByteRange range : (subset_.is_empty() ? superset_ : subset_).get_ranges()) {
+      *writes.emplace_back().mutable_range() = encode_range(range);
+      writes.back().set_stamp(lowest_stamp_);
+    }
+  }
+  // A subset of the written bytes that were or may have been lost at the time.
   [[nodiscard]] const RangeSet& get_rewritten() const { return rewritten_; }
+  [[nodiscard]] uint64_t get_range_checksum() const { return range_checksum_; }
 
  private:
   // The slack amortizes the cost of a reduction.
@@ -31,7 +48,10 @@ class WrittenRanges {
   }
 
   RangeSet superset_;
+  RangeSet subset_;  // `superset_` before its first reduction, until which that is exact.
+  ClusterTime lowest_stamp_ = INT64_MAX;
   RangeSet rewritten_;
+  uint64_t range_checksum_ = 0;
 };
 
 }  // namespace leasefs::client

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
-#include "protocol/range_set.h"
+#include "protocol/lost_writes.h"
 
 namespace leasefs::data {
 namespace {
 
-// Returns kMaxFileSize if extents cover all of `range`.
-uint64_t find_first_hole(const ExtentIndex& index, ByteRange range) {
+// Returns kMaxFileSize if extents with at least `min_stamp` cover all of `range`.
+uint64_t find_first_hole(const ExtentIndex& index, ByteRange range,
+                         ClusterTime min_stamp = INT64_MIN) {
   for (ExtentIndex::Iterator extent(index, range.offset);
-       !range.is_empty() && extent != ExtentIndex::end() && extent->offset <= range.offset;
+       !range.is_empty() && extent != ExtentIndex::end() && extent->offset <= range.offset &&
+       extent->stamp >= min_stamp;
        ++extent) {
     range.offset = extent->get_range().end;
   }
@@ -23,10 +25,18 @@ uint64_t find_first_lost_offset(const ExtentIndex& index, const pb::Ticket& tick
                                 const pb::Read::Request& request) {
   RangeSet lost_ranges = RangeSet::decode_ranges(request.lost_ranges());
   lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  const std::vector<pb::LostWrite> lost_writes =
+      clip_lost_writes(request.lost_writes(), lost_ranges);
   uint64_t first_offset = kMaxFileSize;
   for (int range_index = 0; range_index < request.offsets_size(); ++range_index) {
     const uint64_t offset = request.offsets(range_index);
-    const RangeSet overlap = lost_ranges.intersect({offset, offset + request.lengths(range_index)});
+    const ByteRange requested{offset, offset + request.lengths(range_index)};
+    for (const pb::LostWrite& write : lost_writes) {
+      const ByteRange range = requested.intersect(decode_range(write.range()));
+      if (range.is_empty()) continue;
+      first_offset = std::min(first_offset, find_first_hole(index, range, write.stamp()));
+    }
+    const RangeSet overlap = lost_ranges.intersect(requested);
     for (const ByteRange range : overlap.get_ranges()) {
       first_offset = std::min(
           first_offset, ticket.hides_lost_ranges() ? range.offset : find_first_hole(index, range));

@@ -1,4 +1,4 @@
-// Tells a reader where a READ returns zeros for writes that were lost.
+// Tells a reader where a READ returns zeros or older bytes for writes that were lost.
 #pragma once
 
 #include "data/index/extent_index.h"

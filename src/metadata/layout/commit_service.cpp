@@ -185,7 +185,8 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
   stored::Record record;
   if (request.close() && term_.soft_layouts.remove_layout(layout.id)) return;
   if (has_new_transaction(layout, request)) {
-    add_rewritten_ranges(record, term_.state.files.at(layout.file_id), request.rewritten_ranges());
+    const File& file = term_.state.files.at(layout.file_id);
+    add_rewritten_ranges(record, file, request.rewritten_ranges());
     stored::Commit& commit = *record.add_mutations()->mutable_commit();
     commit.set_layout_id(layout.id);
     commit.set_transaction(request.transaction());
@@ -194,12 +195,19 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     commit.set_compressed_bytes(request.compressed_bytes());
     *commit.mutable_stripes() = request.stripes();
     *commit.mutable_batch_counts() = request.batch_counts();
+    if (!file.unreported_losses.empty()) {
+      RangeSet ranges = RangeSet::decode_ranges(request.rewritten_ranges());
+      ranges.remove_shortest_ranges(kMaxLostRangeCount);
+      ranges.encode_ranges(*commit.mutable_rewritten_ranges());
+      commit.set_range_checksum(request.range_checksum());
+    }
     term_.metrics.commits.Increment();
   }
   if (request.close()) {
     stored::RemoveLayout& removal = *record.add_mutations()->mutable_remove_layout();
     removal.set_layout_id(layout.id);
     removal.set_is_abort(request.abort());
+    removal.set_has_saved_writes(request.has_saved_writes());
     if (request.abort()) {
       report_lost_transactions(term_, {layout.id},
                                "the client gave up its writes, or the program was killed");

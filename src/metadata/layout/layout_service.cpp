@@ -26,9 +26,18 @@ Status check_segment_count(const Layout& layout, const SegmentSet& segments) {
                     layout.id, kMaxSegmentCount);
 }
 
-Result<const File*> check_existing_file(const State& state, const Caller& caller,
+// Returns the access to `file` that the handle with the previous_ticket of `request` had.
+int get_previous_access(const Term& term, const File& file, const pb::Open::Request& request) {
+  if (request.previous_ticket().empty() || request.truncate()) return 0;
+  const auto ticket = verify_ticket(request.previous_ticket(), term.options.ticket_key);
+  if (!ticket || ticket->file_id() != file.id) return 0;
+  return (ticket->may_read() ? R_OK | X_OK : 0) | (ticket->may_write() ? W_OK : 0);
+}
+
+Result<const File*> check_existing_file(const Term& term, const Caller& caller,
                                         const pb::Open::Request& request,
                                         const ResolvedPath& path) {
+  const State& state = term.state;
   if (request.must_create()) return make_error(ErrorCode::kExists, "\"{}\" exists", path.name);
   if (path.inode->is_symlink()) {
     return make_error(ErrorCode::kSymlinkLoop, "\"{}\" is a symbolic link", path.name);
@@ -41,6 +50,7 @@ Result<const File*> check_existing_file(const State& state, const Caller& caller
   } else if (request.read()) {
     access |= R_OK;
   }
+  access &= ~get_previous_access(term, *file, request);
   RETURN_IF_ERROR(check_access(caller.credentials, *path.inode, access));
   RETURN_IF_ERROR(check_inventories(state, *file));
   return file;
@@ -97,7 +107,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
-    CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_.state, caller, request, path));
+    CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_, caller, request, path));
     if (request.accepts_soft_layout() && is_read_only(request)) {
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
@@ -125,6 +135,9 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
         request.truncate() ? AccessRequest::make_truncate(*file, 0, 0)
                            : AccessRequest::make_grant(file->id, kWholeFile, grant.iomode, 0);
     if (!co_await claim.try_acquire(access)) continue;
+    if (request.truncate() && !is_redundant_truncate(*file, 0)) {
+      CO_RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
+    }
 
     // The first write then asks again, and gets the error.
     if (grant.iomode == pb::IOMODE_WRITE && !repair_.prepare_for_writing(*file)) {

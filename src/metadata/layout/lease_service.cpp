@@ -46,6 +46,7 @@ Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
   if (client == nullptr) {
     caller.channel->set_owner_id(client_id);
     reply.set_is_expired(true);
+    reply.set_has_lost_outcomes(true);
     return reply;
   }
   if (client->identity.verifier() != request.verifier()) {
@@ -154,6 +155,7 @@ void LeaseService::end_lease(const Client& client, std::string_view cause,
   stored::EndLease& change = *record.add_mutations()->mutable_end_lease();
   change.set_client_id(client.identity.client_id());
   change.set_have_tickets_expired(have_tickets_expired);
+  change.set_abort_time(term_.get_time());
   term_.write_record(std::move(record));
   grace_.release_client(client);
   sessions_.get_sessions().at(client.identity.client_id()).deadline =

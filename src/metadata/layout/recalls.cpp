@@ -92,7 +92,7 @@ void Recalls::handle_effects(const Effects& effects) {
   for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
     change_counts_.erase(removed.layout_id);
     if (const auto* running = find_value(running_recalls_, removed.layout_id)) {
-      for (const auto& recall : *running) recall->is_aborted = removed.is_abort;
+      for (const auto& recall : *running) recall->is_aborted = removed.may_have_lost_writes;
     }
     finish_complied_recalls(removed.layout_id);
   }
@@ -170,6 +170,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   removal.set_layout_id(layout.id);
   removal.set_is_abort(true);
   removal.set_have_tickets_expired(true);
+  removal.set_abort_time(term_.get_time());
   term_.write_record(std::move(record));
   co_await announce_change({{client_id, recall->layout_id}}, epoch);
 }

@@ -71,6 +71,11 @@ Status check_extended_change(const Inode& inode, const pb::SetExtendedAttribute:
   return {};
 }
 
+bool changes_only_size(const pb::SetAttributes::Request& request) {
+  return !request.has_mode() && !request.has_user_id() && !request.has_group_id() &&
+         !request.has_access_time_ns() && !request.has_modify_time_ns();
+}
+
 }  // namespace
 
 Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
@@ -120,6 +125,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_RETURN_IF_ERROR(
         check_owner_change_quotas(term_.state, record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
+    bool is_redundant = false;  // As when every rank of a job sets the same size.
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
       CO_RETURN_IF_ERROR(check_inventories(term_.state, *file));
@@ -135,7 +141,9 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
           continue;
       }
       add_size_change(record, term_, *file, size, !request.grow_only());
+      is_redundant = is_redundant_truncate(*file, size) && changes_only_size(request);
     }
+    if (!is_redundant) CO_RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
     sessions_.write_outcome(caller, std::move(record), inode->get_id());
     co_return inode->get_id();
   }
@@ -193,6 +201,7 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
   ASSIGN_OR_RETURN(const Inode* inode,
                    resolve_inode(term_.state, caller.credentials, request.location()));
   RETURN_IF_ERROR(directory_leases_.check_change(*inode));
+  RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
   stored::Record record;
   if (request.name().starts_with(kSystemAttributePrefix)) {
     ASSIGN_OR_RETURN(

@@ -8,6 +8,8 @@
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/state/lost_ranges.h"
+#include "metadata/state/unreported_losses.h"
+#include "protocol/lost_writes.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -25,39 +27,70 @@ bool has_name_below(const State& state, FileId file_id, FileId ancestor_id) {
   return false;
 }
 
+// Returns false if every reported byte has been truncated or rewritten since.
+bool add_reported_ranges(stored::Record& record, const File& file, const pb::Ticket& ticket,
+                         const pb::MarkIncomplete::Request& request) {
+  const ClusterTime last_write_time = std::min(request.last_stamp(), ticket.expiry());
+  if (last_write_time < file.truncate_time) return false;
+  RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
+  remove_replaced_ranges(file, last_write_time, ranges);
+  if (ranges.is_empty()) return false;
+  if (file.lost_ranges.is_empty()) {
+    spdlog::warn("file {} is incomplete: client {} lost its writes to bytes {}", file.id,
+                 ticket.client_id(), ranges.format_ranges());
+  }
+  // An evicted client writes until it learns of the abort. Those writes must hide no later commit.
+  const ClusterTime max_stamp =
+      std::min(last_write_time, find_abort_time(file, ticket.layout_id()));
+  std::vector<pb::LostWrite> writes = clip_lost_writes(request.lost_writes(), ranges);
+  for (pb::LostWrite& write : writes) write.set_stamp(std::min(write.stamp(), max_stamp));
+  for (const ByteRange range : file.lost_ranges.get_ranges()) ranges.add_range(range);
+  add_lost_range_change(record, file, std::move(ranges), std::move(writes));
+  return true;
+}
+
+void add_loss_report(stored::Record& record, const File& file, LayoutId layout_id,
+                     bool has_lost_writes) {
+  stored::LossReport& report = *record.add_mutations()->mutable_report_loss();
+  report.set_file_id(file.id);
+  report.set_layout_id(layout_id);
+  report.set_has_lost_writes(has_lost_writes);
+}
+
 }  // namespace
 
 Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
     const Caller& /*caller*/, const pb::MarkIncomplete::Request& request) {
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       verify_ticket(request.ticket(), term_.options.ticket_key));
-  if (!SegmentSet::decode_segments(ticket.segments()).overlaps(kWholeFile, pb::IOMODE_WRITE)) {
+  if (!ticket.may_write() &&
+      !SegmentSet::decode_segments(ticket.segments()).overlaps(kWholeFile, pb::IOMODE_WRITE)) {
     co_return make_error(ErrorCode::kBadTicket, "the ticket of layout {} has no writable segment",
                          ticket.layout_id());
   }
-  if (std::cmp_greater(request.lost_ranges_size(), kMaxLostRangeCount)) {
-    co_return make_error(ErrorCode::kLimitExceeded, "lost_ranges has {} entries; the limit is {}",
-                         request.lost_ranges_size(), kMaxLostRangeCount);
+  if (std::cmp_greater(std::max(request.lost_ranges_size(), request.lost_writes_size()),
+                       kMaxLostRangeCount)) {
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "lost_ranges has {} entries and lost_writes has {}; the limit is {}",
+                         request.lost_ranges_size(), request.lost_writes_size(),
+                         kMaxLostRangeCount);
   }
   pb::MarkIncomplete::Reply reply;
-  while (term_.state.find_file(ticket.file_id()) != nullptr &&
+  const bool has_loss = !request.lost_ranges().empty();
+  while (has_loss && term_.state.find_file(ticket.file_id()) != nullptr &&
          !co_await recalls_.get_view_leases().try_revoke(ticket.file_id())) {
   }
   const File* file = term_.state.find_file(ticket.file_id());
   if (file == nullptr) co_return reply;
-  // An old ticket must not mark bytes that were written after a later truncate.
-  if (std::min(request.last_stamp(), ticket.expiry()) >= file->truncate_time) {
-    RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
-    if (file->lost_ranges.is_empty() && !ranges.is_empty()) {
-      spdlog::warn("file {} is incomplete: client {} lost its writes to bytes {}", file->id,
-                   ticket.client_id(), ranges.format_ranges());
-    }
-    for (const ByteRange range : file->lost_ranges.get_ranges()) ranges.add_range(range);
-    change_lost_ranges(*file, std::move(ranges));
+  stored::Record record;
+  const bool has_lost_writes = add_reported_ranges(record, *file, ticket, request);
+  if (is_report_outstanding(*file, ticket.layout_id())) {
+    add_loss_report(record, *file, ticket.layout_id(), has_lost_writes);
   }
+  write_mark(*file, std::move(record));
   *reply.mutable_view() = encode_view(*file);
   reply.set_epoch(file->placement.epoch);
-  co_await recalls_.get_view_leases().revoke_only_writer(file->id);
+  if (has_loss) co_await recalls_.get_view_leases().revoke_only_writer(file->id);
   co_return reply;
 }
 
@@ -74,19 +107,24 @@ Result<pb::AcceptLoss::Reply> IncompleteFileService::accept_loss(
                       caller.credentials.user_id(), file->id);
   }
   pb::AcceptLoss::Reply reply;
-  if (file->lost_ranges.is_empty()) return reply;
+  if (file->lost_ranges.is_empty() && !may_be_incomplete(*file)) return reply;
   spdlog::info("user {} accepts the loss of bytes {} of file {}", caller.credentials.user_id(),
-               file->lost_ranges.format_ranges(), file->id);
+               file->lost_ranges.is_empty() ? "(unreported)" : file->lost_ranges.format_ranges(),
+               file->id);
+  reply.set_had_unreported_loss(may_be_incomplete(*file));
   file->lost_ranges.encode_ranges(*reply.mutable_lost_ranges());
-  change_lost_ranges(*file, {});
+  stored::Record record;
+  add_lost_range_change(record, *file, {});
+  if (!file->unreported_losses.empty()) add_loss_report(record, *file, 0, false);
+  write_mark(*file, std::move(record));
   return reply;
 }
 
-void IncompleteFileService::change_lost_ranges(const File& file, RangeSet ranges) {
-  stored::Record record;
-  add_lost_range_change(record, file, std::move(ranges));
+void IncompleteFileService::write_mark(const File& file, stored::Record record) {
   if (record.mutations().empty()) return;
+  const bool affects_readers = record.mutations(0).has_set_lost_ranges();
   term_.write_record(std::move(record));
+  if (!affects_readers) return;
   unannounced_file_ids_.insert(file.id);
   if (scope_.get_task_count() == 0) scope_.spawn(announce_views());
 }
@@ -112,8 +150,25 @@ Task<Result<pb::Rename::Reply>> IncompleteFileService::rename_if_complete(
                            "or run `leasefs accept-loss` on it",
                            file->id);
     }
+    CO_RETURN_IF_ERROR(check_replacement(caller, request));
   }
   co_return names_.rename_entry(caller, request);
+}
+
+// An error in a path is left to the rename.
+Status IncompleteFileService::check_replacement(const Caller& caller,
+                                                const pb::Rename::Request& request) const {
+  const State& state = term_.state;
+  const auto source = resolve_existing_path(state, caller.credentials, request.source(), false);
+  const File* file = source ? state.find_file(source->inode->get_id()) : nullptr;
+  if (file == nullptr || !may_be_incomplete(*file) || request.no_replace()) return {};
+  const auto target = resolve_existing_path(state, caller.credentials, request.target(), false);
+  if (!target || target->inode == source->inode || target->inode->is_directory()) return {};
+  return make_error(ErrorCode::kDataLost,
+                    "file {} may be incomplete, because a client that was writing it has stopped "
+                    "answering, and so cannot replace file {}; write it again, or run `leasefs "
+                    "accept-loss` on it",
+                    file->id, target->inode->get_id());
 }
 
 // Returns those that are incomplete or being written. An error in the path is left to the rename.

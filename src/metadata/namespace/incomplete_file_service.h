@@ -19,7 +19,8 @@ class IncompleteFileService {
   Result<pb::AcceptLoss::Reply> accept_loss(const Caller& caller,
                                             const pb::AcceptLoss::Request& request);
   // Has the source's writers on other clients commit or mark their writes. Fails with kDataLost if
-  // the source is then incomplete, or if one of them lost its layout without an answer.
+  // the source is then incomplete, or if one of them lost its layout without an answer, or if it
+  // would replace a file while it has an unreported loss.
   Task<Result<pb::Rename::Reply>> rename_if_complete(const Caller& caller,
                                                      const pb::Rename::Request& request);
 
@@ -27,7 +28,10 @@ class IncompleteFileService {
   [[nodiscard]] std::vector<const File*> find_source_files(
       const Caller& caller, const pb::Rename::Request& request) const;
   Task<Status> flush_source_files(const Caller& caller, const pb::Rename::Request& request);
-  void change_lost_ranges(const File& file, RangeSet ranges);
+  [[nodiscard]] Status check_replacement(const Caller& caller,
+                                         const pb::Rename::Request& request) const;
+  // Writes `record` unless it is empty, and tells the holders of the file's layouts.
+  void write_mark(const File& file, stored::Record record);
   Task<> announce_views();
 
   Term& term_;

@@ -5,6 +5,7 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -157,6 +158,10 @@ void add_size_change(stored::Record& record, const Term& term, const File& file,
   change.set_is_truncate(is_truncate);
   if (size == 0 && is_truncate) change.set_time(term.get_time());
   if (size < file.size) term.add_epoch_fence(record, file);
+}
+
+bool is_redundant_truncate(const File& file, uint64_t size) {
+  return size == file.size && file.lost_ranges.is_empty() && !may_be_incomplete(file);
 }
 
 pb::Attributes encode_outcome_attributes(const State& state, FileId file_id) {

@@ -29,5 +29,7 @@ void add_size_change(stored::Record& record, const Term& term, const File& file,
 
 // Returns the attributes of `file_id` for a retried request; only the id if it has been deleted.
 pb::Attributes encode_outcome_attributes(const State& state, FileId file_id);
+// True if a truncate to `size` would change neither the file's bytes nor its mark.
+bool is_redundant_truncate(const File& file, uint64_t size);
 
 }  // namespace leasefs::metadata

@@ -123,6 +123,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
   RETURN_IF_ERROR(check_expected_inode(path, request.expected_file_id()));
   RETURN_IF_ERROR(check_removal(caller.credentials, path, request.is_directory()));
   RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
+  RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
   stored::Record record;
   add_trash_entry(record, term_, caller.credentials, path);
   remove_entry(record, path);
@@ -151,6 +152,8 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
     if (target.inode != nullptr) RETURN_IF_ERROR(directory_leases_.check_change(*target.inode));
     RETURN_IF_ERROR(check_link_quotas(term_.state, *source.inode, target.directory->get_id(),
                                       source.directory->get_id()));
+    RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
+    RETURN_IF_ERROR(sessions_.check_deadline(caller, request.target()));
     if (target.inode != nullptr) {
       add_trash_entry(record, term_, caller.credentials, target);
       remove_entry(record, target);

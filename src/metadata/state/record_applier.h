@@ -59,7 +59,7 @@ class RecordApplier {
   Status add_layout(const stored::Layout& message);
   Status grant_segment(const stored::SegmentChange& change);
   Status return_segment(const stored::SegmentChange& change);
-  Status remove_layout(LayoutId layout_id, bool is_abort, bool have_tickets_expired);
+  Status remove_layout(const stored::RemoveLayout& change);
   void release_segments(File& file, const Layout& layout, ByteRange range) const;
   // Replaces the segments of `layout`, and updates the indexes of its `file`.
   void set_segments(File& file, Layout& layout, SegmentSet segments);
@@ -94,6 +94,7 @@ class RecordApplier {
 
   // lost_ranges.cpp: the mark of incomplete files.
   Status set_lost_ranges(const stored::SetLostRanges& change);
+  Status report_loss(const stored::LossReport& report);
   void replace_lost_ranges(File& file, RangeSet ranges);
   // Call it before the size changes.
   void truncate_lost_ranges(File& file, const stored::SetSize& change);

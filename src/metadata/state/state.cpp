@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 
@@ -99,6 +100,8 @@ pb::FileView encode_view(const File& file, bool is_compact) {
   versions.Resize(static_cast<int>(is_compact ? written_end : file.stripes.size()), 0);
   for (const auto& [index, stripe] : entries) versions.Set(static_cast<int>(index), stripe.version);
   file.lost_ranges.encode_ranges(*view.mutable_lost_ranges());
+  view.mutable_lost_writes()->Add(file.lost_writes.begin(), file.lost_writes.end());
+  view.set_has_unreported_loss(has_unreported_loss(file));
   return view;
 }
 
@@ -123,6 +126,7 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
     attributes.set_is_incomplete(!file->lost_ranges.is_empty());
+    attributes.set_may_be_incomplete(may_be_incomplete(*file));
     // Programs must not skip lost bytes as holes.
     if (!attributes.is_incomplete()) attributes.set_hole_bytes(file->allocation.hole_bytes);
     attributes.set_saved_bytes(file->allocation.saved_bytes);
@@ -176,10 +180,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return grant_segment(mutation.grant_segment());
     case Kind::kReturnSegment:
       return return_segment(mutation.return_segment());
-    case Kind::kRemoveLayout: {
-      const stored::RemoveLayout& change = mutation.remove_layout();
-      return remove_layout(change.layout_id(), change.is_abort(), change.have_tickets_expired());
-    }
+    case Kind::kRemoveLayout:
+      return remove_layout(mutation.remove_layout());
     case Kind::kCommit:
       return commit_transaction(mutation.commit());
     case Kind::kFlushAborts:
@@ -188,6 +190,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return set_size(mutation.set_size());
     case Kind::kSetLostRanges:
       return set_lost_ranges(mutation.set_lost_ranges());
+    case Kind::kReportLoss:
+      return report_loss(mutation.report_loss());
     case Kind::kAdvanceEpoch:
       return advance_epoch(mutation.advance_epoch());
     case Kind::kSetPlacement:
@@ -254,9 +258,13 @@ Status RecordApplier::add_client(const stored::Client& identity) {
 Status RecordApplier::end_lease(const stored::EndLease& change) {
   ASSIGN_OR_RETURN(Client * client, get_client(change.client_id()));
   client->identity.set_is_expired(true);
+  stored::RemoveLayout removal;
+  removal.set_is_abort(true);
+  removal.set_have_tickets_expired(change.have_tickets_expired());
+  removal.set_abort_time(change.abort_time());
   while (!client->layout_ids.empty()) {
-    RETURN_IF_ERROR(remove_layout(*client->layout_ids.begin(), /*is_abort=*/true,
-                                  change.have_tickets_expired()));
+    removal.set_layout_id(*client->layout_ids.begin());
+    RETURN_IF_ERROR(remove_layout(removal));
   }
   while (!client->lock_counts.empty()) {
     const FileId file_id = client->lock_counts.begin()->first;

@@ -115,9 +115,11 @@ struct File {
   uint32_t open_transaction_count = 0;
   uint32_t execution_count = 0;  // Of layouts with `is_executing`.
   uint32_t lost_transaction_count = 0;
-  RangeSet lost_ranges;            // Not empty if the file is incomplete.
-  ClusterTime truncate_time = 0;   // Of the last truncate to 0.
-  bool hides_lost_ranges = false;  // As in pb::Ticket.
+  RangeSet lost_ranges;                                   // Not empty if the file is incomplete.
+  ClusterTime truncate_time = 0;                          // Of the last truncate to 0.
+  bool hides_lost_ranges = false;                         // As in pb::Ticket.
+  std::vector<pb::LostWrite> lost_writes;                 // As in pb::FileView.
+  std::vector<stored::UnreportedLoss> unreported_losses;  // The oldest first.
   // From a backup, and not forked since: data servers may hold a later state of it.
   bool is_restored = false;
   std::vector<stored::Restoration> restorations;  // The oldest first.
@@ -219,7 +221,7 @@ struct Effects {
     FileId file_id;
     ClientId client_id;
     bool was_writer;
-    bool is_abort;
+    bool may_have_lost_writes;
   };
   struct ChangedStripe {
     FileId file_id;

@@ -3,6 +3,7 @@
 
 #include "metadata/state/record_applier.h"
 #include "metadata/state/restoration.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -81,6 +82,9 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
+  file.lost_writes.assign(message.view().lost_writes().begin(), message.view().lost_writes().end());
+  file.unreported_losses.assign(message.unreported_losses().begin(),
+                                message.unreported_losses().end());
   replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
   if (file.is_restored && file.restorations.empty()) {
     // Format version 2 has only the flag.
@@ -178,6 +182,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
     allocation.record_change(file.size, size, commit.written_bytes(), commit.compressed_bytes());
   }
   state_.replicas.resize_file(file, size, allocation);
+  record_rewrite(file, commit);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 

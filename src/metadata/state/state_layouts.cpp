@@ -1,5 +1,6 @@
 // The mutations of layouts and fences.
 #include "metadata/state/record_applier.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -69,13 +70,17 @@ Status RecordApplier::return_segment(const stored::SegmentChange& change) {
   return {};
 }
 
-Status RecordApplier::remove_layout(LayoutId layout_id, bool is_abort, bool have_tickets_expired) {
+Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
+  const LayoutId layout_id = change.layout_id();
   ASSIGN_OR_RETURN(Layout * layout, get_layout(layout_id));
   File& file = get_layout_file(*layout);
-  if (is_abort && layout->has_been_writable) abort_transaction(file, layout_id);
-  if (!have_tickets_expired) release_segments(file, *layout, kWholeFile);
-  effects_.removed_layouts.push_back(
-      {layout_id, file.id, layout->client_id, layout->is_writer(), is_abort});
+  if (change.is_abort() && layout->has_been_writable) abort_transaction(file, layout_id);
+  if (change.abort_time() != 0 && layout->is_writer()) {
+    record_silent_abort(file, layout_id, change.abort_time(), state_.next_id);
+  }
+  if (!change.have_tickets_expired()) release_segments(file, *layout, kWholeFile);
+  effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer(),
+                                      change.is_abort() && !change.has_saved_writes()});
   set_segments(file, *layout, {});
   if (layout->may_write) --file.open_transaction_count;
   if (layout->is_executing) --file.execution_count;

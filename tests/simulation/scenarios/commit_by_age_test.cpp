@@ -106,5 +106,22 @@ TEST_F(CommitByAgeScenario, CloseBehindAStalledBackgroundCommitTimesOut) {
   release_frames();
 }
 
+TEST_F(CommitByAgeScenario, UnansweredBackgroundCommitIsNoLossAfterAnExpiry) {
+  cluster.get_session_options().marks_lost_writes = true;
+  Client& writer = add_client();
+  hold_frames<pb::LayoutCommit>(writer, FrameKind::kReply);
+  ASSERT_THAT(run_task(writer.write_text(0, "line")), is_ok());
+  simulator.run_for(2s);
+  ASSERT_EQ(get_committed_size(), 4);
+  set_blocked_from_metadata_servers(writer.machine, true);
+  stop_holding_frames();
+  simulator.run_for(2 * kLease);
+  set_blocked_from_metadata_servers(writer.machine, false);
+  simulator.run_for(kLease);
+  EXPECT_THAT(run_task(writer.file->close_file()), is_ok());
+  EXPECT_FALSE(describe_layout().attributes().is_incomplete());
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+}
+
 }  // namespace
 }  // namespace leasefs::simulation

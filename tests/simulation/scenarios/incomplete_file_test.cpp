@@ -71,12 +71,13 @@ TEST_F(IncompleteFileScenario, ReadsStopAtLostBytesAndKeepCommittedOnes) {
   lose_writes({{2, "LOSTLO"}, {300, "LOST"}, {603, "LOSTLOST"}});
   EXPECT_EQ(get_lost_ranges(), "2-8,300-304,603-611");
   const auto reader = open_reader();
-  EXPECT_EQ(read_text(*reader, 0, 1000), "head");
+  EXPECT_EQ(read_text(*reader, 0, 1000), "he");
+  EXPECT_THAT(read_text(*reader, 2, 2), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(read_text(*reader, 4, 8), fails_with(ErrorCode::kDataLost));
   EXPECT_EQ(read_text(*reader, 8, 1000), "tail" + std::string(288, '\0'));
   EXPECT_THAT(read_text(*reader, 303, 1), fails_with(ErrorCode::kDataLost));
   EXPECT_EQ(read_text(*reader, 600, 100), "end");
-  EXPECT_EQ(read_text(*reader, 603, 100), "");
+  EXPECT_THAT(read_text(*reader, 603, 100), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(read_text(*reader, 604, 100), fails_with(ErrorCode::kDataLost));
   EXPECT_EQ(read_text(*reader, 611, 100), "");
 
@@ -85,6 +86,76 @@ TEST_F(IncompleteFileScenario, ReadsStopAtLostBytesAndKeepCommittedOnes) {
   const std::array pieces{client::ReadPiece{8, first}, client::ReadPiece{0, second}};
   EXPECT_THAT(run_task(reader->read(pieces)), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(run_task(reader->read({&pieces[1], 1})), fails_with(ErrorCode::kDataLost));
+  const client::ReadPiece past_end{600, second};
+  EXPECT_THAT(run_task(reader->read({&past_end, 1})), fails_with(ErrorCode::kDataLost));
+}
+
+TEST_F(IncompleteFileScenario, LostWriteHidesOnlyOlderBytes) {
+  commit_writes({{0, "oldsoldsolds"}});
+  Client& other = add_client();
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, "LOSTLOST")), is_ok());
+  set_blocked_from_metadata_servers(writer.machine, true);
+  ASSERT_THAT(run_task(other.write_text(0, "news")), is_ok());
+  ASSERT_THAT(run_task(other.file->close_file()), is_ok());
+  simulator.run_for(kLease + 2s);
+  expect_failed_close(writer);
+  fail_over();
+  const auto reader = open_reader();
+  EXPECT_EQ(read_text(*reader, 0, 100), "news");
+  EXPECT_THAT(read_text(*reader, 4, 4), fails_with(ErrorCode::kDataLost));
+  EXPECT_EQ(read_text(*reader, 8, 100), "olds");
+}
+
+TEST_F(IncompleteFileScenario, InterleavedRewriteSupersedesAnUnreportedLoss) {
+  client::Session& session = connect_session();
+  ASSERT_THAT(run_task(session.open(make_open_request("/good", false))), is_ok());
+  Client& writer = add_expired_writer({{0, "LOST"}});
+  for (const uint64_t first_offset : {4, 0}) {
+    EXPECT_THAT(run_task(rename_path(session, kPath, "/good")), fails_with(ErrorCode::kDataLost));
+    std::vector<RecordedFile::Write> records;
+    for (uint64_t offset = first_offset; offset < 8000; offset += 8) {
+      records.push_back({offset, "kept"});
+    }
+    commit_writes(records);
+    fail_over();
+  }
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  expect_failed_close(writer);
+  EXPECT_EQ(get_lost_ranges(), "");
+}
+
+TEST_F(IncompleteFileScenario, RepeatedWritesOfOtherRecordsAreNoRewrite) {
+  Client& writer = add_expired_writer({{0, "LOST"}});
+  std::vector<RecordedFile::Write> records;
+  for (uint64_t offset = 4; offset < 8000; offset += 8) records.push_back({offset, "kept"});
+  for (int pass = 0; pass < 3; ++pass) commit_writes(records);
+  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  expect_failed_close(writer);
+  EXPECT_EQ(get_lost_ranges(), "0-4");
+}
+
+TEST_F(IncompleteFileScenario, WriterFromBeforeTheAbortEndsNoUnreportedLoss) {
+  Client& slow_rank = add_client();
+  add_expired_writer({{4, "LOST"}});
+  ASSERT_THAT(run_task(slow_rank.write_text(0, "head")), is_ok());
+  ASSERT_THAT(run_task(slow_rank.file->close_file()), is_ok());
+  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+}
+
+TEST_F(IncompleteFileScenario, UnreportedLossEndsWithTheLastReport) {
+  Client& second_writer = add_client();
+  Client& first_writer = add_client();
+  for (Client* writer : {&first_writer, &second_writer}) {
+    set_blocked_from_metadata_servers(writer->machine, true);
+  }
+  simulator.run_for(kLease + 2s);
+  for (Client* writer : {&first_writer, &second_writer}) {
+    EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+    set_blocked_from_metadata_servers(writer->machine, false);
+    simulator.run_for(kLease);
+  }
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, SequentialReaderThatOpenedEarlierLearnsOfTheMark) {
@@ -272,6 +343,17 @@ TEST_F(IncompleteFileScenario, UnfinishedCloseSavesTheWritesAndIsCounted) {
   EXPECT_EQ(attributes.lost_transaction_count(), 1);
   EXPECT_FALSE(attributes.is_incomplete());
   EXPECT_EQ(read_file(), "half");
+}
+
+TEST_F(IncompleteFileScenario, UnfinishedCloseDoesNotFailAWaitingRename) {
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, "half")), is_ok());
+  hold_frames<pb::LayoutFlush>(writer, FrameKind::kRequest);
+  auto rename = start_task(rename_path(connect_session(), kPath, "/good"));
+  ASSERT_FALSE(rename.is_ready());
+  ASSERT_THAT(run_task(writer.file->get_file().close_unfinished()), is_ok());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(rename)), is_ok());
 }
 
 }  // namespace

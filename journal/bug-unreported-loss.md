@@ -1,0 +1,53 @@
+# A checkpoint with lost writes replaced the last good one
+
+The manual described it as a limit. Independent testers (models) showed it on the real system in three ways.
+
+| Trigger | Result |
+| --- | --- |
+| A mount crashes with half of `state.tmp` uncommitted; another one renames the file | Exit status 0, and half of `state` reads as zeros |
+| The mount is stopped, and its lease expires before the rename | The same, until the mark arrives |
+| The rename gets its `EIO`, the reply is lost, and the metadata server fails over | The retry succeeds, because only the old server knew of the abort |
+
+## Cause
+
+Only a client's report marked a file. The server counted the aborted layout, but did not act on it: it cannot tell whether the
+client had uncommitted writes, and refusing every rename would stop log rotation after each crash.
+
+## Fix
+
+The record that ends a lease or revokes a layout leaves an *unreported loss* on each file in which the layout had a writable segment. It
+refuses one thing: a rename that replaces another file. It ends with
+
+- the report of each of those layouts. A client that has lost nothing now sends an empty one, so a stopped mount that was idle clears it by itself;
+- a truncate to 0, or `accept-loss`;
+- a rewrite of the whole file by handles that were opened after the abort.
+
+The rewrite matters most. After a node crash, a job that uses plain MPI-IO writes the leftover `state.tmp` again without truncating it, and
+its first checkpoint must not fail.
+
+| How to recognize a rewrite | Verdict |
+| --- | --- |
+| Any commit by a later handle | A slow rank of the same job would clear it with its own half |
+| Later commits have as many bytes as the file | So would one that writes its half twice |
+| The written ranges cover the file | Exact, but interleaved rows are too many to keep |
+| Ranges, and the count of bytes once there are more than 128 | Random overwrites of a database would reach the count, and a late mark would then be dropped |
+| Ranges, and the sum of `hash(end) - hash(offset)` over all writes | Chosen. The sum equals that of the whole file only if each byte was written once |
+
+A mount that is terminated closed the handles of running programs, which looked like finished work. It now commits them and leaves them to end with its lease.
+
+## What was not done
+
+Reads do not change. Failing the holes of such a file would block a restart from a synced history file with padding, and failing its
+end would break `cat` of each log after a crash. So `cp` of the file still succeeds. To know that a crashed client had uncommitted writes,
+the server would need a journaled notice before the first write of each transaction returns.
+
+An interleaved rewrite that writes some bytes twice, and one that leaves holes, are not recognized; their rename is refused.
+
+If the crashed rank had the tail and all others opened the file after its lease had expired, their writes look like a rewrite with a smaller size.
+
+## Cost
+
+After a crash, a file that the client merely had open for writing cannot replace another one until its owner runs `accept-loss`. A client whose lease
+has expired sends one request for each writable handle. Until the loss ends, commits to the file carry up to 128 ranges.
+
+Tests: `test_file_of_a_silent_writer_replaces_no_other_file` and the two after it in `applications/test_lost_checkpoints.py`; `IncompleteFileScenario`.

@@ -1,0 +1,42 @@
+// Keeps a program from copying an incomplete file over the target of its refused rename.
+//
+// Python's shutil.move() copies after any error of rename(). It empties the target before its first
+// read, so no error of a read could save that file.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+
+#include "common/mutex.h"
+#include "common/result.h"
+#include "protocol/layout.pb.h"
+
+namespace leasefs::fuse {
+
+class Request;
+
+// Thread-safe.
+class RefusedRenames {
+ public:
+  // Call it after `message` has failed with kDataLost.
+  void record_refusal(const Request& request, const pb::Rename::Request& message);
+  // Fails if `message` would truncate the target of the caller's refused rename, while the caller
+  // has the source open for reading.
+  Status check_open(const Request& request, const pb::Open::Request& message);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Refusal {
+    uint64_t source_id = 0;
+    uint64_t target_id = 0;
+    Clock::time_point expiry;
+    bool has_opened_source = false;
+  };
+
+  Mutex mutex_;
+  absl::flat_hash_map<pid_t, Refusal> refusals_ ABSL_GUARDED_BY(mutex_);  // By thread id.
+};
+
+}  // namespace leasefs::fuse

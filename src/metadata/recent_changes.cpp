@@ -1,0 +1,53 @@
+#include "metadata/recent_changes.h"
+
+#include "metadata/namespace/path_resolution.h"
+
+namespace leasefs::metadata {
+
+// The changes of earlier terms are unknown.
+RecentChanges::RecentChanges(Term& term)
+    : term_(term), last_change_time_(term.get_time()), change_times_(kSlotCount, term.get_time()) {
+  term.add_preparer([this](const stored::Record& record) {
+    for (const stored::Mutation& mutation : record.mutations()) {
+      if (const FileId file_id = find_changed_inode(mutation); file_id != 0) {
+        change_times_[file_id % kSlotCount] = last_change_time_ = term_.get_time();
+      }
+    }
+  });
+}
+
+FileId RecentChanges::find_changed_inode(const stored::Mutation& mutation) const {
+  switch (mutation.kind_case()) {
+    case stored::Mutation::kAddEntry:
+      return mutation.add_entry().file_id();
+    case stored::Mutation::kAddLayout:
+      return mutation.add_layout().may_write() ? mutation.add_layout().file_id() : 0;
+    case stored::Mutation::kCommit:
+      return term_.state.layouts.at(mutation.commit().layout_id()).file_id;
+    case stored::Mutation::kSetSize:
+      return mutation.set_size().file_id();
+    case stored::Mutation::kSetAttributes:
+      return mutation.set_attributes().file_id();
+    case stored::Mutation::kSetExtendedAttribute:
+      return mutation.set_extended_attribute().file_id();
+    default:
+      return 0;
+  }
+}
+
+bool RecentChanges::may_have_changed(const pb::Credentials& credentials,
+                                     const pb::Location& location, ClusterTime time,
+                                     bool includes_tree) const {
+  if (last_change_time_ < time) return false;
+  bool has_changed = false;
+  const auto check_step = [&](const ResolvedPath& step) {
+    has_changed |=
+        step.inode != nullptr && change_times_[step.inode->get_id() % kSlotCount] >= time;
+  };
+  const auto path = resolve_path(term_.state, credentials, location, location.follow_symlink(),
+                                 std::ref(check_step));
+  return has_changed ||
+         (includes_tree && path && path->inode != nullptr && path->inode->is_directory());
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,115 @@
+#include "metadata/state/unreported_losses.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "protocol/lost_writes.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr size_t kMaxLossCount = 8;
+
+void add_replaced_ranges(stored::UnreportedLoss& loss, const RangeSet& added) {
+  RangeSet ranges = RangeSet::decode_ranges(loss.replaced_ranges());
+  for (const ByteRange range : added.get_ranges()) ranges.add_range(range);
+  ranges.remove_shortest_ranges(kMaxLostRangeCount);
+  ranges.encode_ranges(*loss.mutable_replaced_ranges());
+}
+
+// What has replaced the writes of the second has also replaced those of the first.
+void merge_oldest_losses(std::vector<stored::UnreportedLoss>& losses) {
+  if (!losses[0].is_rewritten()) {
+    losses[1].mutable_layout_ids()->MergeFrom(losses[0].layout_ids());
+  }
+  losses.erase(losses.begin());
+}
+
+}  // namespace
+
+bool has_unreported_loss(const File& file) {
+  return std::ranges::any_of(file.unreported_losses,
+                             [](const auto& loss) { return !loss.layout_ids().empty(); });
+}
+
+bool may_be_incomplete(const File& file) {
+  return std::ranges::any_of(file.unreported_losses, [](const auto& loss) {
+    return !loss.layout_ids().empty() && !loss.is_rewritten();
+  });
+}
+
+bool is_report_outstanding(const File& file, LayoutId layout_id) {
+  return std::ranges::any_of(file.unreported_losses, [&](const auto& loss) {
+    return absl::c_linear_search(loss.layout_ids(), layout_id);
+  });
+}
+
+ClusterTime find_abort_time(const File& file, LayoutId layout_id) {
+  for (const stored::UnreportedLoss& loss : file.unreported_losses) {
+    if (absl::c_linear_search(loss.layout_ids(), layout_id) ||
+        absl::c_linear_search(loss.reported_layout_ids(), layout_id)) {
+      return loss.abort_time();
+    }
+  }
+  return INT64_MAX;
+}
+
+void remove_replaced_ranges(const File& file, ClusterTime time, RangeSet& ranges) {
+  for (const stored::UnreportedLoss& loss : file.unreported_losses) {
+    if (loss.abort_time() < time) continue;
+    for (const pb::Range& range : loss.replaced_ranges()) ranges.remove_range(decode_range(range));
+  }
+}
+
+void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint64_t next_id) {
+  std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
+  // The aborts of one job share an entry.
+  if (losses.empty() || !losses.back().replaced_ranges().empty() ||
+      *file.layout_ids.rbegin() >= losses.back().first_later_layout_id()) {
+    losses.emplace_back();
+    if (losses.size() > kMaxLossCount) merge_oldest_losses(losses);
+  }
+  losses.back().add_layout_ids(layout_id);
+  losses.back().set_abort_time(time);
+  losses.back().set_first_later_layout_id(next_id);
+  ++file.change_count;
+}
+
+void record_loss_report(File& file, const stored::LossReport& report) {
+  ++file.change_count;
+  if (report.layout_id() == 0) file.unreported_losses.clear();
+  for (stored::UnreportedLoss& loss : file.unreported_losses) {
+    const auto position = std::ranges::find(*loss.mutable_layout_ids(), report.layout_id());
+    if (position == loss.mutable_layout_ids()->end()) continue;
+    loss.mutable_layout_ids()->erase(position);
+    if (report.has_lost_writes()) loss.add_reported_layout_ids(report.layout_id());
+  }
+  std::erase_if(file.unreported_losses, [](const auto& loss) {
+    return loss.layout_ids().empty() && loss.reported_layout_ids().empty();
+  });
+}
+
+void record_rewrite(File& file, const stored::Commit& commit) {
+  const RangeSet rewritten = RangeSet::decode_ranges(commit.rewritten_ranges());
+  if (rewritten.is_empty()) return;
+  const ByteRange content{0, file.size};
+  for (stored::UnreportedLoss& loss : file.unreported_losses) {
+    if (commit.layout_id() < loss.first_later_layout_id()) continue;
+    RangeSet ranges = rewritten;
+    loss.set_range_checksum(loss.range_checksum() + commit.range_checksum());
+    if (loss.range_checksum() == compute_range_checksum(content)) ranges.add_range(content);
+    add_replaced_ranges(loss, ranges);
+    const ByteRange first = decode_range(loss.replaced_ranges(0));
+    if (first.offset == 0 && first.end >= content.end) loss.set_is_rewritten(true);
+  }
+}
+
+void record_truncated_tail(File& file, uint64_t size) {
+  if (size == 0) file.unreported_losses.clear();
+  for (stored::UnreportedLoss& loss : file.unreported_losses) {
+    add_replaced_ranges(loss, RangeSet({{size, kMaxFileSize}}));
+  }
+}
+
+}  // namespace leasefs::metadata

@@ -1,0 +1,27 @@
+// Writers that the metadata server has aborted, and that may have lost writes without reporting
+// them. See stored::UnreportedLoss and journal/bug-unreported-loss.md.
+#pragma once
+
+#include "metadata/state/state.h"
+
+namespace leasefs::metadata {
+
+// True if the report of an aborted writer is outstanding.
+bool has_unreported_loss(const File& file);
+// True if, in addition, the file has not been rewritten since that abort.
+bool may_be_incomplete(const File& file);
+bool is_report_outstanding(const File& file, LayoutId layout_id);
+// Returns a cluster time not before the abort of `layout_id`, or INT64_MAX if none is recorded.
+ClusterTime find_abort_time(const File& file, LayoutId layout_id);
+// Removes from `ranges` the bytes that are known to have been truncated or rewritten after `time`.
+void remove_replaced_ranges(const File& file, ClusterTime time, RangeSet& ranges);
+
+// The remaining functions are for the RecordApplier.
+// Layouts with at least `next_id` are opened after `time`.
+void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint64_t next_id);
+void record_loss_report(File& file, const stored::LossReport& report);
+// Call it after the size has changed.
+void record_rewrite(File& file, const stored::Commit& commit);
+void record_truncated_tail(File& file, uint64_t size);
+
+}  // namespace leasefs::metadata
