@@ -9,6 +9,10 @@ restarted metadata servers logged a checksum mismatch without end.
 compares etcd's `HashKV` with the other members at one revision. One equal hash ends the check, and a majority with another
 hash makes the member rejoin.
 
+A second tester, a model, got past that: a damaged head fails every later append on the member, and once the others have compacted, they
+cannot hash its old revision. So a member also rejoins if linearizable reads show that a majority is at other revisions
+(`test_damaged_member_that_has_missed_a_compaction_rejoins`).
+
 **Cost.** Each start of a member reads its whole database and that of one other member, a follower if possible.
 
 **Remains.** Damage that arises while a member runs is repaired only at its next start.

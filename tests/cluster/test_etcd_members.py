@@ -205,6 +205,29 @@ def test_member_with_a_damaged_database_rejoins_at_its_start(cluster):
     assert not (cluster.get_disk_path("etcd0") / "member.replaced").exists()
 
 
+def damage_journal_head(cluster: Cluster, node: str) -> None:
+    """Each later append then fails its condition on this member."""
+    with open(cluster.get_disk_path(node) / "member/snap/db", "r+b") as file:
+        for match in re.finditer(rb"leasefs/head.{6,16}?\x2a\x14(\d{20})", file.read(), re.S):
+            os.pwrite(file.fileno(), b"%020d" % 1, match.start(1))
+
+
+def test_damaged_member_that_has_missed_a_compaction_rejoins(cluster):
+    def get_revision(node: str) -> int:
+        return get_member_header(cluster, node).get("revision", 0)
+
+    wait_until(lambda: get_revision("etcd0") > 10, "the journal has entries")
+    cluster.stop_node("etcd0")
+    damage_journal_head(cluster, "etcd0")
+    for index in range(10):
+        cluster.run_command("mkdir", f"/directory{index}")
+    revision = get_revision("etcd1")
+    cluster.run_etcdctl("compaction", str(revision), check=True)
+    cluster.start_node("etcd0")
+    wait_until_started(cluster, "etcd0")
+    wait_until(lambda: get_revision("etcd0") >= revision, "etcd0 has every revision", timeout=30)
+
+
 def test_backup_is_current_although_one_member_applies_no_entries(cluster, work_directory):
     arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
 
@@ -213,10 +236,7 @@ def test_backup_is_current_although_one_member_applies_no_entries(cluster, work_
 
     wait_until(lambda: get_backup_index() > 10, "the journal has entries")
     cluster.stop_node("etcd0")
-    # Each later append then fails its condition on this member.
-    with open(cluster.get_disk_path("etcd0") / "member/snap/db", "r+b") as file:
-        for match in re.finditer(rb"leasefs/head.{6,16}?\x2a\x14(\d{20})", file.read(), re.S):
-            os.pwrite(file.fileno(), b"%020d" % 1, match.start(1))
+    damage_journal_head(cluster, "etcd0")
     cluster.start_node("etcd0")
     wait_until_started(cluster, "etcd0")
     cluster.wait_until_etcd_is_healthy()

@@ -33,6 +33,31 @@ std::vector<size_t> list_answering_members(EtcdClient& client) {
   return indexes;
 }
 
+// The read is linearizable, so the member has applied every entry that preceded the call.
+std::optional<int64_t> read_revision(EtcdClient& client, size_t index) {
+  api::GetRange::Request request;
+  request.set_key("revision");  // Any key serves.
+  const auto reply = client.get_runtime().run_task(
+      call_member<api::GetRange>(client, index, request, kStatusTimeout));
+  return reply ? std::optional(reply->header().revision()) : std::nullopt;
+}
+
+// A damaged value can fail the conditions of later transactions. The member then falls behind in
+// revisions, and after a compaction the others cannot hash its revision.
+bool has_diverged_revision(EtcdClient& own_client, EtcdClient& peers) {
+  const size_t member_count = peers.get_addresses().size() + 1;
+  size_t differing_count = 0;
+  for (const size_t index : list_answering_members(peers)) {
+    const auto before = read_revision(own_client, 0);
+    const auto revision = read_revision(peers, index);
+    const auto after = read_revision(own_client, 0);
+    if (before && revision && after && (*revision < *before || *revision > *after)) {
+      ++differing_count;
+    }
+  }
+  return 2 * differing_count > member_count;
+}
+
 // Returns nullopt if there is no verdict yet.
 std::optional<bool> compare_hashes(EtcdClient& own_client, EtcdClient& peers) {
   RealRuntime& runtime = own_client.get_runtime();
@@ -66,6 +91,7 @@ bool is_database_damaged(EtcdClient& own_client, EtcdClient& peers) {
     if (const std::optional<bool> is_damaged = compare_hashes(own_client, peers)) {
       return *is_damaged;
     }
+    if (has_diverged_revision(own_client, peers)) return true;
     std::this_thread::sleep_for(kRetryDelay);
   }
   spdlog::warn("no other etcd member has confirmed the content of this member's database");
