@@ -21,7 +21,8 @@ struct OperatorOptions {
   std::string client;
   uint64_t offset = 0;
   uint64_t length = 0;
-  uint64_t rate = 0;
+  uint64_t rate = 0;  // 0 for no limit.
+  bool has_rate = false;
   Duration duration{};
   bool should_wait = false;
 };
@@ -123,7 +124,11 @@ Result<ClusterStatus> wait_until_done(
 
 pb::DataServerStatus find_server(const ClusterStatus& status, const std::string& name) {
   const auto server = std::ranges::find(status.data_servers(), name, &pb::DataServerStatus::name);
-  return server == status.data_servers().end() ? pb::DataServerStatus() : *server;
+  if (server != status.data_servers().end()) return *server;
+  pb::DataServerStatus removed;
+  removed.set_name(name);
+  removed.set_state("removed");
+  return removed;
 }
 
 template <bool kIsDraining>
@@ -132,11 +137,12 @@ Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) 
   pb::SetDraining::Request request;
   request.set_server_name(options.subject);
   request.set_is_draining(kIsDraining);
-  if (options.rate != 0) request.set_copy_bytes_per_second(options.rate);
+  if (options.has_rate) request.set_copy_bytes_per_second(options.rate);
   RETURN_IF_ERROR(admin_client->call<pb::SetDraining>(request));
   const auto measure = [&](const ClusterStatus& status) {
     const pb::DataServerStatus server = find_server(status, options.subject);
-    return Progress{server.state() == "drained", server.drain_remaining_bytes(),
+    return Progress{server.state() == "drained" || server.state() == "removed",
+                    server.drain_remaining_bytes(),
                     server.state() == "up" ? "the drain was cancelled" : server.problem()};
   };
   ASSIGN_OR_RETURN(const auto status,
@@ -175,7 +181,7 @@ Status set_maintenance(ClusterConnection& cluster, const OperatorOptions& option
 Status rebalance_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
   ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
   pb::Rebalance::Request request;
-  if (options.rate != 0) request.set_copy_bytes_per_second(options.rate);
+  if (options.has_rate) request.set_copy_bytes_per_second(options.rate);
   RETURN_IF_ERROR(admin_client->call<pb::Rebalance>(request));
   const auto measure = [](const ClusterStatus& status) {
     return Progress{!status.is_rebalancing(), status.rebalance_remaining_bytes()};
@@ -259,7 +265,8 @@ void add_background_options(const ClientCommand<OperatorOptions>& target,
                             const std::string& rate_description) {
   target.command.add_flag("--wait", target.options.should_wait,
                           "Show progress and the remaining time until it is done");
-  add_size_option(target.command, "--rate", target.options.rate, rate_description);
+  add_size_option(target.command, "--rate", target.options.rate, rate_description)
+      ->each([&options = target.options](const std::string&) { options.has_rate = true; });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import random
 import re
+import signal
 import time
 
 from cluster.workloads import MIB, Checkpoint, ExpectedFiles
@@ -84,6 +85,19 @@ def test_rebalance_fills_added_servers(cluster):
 
     cluster.wait_for_status(is_balanced, "the usage is even")
     files.verify_without_each_server()
+
+
+def test_waiting_drain_ends_if_its_limit_is_lifted_and_the_server_removed(start_cluster):
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    ExpectedFiles(cluster).write_files(count=2, size=8 * MIB)
+    drain = cluster.start_command("drain", "ds0", "--rate", "1K", "--wait")
+    cluster.wait_for_server_state("ds0", "draining")
+    drain.send_signal(signal.SIGSTOP)
+    cluster.run_command("drain", "ds0", "--rate", "0", "--wait", timeout=60)
+    cluster.stop_node("ds0")
+    cluster.run_command("remove", "ds0")
+    drain.send_signal(signal.SIGCONT)
+    assert drain.wait(60) == 0
 
 
 def test_mirrors_are_in_different_failure_domains(cluster):
