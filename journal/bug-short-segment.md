@@ -10,3 +10,7 @@ replacement of the mirror, the file gave `EIO`.
 **Cost.** None.
 
 **Tests.** `ScrubRepairsAShortSegmentDurably` in `tests/unit/data/damage_test.cpp`.
+
+**After an upgrade.** Another tester, a model, showed that a start missed a short segment of a replica that an earlier release had
+sealed, because that header lacks the total size. Such a replica with several segments is now loaded once, which makes the first start
+after an upgrade slower. `ReplicaOfAnEarlierReleaseWithAShortSegmentIsIncomplete` in the same file tests it.

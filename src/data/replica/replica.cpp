@@ -156,6 +156,9 @@ Task<> Replica::read_sealed_header() {
   if (state_ != State::kUnread) co_return;
   const Result<OpenedLog> opened = co_await open_log(context_.storage, key_);
   if (!opened || !opened->is_sealed() || opened->log.header.has_damage) co_return;
+  // The header of an earlier release cannot reveal a short segment. The seal after a load adds
+  // that.
+  if (opened->log.header.stored_bytes == 0 && opened->log.segments.size() > 1) co_return;
   state_ = State::kUnloaded;
   version_ = durable_version_ = opened->log.header.sealed_version;
   set_max_reclaimable_bytes(opened->log.header.max_reclaimable_bytes);

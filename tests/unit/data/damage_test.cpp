@@ -92,6 +92,15 @@ TEST_F(DamageTest, ReplicaWithAShortSegmentIsIncomplete) {
   expect_incomplete_until_mirror_returns();
 }
 
+TEST_F(DamageTest, ReplicaOfAnEarlierReleaseWithAShortSegmentIsIncomplete) {
+  constexpr uint64_t kThirdHeaderPosition = 128;
+  commit_many_batches();
+  for (const size_t host : {0, 1}) cut_power(host);
+  hosts_[0].disk.flip_bit(kLogName, kThirdHeaderPosition);  // It then counts as absent.
+  shorten_file(0, list_segments(0).front(), 10'000);
+  expect_incomplete_until_mirror_returns();
+}
+
 TEST_F(DamageTest, ReplicaWithAKnownCorruptChunkIsIncompleteAcrossARestart) {
   commit_bytes(0, kMiB);
   trim_records();
