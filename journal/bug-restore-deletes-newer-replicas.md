@@ -16,17 +16,7 @@ A data server whose disk is from before the restore first reports every replica 
 no update and is no source. Each reported replica joins the placement; a higher version becomes the stripe's, and the
 other replicas must sync. Only the ordinary planner removes any, once a full set is in sync.
 
-Every place where the metadata server lets a replica go, and its evidence now:
-
-| Place | Evidence |
-| --- | --- |
-| The update of a deleted file | The id was issued and the file does not exist. Files created after a backup are the documented exception. |
-| An update that omits a stripe | The planner has dropped the server, or the inventory has shown that it stores nothing |
-| `remove_replicas` | A full set is in sync in distinct domains, on servers that are up, and so have had a listing |
-| A new replica that is in sync at once | `get_stripe_content` is `kNothing`. A later inventory with a version makes it sync. |
-| A copy that replaces a replica's state | The source has reported, so its versions belong to this history |
-| An inventory's `REMOVE` | The file was truncated to 0 after the restore |
-| `remove` of a server | It is drained, which it is not while its inventory is awaited |
+[deletion-evidence](deletion-evidence.md) lists every place that lets a replica go.
 
 ## What failed
 

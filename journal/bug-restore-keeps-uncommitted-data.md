@@ -15,7 +15,8 @@ restore.
 
 ## What failed
 
-After a second restore, the inventory took that abort record for one of the lost history, and set good replicas aside.
+After a second restore, the inventory took that abort record for one of the lost history, and set good replicas aside, as another
+independent tester, a model, found.
 Its last layout id, which no layout has, now marks a replica as one of the new history.
 
 ## Cost

@@ -22,6 +22,9 @@ where older bytes are stored.
 Committing the batches that are found would expose half of a transaction. Saving the record on the data servers before
 the reply would add a disk write to every commit.
 
+The first fix missed a stripe without a commit since an earlier restore: it counted as part of that restore's lost history,
+and its batches were ignored. An independent tester, a model, showed it. The ids of uncommitted batches now place a replica too.
+
 ## Cost
 
 A write that really was uncommitted also makes its file incomplete; `accept-loss` shows the last committed bytes.

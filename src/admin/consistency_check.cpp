@@ -129,7 +129,7 @@ class ConsistencyChecker {
       std::this_thread::sleep_for(kRecheckDelay);
       RETURN_IF_ERROR(refresh_servers());
       for (auto& [file_id, recheck] : std::exchange(rechecks_, {})) {
-        RETURN_IF_ERROR(add_to_batch(file_id, std::move(recheck.path)));
+        RETURN_IF_ERROR(add_to_batch(file_id, std::move(recheck.path), recheck.needs_mark_check));
       }
       RETURN_IF_ERROR(check_batch());
       if (orphans.empty()) continue;
@@ -152,6 +152,7 @@ class ConsistencyChecker {
  private:
   struct FileCheck {
     std::string path;
+    bool needs_mark_check = false;  // It has a name, and is not yet listed as incomplete.
     std::vector<std::string> problems;
     bool has_changed = false;
   };
@@ -204,13 +205,12 @@ class ConsistencyChecker {
     ++report_.file_count;
     if (attributes.lost_transaction_count() > 0)
       report_.paths_with_lost_transactions.push_back(path);
-    if (attributes.is_incomplete()) report_.incomplete_paths.push_back(path);
-    return add_to_batch(attributes.file_id(), path);
+    return add_to_batch(attributes.file_id(), path, /*needs_mark_check=*/true);
   }
 
-  Status add_to_batch(FileId file_id, std::string path) {
+  Status add_to_batch(FileId file_id, std::string path, bool needs_mark_check = false) {
     batch_ids_.push_back(file_id);
-    batch_checks_.push_back({.path = std::move(path)});
+    batch_checks_.push_back({.path = std::move(path), .needs_mark_check = needs_mark_check});
     return batch_ids_.size() < kFilesPerBatch ? Status() : check_batch();
   }
 
@@ -223,6 +223,11 @@ class ConsistencyChecker {
     for (size_t index = 0; index < checks.size(); ++index) {
       if (is_file_gone(layouts[index])) continue;
       RETURN_IF_ERROR(add_error_subject(checks[index].path, layouts[index]));
+      // A mark can replace a problem before its recheck.
+      if (layouts[index]->attributes().is_incomplete() &&
+          std::exchange(checks[index].needs_mark_check, false)) {
+        report_.incomplete_paths.push_back(checks[index].path);
+      }
       ASSIGN_OR_RETURN(const size_t count,
                        comparison.add_file(*layouts[index], checks[index].problems));
       replica_count_ += count;

@@ -6,12 +6,17 @@
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
 #include "metadata/servers/inventory.h"
+#include "metadata/servers/lost_stripe_marker.h"
 
 namespace leasefs::metadata {
 namespace {
 
 // Returns what a comparison of the file with its replicas cannot show.
-std::string describe_file_problem(const State& state, const File& file) {
+std::string describe_file_problem(const State& state, const DataServers& servers,
+                                  const File& file) {
+  if (may_have_unreported_commit(state, file) && is_report_expected(state, servers)) {
+    return describe_missing_reports(state, file);
+  }
   if (const Status status = check_inventories(state, file); !status) return status.error().message;
   for (const auto& entry : file.stripes.get_entries()) {
     const StripePlacement stripe = file.placement.stripes[entry.index];
@@ -178,7 +183,7 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
       file->placement, is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded);
   *reply.mutable_view() = encode_view(*file, is_compact);
   reply.set_mirror_count(file->mirror_count);
-  reply.set_problem(describe_file_problem(state, *file));
+  reply.set_problem(describe_file_problem(state, servers_, *file));
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
   for (const Layout* layout : layouts) {

@@ -1,9 +1,12 @@
 """After a restore of the metadata, a file has its newest saved bytes, or gives an error."""
 
+import concurrent.futures
+import contextlib
 import errno
 import os
 import random
 import signal
+import subprocess
 import time
 
 import pytest
@@ -11,7 +14,7 @@ import pytest
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
                               stop_data_servers, take_backup, wait_until_fsck_passes)
 from cluster.workloads import MIB, ExpectedFiles, assert_same_bytes, expect_error, generate_bytes
-from support.client import Client, ErrorCode
+from support.client import Client, ClientError, ErrorCode
 from support.cluster import Cluster, get_server_status
 from support.processes import wait_until
 
@@ -83,10 +86,11 @@ def test_file_waits_for_servers_that_start_after_the_repair_delay(start_cluster)
     shut_down_and_restore(cluster, backup_path)
 
     start_in_turn(cluster, sorted(set(cluster.list_nodes("ds")) - set(late_nodes)))
+    cluster.start_client().get_attributes("/file")  # Clients first wait for the key policies.
     client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="8s"))
     with expect_error(ErrorCode.TIMEOUT) as caught:
         client.open_file("/file")
-    assert all(node in str(caught.value) for node in late_nodes)
+    assert all(node in str(caught.value) for node in late_nodes), caught.value
     start_in_turn(cluster, late_nodes[:1])
     files.verify_files()
     start_in_turn(cluster, late_nodes[1:])
@@ -105,6 +109,73 @@ def test_drain_declares_a_server_lost_after_a_restore(start_cluster):
     assert "restore" in get_server_status(cluster.get_status(), "ds0")["problem"]
     for node in ("ds0", "ds1"):
         cluster.run_command("drain", node, "--wait")
+    files.verify_files()
+
+
+@pytest.mark.parametrize("fate", ["drained", "replaced", "second_replaced", "returned"])
+def test_stripe_whose_mirrors_are_on_absent_disks_is_no_hole(start_cluster, fate):
+    cluster = start_cluster(data_servers=5, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/untouched", 1000, stripe_count=1)
+    cluster.start_client().write_file(
+        "/file", b"", striping={"stripe_count": 4, "stripe_unit": MIB})
+    backup_path = take_backup(cluster)
+    files.write_range("/file", 0, 8 * MIB)
+    nodes = list_stripe_servers(cluster, "/file")[0]
+    paths = [cluster.get_disk_path(node) for node in nodes]
+    if fate in ("second_replaced", "returned"):
+        for node, path in zip(nodes, paths):
+            cluster.reconfigure_node(node, data_dir=[str(path), str(path.with_name("other"))])
+    shut_down_and_restore(cluster, backup_path)
+    identities = {path / "identity": (path / "identity").read_bytes() for path in paths}
+    for node, path in zip(nodes, identities):
+        if fate == "returned":
+            path.write_bytes(generate_bytes(len(identities[path])))
+        else:
+            cluster.wipe_disk(node)
+
+    start_in_turn(cluster, sorted(set(cluster.list_nodes("ds")) - set(nodes)))
+    if fate == "drained":
+        for node in nodes:
+            cluster.run_command("drain", node)
+    else:
+        start_in_turn(cluster, nodes)
+    if fate != "returned":
+        assert cluster.run_json_command("fsck", check=False)["incomplete_paths"] == ["/file"]
+        expect_lost_bytes(cluster.start_client(), "/file", 0)
+        return
+    client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="8s"))
+    with expect_error(ErrorCode.TIMEOUT) as caught:
+        client.open_file("/file")
+    assert all(node in str(caught.value) for node in nodes), caught.value
+    assert cluster.run_command("fsck", "/untouched", check=False).returncode == 1
+    for path, content in identities.items():
+        path.write_bytes(content)
+    wait_until_fsck_passes(cluster)
+    files.verify_files()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
+def test_inventory_waits_for_replicas_that_cannot_be_loaded(start_cluster, request):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 1000, stripe_count=1)
+    backup_path = take_backup(cluster)
+    files.write_range("/file", 0, MIB)
+    shut_down_and_restore(cluster, backup_path)
+    nodes = cluster.list_nodes("ds")
+    paths = [path for node in nodes for path in cluster.get_disk_path(node).glob("*.log")]
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", "--quiet", *paths]))
+    for path in paths:
+        subprocess.run(["mount", "--bind", "--read-only", path, path], check=True)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        start = pool.submit(cluster.start_nodes, nodes)
+        wait_until(lambda: all("cannot load log" in cluster.read_log(node) for node in nodes),
+                   "both loads have failed")
+        time.sleep(1)
+        subprocess.run(["umount", "--lazy", *paths], check=True)
+        start.result()
     files.verify_files()
 
 
@@ -223,10 +294,15 @@ def test_truncate_that_one_stripe_has_missed_is_an_error(start_cluster, stripe_i
     expect_lost_bytes(cluster.start_client(), "/file", 500)
 
 
-def test_commit_that_no_replica_has_saved_is_an_error(start_cluster):
+@pytest.mark.parametrize("has_earlier_restore", [False, True])
+def test_commit_that_no_replica_has_saved_is_an_error(start_cluster, has_earlier_restore):
     cluster = start_cluster(data_servers=2, **OPTIONS)
     files = ExpectedFiles(cluster)
     create_file(files, "/file", 2 * MIB, stripe_count=2)
+    if has_earlier_restore:
+        shut_down_and_restore(cluster, take_backup(cluster))
+        start_in_turn(cluster, ["ds0", "ds1"])
+        files.write_range("/file", 0, 1000)
     backup_path = take_backup(cluster)
     client = cluster.start_client()
     data = generate_bytes(4 * MIB)
@@ -243,6 +319,8 @@ def test_commit_that_no_replica_has_saved_is_an_error(start_cluster):
     if client.get_attributes("/file")["is_incomplete"]:
         with client.open_file("/file") as file, expect_error():
             file.read(MIB, 4 * MIB)
+        with client.open_file("/file") as file, contextlib.suppress(ClientError):
+            assert_same_bytes(file.read(MIB, MIB), data[:MIB], "the second stripe")
     else:
         assert_same_bytes(client.read_file("/file")[MIB:], data, "the last commit")
 
@@ -315,6 +393,36 @@ def test_holes_of_a_file_with_an_aborted_writer_are_errors(start_cluster):
     expect_lost_bytes(client, "/holed", MIB)
     assert_same_bytes(client.read_file("/dense"), files.contents["/dense"], "/dense")
     assert client.get_attributes("/dense")["lost_transaction_count"] == 1
+
+
+def test_holes_are_errors_if_the_backup_precedes_the_report_of_an_aborted_writer(start_cluster):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", MIB, stripe_count=2)
+    files.write_range("/file", 2 * MIB, MIB)
+    writer = cluster.start_client()
+    writer.open_file("/file", "w").write(MIB, generate_bytes(MIB))
+    writer.process.kill()
+    wait_until(lambda: count_records(cluster, "/file") == 4, "both stripes have the abort record")
+    shut_down_and_restore(cluster, take_backup(cluster))
+
+    start_in_turn(cluster, ["ds0", "ds1"])
+    expect_lost_bytes(cluster.start_client(), "/file", MIB)
+
+
+@pytest.mark.xfail(strict=True, reason="a truncate that raises the size leaves no stripe record")
+def test_size_that_a_truncate_has_raised_survives_a_restore(start_cluster):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 4 * MIB, stripe_count=2)
+    backup_path = take_backup(cluster)
+    for size in (0, 4 * MIB):
+        truncate_file(files, "/file", size)
+    files.write_range("/file", 0, MIB)
+    shut_down_and_restore(cluster, backup_path)
+
+    start_in_turn(cluster, ["ds0", "ds1"])
+    assert cluster.start_client().get_size("/file") == 4 * MIB
 
 
 def test_file_that_was_undeleted_after_the_backup_stays_in_the_trash(start_cluster):

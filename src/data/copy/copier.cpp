@@ -240,9 +240,15 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
     round.required_source_ids.clear();
   }
   round.result.may_have_missed_bytes |= reply.has_missing_disk();
-  round.result.has_enough_sources |= has_replica && !reply.is_incomplete();
-  round.update_result();
   Replica& replica = round.target.replica;
+  if (has_replica && !reply.is_incomplete()) {
+    // No version shows that a disk has lost uncommitted batches, so a move asks every mirror.
+    const Assignment& assignment = replica.get_assignment();
+    round.result.has_enough_sources |=
+        assignment.is_urgent || assignment.required_source_ids.empty();
+    round.required_source_ids.clear();
+  }
+  round.update_result();
   ReplicaStore& store = round.target.store;
   replica.notify_batches_copied();
   if (!has_replica || !round.has_extents) co_return Status();

@@ -98,8 +98,9 @@ class Replica {
     uint64_t number = 0;
     uint64_t epoch = 0;
     uint64_t version = 0;  // Of the assignment.
-    // The batches of a complete peer were copied; or those of every peer that the metadata server
-    // deems up, among them one of Assignment::required_source_ids.
+    // The batches of every peer that the metadata server deems up were copied, among them a
+    // complete one or one of Assignment::required_source_ids. Except in the move of a file with
+    // writers, those of a complete peer suffice.
     bool has_enough_sources = false;
     bool has_all_sources = false;  // The batches of every peer were copied.
     // Every needed extent that any peer has intact was copied too.

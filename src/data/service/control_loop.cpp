@@ -114,12 +114,10 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
 // The identity names a restore only once the metadata server knows the replicas from before it, and
 // before the first update that follows it.
 Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply) {
-  bool is_complete = router_.get_disk_count() == server_.options.directories.size();
+  const bool is_complete = !server_.has_missing_disk && !disks_.has_replaced_disk();
   if (reply.needs_inventory()) {
-    CO_ASSIGN_OR_RETURN(
-        const bool has_read_all,
+    CO_RETURN_IF_ERROR(
         co_await report_stored_replicas(server_, router_, channel, reply.restore().number()));
-    is_complete &= has_read_all;
     if (channel != channel_.lock()) {
       co_return make_error(ErrorCode::kNotReady, "the disks have changed during the inventory");
     }

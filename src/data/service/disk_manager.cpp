@@ -147,6 +147,9 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
   // Before the disk names the present restore.
   if (is_unreported) require_inventory();
+  has_replaced_disk_ |= !location.has_identity &&
+                        std::ranges::count(identity_.directories(), compute_crc32c(slot.path),
+                                           &pb::DirectoryRecord::path_checksum) > 0;
   slot.mount.set_mount_depth(location.mount_depth);
   slot.mount.set_stored_mount_depth(get_mount_depth(probe.get_stored_identity(), slot.path));
   record_mount_depth(compute_crc32c(slot.path), location.mount_depth);

@@ -21,6 +21,8 @@ class DiskManager {
 
   // Its cluster_id is 0 until every disk has stored that.
   [[nodiscard]] const pb::DiskIdentity& get_identity() const { return durable_identity_; }
+  // True if this process has found an empty disk in place of one that the server has used.
+  [[nodiscard]] bool has_replaced_disk() const { return has_replaced_disk_; }
   // Durably overwrites the fields of the identity that are not zero in `changes`.
   Task<Status> update_identity(pb::DiskIdentity changes);
 
@@ -68,6 +70,7 @@ class DiskManager {
   pb::DiskIdentity identity_;  // What each disk should store.
   pb::DiskIdentity durable_identity_;
   bool is_started_ = false;
+  bool has_replaced_disk_ = false;
   std::function<void()> observer_ = [] {};
   Condition slot_changed_;
   TaskScope scope_;

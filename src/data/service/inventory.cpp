@@ -15,6 +15,7 @@ constexpr size_t kMaxRequestBytes = kMiB;
 constexpr size_t kMaxRunningLoadCount = 32;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kUnloadPollInterval = 10ms;
+constexpr Duration kLoadRetryDelay = 2s;
 
 void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
   entry.set_version(summary.version);
@@ -101,25 +102,41 @@ class InventoryReporter {
         aside_prefix_(fmt::format("diverged-{}-", restore_number)) {}
 
   Task<Status> report_page(std::vector<RoutedReplica> page) {
-    std::vector<pb::InventoryEntry> entries(page.size());
+    std::vector<std::optional<pb::InventoryEntry>> entries(page.size());
     TaskGroup loads(server_.runtime, kMaxRunningLoadCount);
     for (size_t index = 0; index < page.size(); ++index) {
       co_await loads.start_task(fill_entry(page[index], entries[index]));
     }
     CO_RETURN_IF_ERROR(co_await loads.finish());
-    for (size_t first = 0, end = 0; first < page.size(); first = end) {
+    for (size_t index = 0; index < page.size();) {
       pb::ReportInventory::Request request;
-      for (size_t byte_count = 0; end < page.size() && byte_count < kMaxRequestBytes; ++end) {
-        byte_count += entries[end].ByteSizeLong();
-        *request.add_entries() = std::move(entries[end]);
+      std::vector<RoutedReplica> sources;
+      for (size_t byte_count = 0; index < page.size() && byte_count < kMaxRequestBytes; ++index) {
+        (entries[index] ? sources : unreadable_).push_back(page[index]);
+        if (!entries[index]) continue;
+        byte_count += entries[index]->ByteSizeLong();
+        *request.add_entries() = std::move(*entries[index]);
       }
-      CO_RETURN_IF_ERROR(
-          co_await send_entries(std::move(request), std::span(page).subspan(first, end - first)));
+      CO_RETURN_IF_ERROR(co_await send_entries(std::move(request), sources));
     }
     co_return Status();
   }
 
-  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  // Such a replica may be the newest of its stripe, or reuse versions of the present history.
+  Task<Status> report_unreadable_replicas() {
+    for (const RoutedReplica& source : unreadable_) {
+      const ReplicaKey key = source.replica->get_key();
+      spdlog::error(
+          "after a restore, this server serves only once it has read every replica; repair {}, or "
+          "move its files {}-{}.log and {}-{}-*.seg away and restart the server",
+          source.disk->get_path(), key.file_id, key.stripe, key.file_id, key.stripe);
+    }
+    while (!unreadable_.empty()) {
+      co_await sleep_for(server_.runtime, kLoadRetryDelay);
+      CO_RETURN_IF_ERROR(co_await report_page(std::exchange(unreadable_, {})));
+    }
+    co_return Status();
+  }
 
  private:
   Task<Status> send_entries(pb::ReportInventory::Request request,
@@ -142,12 +159,12 @@ class InventoryReporter {
   }
 
   // Always succeeds, so that the other replicas are reported too.
-  Task<Status> fill_entry(RoutedReplica source, pb::InventoryEntry& entry) {
+  Task<Status> fill_entry(RoutedReplica source, std::optional<pb::InventoryEntry>& entry) {
     Result<pb::InventoryEntry> description = co_await describe_replica(source);
-    is_complete_ &= description.has_value();
-    if (description) entry = std::move(*description);
-    entry.set_file_id(source.replica->get_key().file_id);
-    entry.set_stripe(source.replica->get_key().stripe);
+    if (!description) co_return Status();
+    entry = std::move(*description);
+    entry->set_file_id(source.replica->get_key().file_id);
+    entry->set_stripe(source.replica->get_key().stripe);
     server_.admission.record_startup_progress();
     co_return Status();
   }
@@ -155,13 +172,13 @@ class InventoryReporter {
   SharedContext& server_;
   rpc::ChannelPointer channel_;
   std::string aside_prefix_;
-  bool is_complete_ = true;
+  std::vector<RoutedReplica> unreadable_;
 };
 
 }  // namespace
 
-Task<Result<bool>> report_stored_replicas(SharedContext& server, DiskRouter& router,
-                                          rpc::ChannelPointer channel, uint32_t restore_number) {
+Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
+                                    rpc::ChannelPointer channel, uint32_t restore_number) {
   InventoryReporter reporter(server, std::move(channel), restore_number);
   const size_t page_size = server.runtime.get_size_limit(kReplicasPerPage);
   std::vector<RoutedReplica> page;
@@ -176,8 +193,9 @@ Task<Result<bool>> report_stored_replicas(SharedContext& server, DiskRouter& rou
     }
   }
   if (!page.empty()) CO_RETURN_IF_ERROR(co_await reporter.report_page(std::move(page)));
+  CO_RETURN_IF_ERROR(co_await reporter.report_unreadable_replicas());
   router.select_newest_copies();
-  co_return reporter.is_complete();
+  co_return Status();
 }
 
 Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial) {

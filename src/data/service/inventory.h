@@ -7,9 +7,9 @@ namespace leasefs::data {
 
 // Reports every stored replica on `channel` and carries out the actions of the replies, without
 // sending the last page. Replicas that are set aside keep their files, under the prefix
-// "diverged-`restore_number`-". Returns false if a replica could not be read.
-Task<Result<bool>> report_stored_replicas(SharedContext& server, DiskRouter& router,
-                                          rpc::ChannelPointer channel, uint32_t restore_number);
+// "diverged-`restore_number`-". Repeats the load of a replica until it succeeds or `channel` fails.
+Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
+                                    rpc::ChannelPointer channel, uint32_t restore_number);
 Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial);
 
 }  // namespace leasefs::data

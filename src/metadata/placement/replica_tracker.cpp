@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/state/stripe_usage.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -13,6 +15,15 @@ bool is_fully_replicated(const File& file) {
   return count_syncing_replicas(file) == 0 &&
          std::ranges::all_of(file.stripes.get_entries(),
                              [](const auto& entry) { return entry.value.records.empty(); });
+}
+
+void add_state_change(stored::Record& record, FileId file_id, uint32_t stripe, ServerId server_id,
+                      pb::ReplicaState state) {
+  stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
+  change.set_file_id(file_id);
+  change.set_stripe(stripe);
+  change.set_server_id(server_id);
+  change.set_state(state);
 }
 
 }  // namespace
@@ -69,6 +80,28 @@ void ReplicaTracker::process_report(ServerId server_id, const pb::ReplicaReport&
   }
 }
 
+void ReplicaTracker::resync_uncommitted_stripes(ServerId server_id) {
+  for (const FileId file_id : term_.state.list_written_files(server_id)) {
+    const SpaceLedger::FileSpace* space = term_.space_ledger.find_file(file_id);
+    if (space == nullptr) continue;
+    StripeList stripes;
+    for (const auto& entry : space->stored_bytes) stripes.push_back(entry.first);
+    normalize_stripe_list(stripes);
+    const File& file = term_.state.files.at(file_id);
+    stored::Record record;
+    for (const uint32_t index : stripes) {
+      const StripePlacement stripe = file.placement.stripes[index];
+      const ReplicaPlacement* replica = find_replica(stripe, server_id);
+      if (file.stripes[index].version > 0 || replica == nullptr ||
+          replica->state != pb::REPLICA_IN_SYNC || stripe.replicas.size() == 1) {
+        continue;
+      }
+      add_state_change(record, file_id, index, server_id, pb::REPLICA_SYNCING);
+    }
+    if (!record.mutations().empty()) term_.write_record(std::move(record));
+  }
+}
+
 ReplicaProgress& ReplicaTracker::get_progress(FileId file_id, uint32_t stripe, ServerId server_id) {
   ReplicaProgress& progress = files_[file_id][{stripe, server_id}];
   const uint64_t incarnation = term_.state.get_server(server_id).incarnation();
@@ -110,16 +143,12 @@ void ReplicaTracker::reset_new_replicas(const Effects::ChangedStripe& change) {
 void ReplicaTracker::set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
                                        pb::ReplicaState state) {
   stored::Record record;
-  stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
-  change.set_file_id(report.file_id());
-  change.set_stripe(report.stripe());
-  change.set_server_id(server_id);
-  change.set_state(state);
+  add_state_change(record, report.file_id(), report.stripe(), server_id, state);
   term_.write_record(std::move(record));
   term_.runtime.reach_fault_point("replica_state_changed");
 }
 
-// A replica is ahead only if the journal has lost records, and no inventory could read it. It would
+// A replica is ahead only if the journal has lost records without a restore. It would
 // ignore new records with versions that it has already applied.
 void ReplicaTracker::adopt_version(const pb::ReplicaReport& report, ServerId server_id) {
   spdlog::warn("file {} stripe {} is at version {} on {}, ahead of the metadata", report.file_id(),

@@ -29,6 +29,9 @@ class ReplicaTracker {
   explicit ReplicaTracker(Term& term);
 
   void process_report(ServerId server_id, const pb::ReplicaReport& report);
+  // For a server that may have lost a disk. Its replicas at version 0 cannot report the loss, so
+  // those of stripes that are known to have batches must sync.
+  void resync_uncommitted_stripes(ServerId server_id);
 
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);

@@ -3,6 +3,7 @@
 
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
+#include "metadata/servers/lost_stripe_marker.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
 #include "protocol/inventory.pb.h"
@@ -38,6 +39,7 @@ class ControlService {
   ReplicaTracker& tracker_;
   UpdateStream& updates_;
   Repair& repair_;
+  LostStripeMarker lost_stripe_marker_{term_, servers_};
 };
 
 }  // namespace leasefs::metadata

@@ -105,16 +105,20 @@ pb::ReportInventory::Action reject_replica(Term& term, const File& file, ServerI
       "file {} has diverged: {} has version {} of stripe {} from before the restore, and the file "
       "has been changed since without it. That replica is set aside, and the file is incomplete",
       file.id, term.state.get_server(server_id).name(), entry.version(), entry.stripe());
-  stored::Record record;
-  stored::MarkDiverged& change = *record.add_mutations()->mutable_mark_diverged();
-  change.set_file_id(file.id);
-  change.set_end_offset(entry.end_offset());
-  term.add_epoch_fence(record, file);
-  term.write_record(std::move(record));
+  mark_file_diverged(term, file, entry.end_offset());
   return pb::ReportInventory::SET_ASIDE;
 }
 
 }  // namespace
+
+void mark_file_diverged(Term& term, const File& file, uint64_t end_offset) {
+  stored::Record record;
+  stored::MarkDiverged& change = *record.add_mutations()->mutable_mark_diverged();
+  change.set_file_id(file.id);
+  change.set_end_offset(end_offset);
+  term.add_epoch_fence(record, file);
+  term.write_record(std::move(record));
+}
 
 pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_id,
                                                     const pb::InventoryEntry& entry) {
@@ -147,23 +151,54 @@ bool is_inventory_missing(const stored::Server& server) {
          server.inventory() == stored::INVENTORY_ABANDONED;
 }
 
-Status check_inventories(const State& state, const File& file) {
-  if (!file.is_restored) return {};
+bool may_have_unreported_commit(const State& state, const File& file) {
+  if (!file.is_restored) return false;
   std::set<std::string_view> domains;
+  for (const ServerId server_id : state.unreported_server_ids) {
+    domains.insert(state.get_server(server_id).failure_domain());
+  }
+  return domains.size() >= file.mirror_count;
+}
+
+bool may_lack_stripe(const State& state, const File& file) {
+  if (!may_have_unreported_commit(state, file) ||
+      std::ranges::none_of(file.restorations.back().stripes(), &stored::RestoredStripe::version)) {
+    return false;
+  }
+  const uint64_t last_index = file.size / file.placement.stripe_unit;
+  for (uint32_t index = 0; index < file.stripes.size() && index <= last_index; ++index) {
+    if (file.stripes[index].version == 0) return true;
+  }
+  return false;
+}
+
+std::string describe_missing_reports(const State& state, const File& file) {
   std::vector<std::string_view> names;
   for (const ServerId server_id : state.unreported_server_ids) {
     const stored::Server& server = state.get_server(server_id);
-    domains.insert(server.failure_domain());
-    if (server.inventory() == stored::INVENTORY_AWAITED) names.push_back(server.name());
+    if (!server.is_draining() || server.inventory() == stored::INVENTORY_AWAITED) {
+      names.push_back(server.name());
+    }
   }
-  if (names.empty() || domains.size() < file.mirror_count) return {};
-  const size_t awaited_count = names.size();
-  names.resize(std::min(awaited_count, kMaxNamedServerCount));
-  return make_error(ErrorCode::kRetryLater,
-                    "file {} is from a backup, and {} data servers that may hold later data of it "
-                    "have not reported since the restore ({}); start each, or run `leasefs drain` "
-                    "on it if its data is lost",
-                    file.id, awaited_count, fmt::join(names, ", "));
+  const size_t server_count = names.size();
+  names.resize(std::min(server_count, kMaxNamedServerCount));
+  return fmt::format(
+      "file {} is from a backup, and {} data servers that may hold later data of it have not "
+      "reported all their disks since the restore ({}); start each with its disks, or run `leasefs "
+      "drain` on it if its data is lost",
+      file.id, server_count, fmt::join(names, ", "));
+}
+
+Status check_inventories(const State& state, const File& file) {
+  if (!may_have_unreported_commit(state, file)) return {};
+  const auto is_awaited = [&](ServerId server_id) {
+    return state.get_server(server_id).inventory() == stored::INVENTORY_AWAITED;
+  };
+  if (std::ranges::none_of(state.unreported_server_ids, is_awaited) &&
+      !may_lack_stripe(state, file)) {
+    return {};
+  }
+  return make_error(ErrorCode::kRetryLater, "{}", describe_missing_reports(state, file));
 }
 
 }  // namespace leasefs::metadata

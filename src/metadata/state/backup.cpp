@@ -3,6 +3,7 @@
 #include "metadata/state/restoration.h"
 #include "metadata/state/snapshot.h"
 #include "metadata/state/state.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -77,6 +78,10 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
     server.set_incarnation(state.next_id++);
   }
   for (auto& [file_id, file] : state.files) {
+    // Its aborted writer may have marked the file after the backup, and cannot report again.
+    if (may_be_incomplete(file) && file.allocation.hole_bytes > 0) {
+      file.lost_ranges.add_range({0, file.size});
+    }
     const LayoutId* layout_id = find_value(first_layout_ids, file_id);
     start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,
                       gap_count * kRestoreEpochGap);

@@ -245,7 +245,10 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   truncate_lost_ranges(*file, change);
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
-  if (file->is_restored) allocation.hole_bytes = 0;
+  if (file->is_restored) {
+    allocation.hole_bytes = 0;
+    file->restorations.back().set_size(change.size());
+  }
   state_.replicas.resize_file(*file, change.size(), allocation);
   ++file->change_count;
   return {};

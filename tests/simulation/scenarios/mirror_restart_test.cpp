@@ -1,4 +1,4 @@
-// Both mirrors of uncommitted writes stop in turn, and return with intact disks.
+// The mirrors of uncommitted writes stop, and return with intact, old or empty disks.
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -6,33 +6,47 @@ namespace {
 
 constexpr uint64_t kFileSize = 32 * kMiB;
 
-TEST(MirrorRestartScenario, ReplacementsThatCopiedFromNoMirrorDoNotSupersedeThem) {
-  Simulator simulator{1};
-  ClusterOptions options{.data_server_count = 4};
-  options.metadata.stripe_unit = kMiB;
-  Cluster cluster{simulator, options};
-  ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
-  const ClientMachine& machine = cluster.add_client();
-  ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
-  pb::Open::Request request = make_open_request("/file", true);
-  request.mutable_striping()->set_stripe_count(1);
-  const auto file = simulator.run_task(machine.get_session()->open(request)).value();
-  for (uint64_t offset = 0; offset < kFileSize; offset += kMiB) {
-    const std::string bytes = simulator.get_random().draw_bytes(kMiB);
-    const std::array pieces{client::WritePiece{offset, bytes}};
-    ASSERT_THAT(simulator.run_task(file->write(pieces)), is_ok());
+class MirrorRestartScenario : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.data_server_count = 4};
+    options.metadata.stripe_unit = kMiB;
+    return options;
   }
-  simulator.run_for(1s);
-  std::vector<DataMachine*> mirrors;
-  for (const auto& server : cluster.get_data_machines()) {
-    if (server->get_disk().get_used_bytes() >= kFileSize) {
-      mirrors.push_back(server.get());
-    } else {
-      server->get_disk().get_options().bytes_per_second = 4 * kMiB;
-    }
-  }
-  ASSERT_EQ(mirrors.size(), 2);
 
+  void SetUp() override {
+    ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+    const ClientMachine& machine = cluster.add_client();
+    ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+    pb::Open::Request request = make_open_request("/file", true);
+    request.mutable_striping()->set_stripe_count(1);
+    file = simulator.run_task(machine.get_session()->open(request)).value();
+    for (uint64_t offset = 0; offset < kFileSize; offset += kMiB) {
+      const std::string bytes = simulator.get_random().draw_bytes(kMiB);
+      const std::array pieces{client::WritePiece{offset, bytes}};
+      ASSERT_THAT(simulator.run_task(file->write(pieces)), is_ok());
+    }
+    simulator.run_for(1s);
+    for (const auto& server : cluster.get_data_machines()) {
+      (server->get_disk().get_used_bytes() >= kFileSize ? mirrors : spares).push_back(server.get());
+    }
+    ASSERT_EQ(mirrors.size(), 2);
+  }
+
+  void TearDown() override {
+    EXPECT_THAT(simulator.run_task(file->close()), is_ok());
+    EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+  }
+
+  Simulator simulator{1};
+  Cluster cluster{simulator, make_options()};
+  std::shared_ptr<client::File> file;
+  std::vector<DataMachine*> mirrors;
+  std::vector<DataMachine*> spares;
+};
+
+TEST_F(MirrorRestartScenario, ReplacementsThatCopiedFromNoMirrorDoNotSupersedeThem) {
+  for (DataMachine* spare : spares) spare->get_disk().get_options().bytes_per_second = 4 * kMiB;
   for (DataMachine* mirror : mirrors) {
     mirror->crash_process();
     simulator.run_for(1s);
@@ -40,8 +54,15 @@ TEST(MirrorRestartScenario, ReplacementsThatCopiedFromNoMirrorDoNotSupersedeThem
   simulator.run_for(10s);
   for (DataMachine* mirror : mirrors) mirror->start_process();
   simulator.run_for(3s);
-  EXPECT_THAT(simulator.run_task(file->close()), is_ok());
-  EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
+}
+
+TEST_F(MirrorRestartScenario, DisksCanBeReplacedInTurnBeforeTheFirstCommit) {
+  for (DataMachine* mirror : mirrors) {
+    mirror->crash_process();
+    mirror->get_disk().wipe_files();
+    mirror->start_process();
+    ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+  }
 }
 
 }  // namespace

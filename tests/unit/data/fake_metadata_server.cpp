@@ -89,6 +89,10 @@ void FakeMetadataServer::send_update(const std::string& name) {
     pb::ReplicaUpdate& replica = *file.add_replicas();
     replica.set_state(placement.at(name));
     replica.set_version(get_version());
+    if (replica.state() == pb::REPLICA_SYNCING) {
+      replica.mutable_required_source_ids()->Add(required_source_ids.begin(),
+                                                 required_source_ids.end());
+    }
     replica.mutable_records()->set_first_version(trimmed_version + 1);
     for (const StripeRecord& record : std::span(records).subspan(trimmed_version)) {
       append_stripe_record(record, *replica.mutable_records());

@@ -39,6 +39,7 @@ class FakeMetadataServer {
   std::map<std::string, pb::ReplicaState> placement;
   std::vector<StripeRecord> records;
   uint64_t trimmed_version = 0;
+  std::vector<ServerId> required_source_ids;
   bool is_short_of_space = false;
   uint64_t scrub_id = 0;
   uint64_t copy_bytes_per_second = 0;

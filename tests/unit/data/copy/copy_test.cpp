@@ -116,6 +116,20 @@ TEST_F(CopyTest, RetiredPeerIsNotASufficientSourceOfBatches) {
   get_value(confirm_batches(2, {1, 1, 0}, 1));
 }
 
+// Server 1 is at the stripe's version, but its disk is older than the batch.
+TEST_F(CopyTest, MoveOfAFileWithWritersCopiesTheBatchesOfEveryMirror) {
+  commit_bytes(0, 100);
+  get_value(write_batch(0, {{1, 1, 0}, 0, "abc", 1000}));
+  metadata_.required_source_ids = {get_state(0).server_id, get_state(1).server_id};
+  hosts_[0].node.set_paused(true);
+  place_replica(2, pb::REPLICA_SYNCING);
+  EXPECT_FALSE(wait_until_complete(2, 2s));
+  hosts_[0].node.set_paused(false);
+  ASSERT_TRUE(wait_until_complete(2));
+  cut_power(0);
+  get_value(confirm_batches(2, {1, 1, 0}, 1));
+}
+
 TEST_F(CopyTest, SyncingReplicaCopiesBatchesAgainInANewEpoch) {
   commit_bytes(0, 100);
   place_replica(2, pb::REPLICA_SYNCING);

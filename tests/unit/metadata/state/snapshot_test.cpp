@@ -181,6 +181,45 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
   EXPECT_TRUE(state.incomplete_file_ids.empty());
 }
 
+TEST(SnapshotTest, SizeThatFormatVersion2HasAdoptedSurvivesTheNextInventory) {
+  const std::string records[] = {
+      serialize_record(kRecordText), serialize_record(R"pb(
+        format_version: 2
+        next_id: 30
+        mutations {
+          create_inode {
+            attributes { file_id: 25 mode: 0x81a4 }
+            file {
+              mirror_count: 1
+              is_restored: true
+              view { size: 10 }
+              placement {
+                epoch: 1
+                stripe_unit: 64
+                replica_counts: [ 1, 1 ]
+                server_ids: [ 1, 1 ]
+              }
+            }
+          }
+        }
+        mutations { add_entry { directory_id: 1 name: "restored" file_id: 25 } }
+        mutations { set_size { file_id: 25 size: 128 } }
+      )pb")};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
+                                        format_version: 3
+                                        mutations {
+                                          adopt_replica {
+                                            file_id: 25
+                                            server_id: 1
+                                            newer { version: 1 end_offset: 64 }
+                                          }
+                                        }
+                                      )pb")));
+  EXPECT_EQ(state.files.at(25).size, 128);
+}
+
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
   const std::string records[] = {serialize_record(kRecordText)};
   std::array<State, 2> states;
