@@ -8,9 +8,9 @@ no report.
 **Cause.** The walk used full paths and the caller's user id, and any error ended it.
 
 **Fix.** The walk goes by directory id, without recursion. With an operator key, `fsck` acts as user 0. If that key is
-squashed, a directory that cannot be listed is a problem in the report.
+squashed, a directory that cannot be listed is a problem in the report. `du` keeps the caller's rights, prints what it could sum, and fails; the first fix had missed that.
 
 **Cost.** None.
 
-**Test.** `test_tree_beyond_the_path_limit` in tests/cluster/test_command_paths.py, and `test_operator_who_is_not_root`
+**Test.** `test_tree_beyond_the_path_limit` in tests/cluster/test_command_paths.py, and the last two
 in tests/cluster/test_fsck_coverage.py.

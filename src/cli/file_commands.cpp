@@ -67,11 +67,23 @@ Result<pb::StripingOptions> make_striping(const StripingFlags& flags) {
 
 std::atomic<bool> is_interrupted = false;
 
-// The first signal cancels the transfer, so that its temporary file is removed. The second kills.
+// The first signal cancels the transfer, so that its temporary file is removed. A later one kills,
+// unless it follows at once: timeout(1) signals its child and then its process group.
+void handle_transfer_signal(int signal_number) {
+  static std::atomic<std::chrono::steady_clock::time_point> first_signal_time;
+  const auto now = std::chrono::steady_clock::now();
+  if (!is_interrupted.exchange(true)) {
+    first_signal_time = now;
+  } else if (const auto first = first_signal_time.load();
+             first.time_since_epoch() != 0s && now - first > 1s) {
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  }
+}
+
 admin::TransferObserver create_transfer_observer(ProgressBar& progress_bar, std::string label) {
   struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
-  action.sa_flags = SA_RESETHAND;
+  action.sa_handler = handle_transfer_signal;
   for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) ::sigaction(SIGHUP, &action, nullptr);  // For nohup.
   std::signal(SIGXFSZ, SIG_IGN);
@@ -98,10 +110,13 @@ Result<admin::ClusterPath> resolve_put_destination(ClusterConnection& cluster,
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ASSIGN_OR_RETURN(const auto attributes, admin::find_attributes(*session, path));
   if (!attributes || !S_ISDIR(attributes->mode())) return path;
-  // The entry in the directory can be a symbolic link too.
-  return cluster.resolve_path(
-      admin::join_path(options.destination, admin::get_last_component(options.path)),
-      FinalSymlink::kFollow);
+  // The entry can be a symbolic link too. If the directory is not on a mount, a local entry with
+  // the same path has no meaning.
+  const std::string name = admin::get_last_component(options.path);
+  ASSIGN_OR_RETURN(const auto mounted,
+                   admin::find_mounted_path(options.destination, FinalSymlink::kFollow));
+  if (!mounted) return admin::make_cluster_path(admin::join_path(path.text, name));
+  return cluster.resolve_path(admin::join_path(options.destination, name), FinalSymlink::kFollow);
 }
 
 Status put_file(ClusterConnection& cluster, const FileOptions& options) {
@@ -117,8 +132,17 @@ Status put_file(ClusterConnection& cluster, const FileOptions& options) {
   return {};
 }
 
+// False for a device such as /dev/null.
+bool is_standard_output(const std::string& path) {
+  struct stat file{};
+  struct stat output{};
+  return path == admin::kStandardStream ||
+         (::stat(path.c_str(), &file) == 0 && ::fstat(STDOUT_FILENO, &output) == 0 &&
+          file.st_dev == output.st_dev && file.st_ino == output.st_ino && !S_ISCHR(file.st_mode));
+}
+
 Status get_file(ClusterConnection& cluster, const FileOptions& options) {
-  if (cluster.is_json() && options.destination == "-") {
+  if (cluster.is_json() && is_standard_output(options.destination)) {
     return make_error(ErrorCode::kInvalidArgument, "--json and the file cannot share the output");
   }
   ASSIGN_OR_RETURN(const auto source, cluster.resolve_path(options.path, FinalSymlink::kFollow));
@@ -272,11 +296,19 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     }
     return Status();
   };
-  RETURN_IF_ERROR(admin::walk_tree(*session, root, add_entry));
+  std::vector<std::string> errors;
+  const auto add_error = [&](const std::string& /*path*/, const Error& error) -> Status {
+    if (error.code != ErrorCode::kAccessDenied) return tl::unexpected(error);
+    errors.push_back(error.message);
+    return {};
+  };
+  RETURN_IF_ERROR(admin::walk_tree(*session, root, add_entry, add_error));
   Json result = describe_usage(totals[0]);
   result["directories"] = rows;
   cluster.print_result(result);
-  return {};
+  if (errors.empty()) return {};
+  return make_error(ErrorCode::kAccessDenied, "the sums omit {} directories; the first: {}",
+                    errors.size(), errors.front());
 }
 
 // Adds the number of removed entries to `removed_count`.

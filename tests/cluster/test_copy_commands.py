@@ -5,6 +5,7 @@ import re
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -162,3 +163,34 @@ def test_backup_follows_links_and_writes_to_streams(cluster: Cluster, work_direc
     command[2] = "restore"  # It verifies the file before it refuses to replace the metadata.
     assert b"already holds metadata" in subprocess.run([*command, target],
                                                        capture_output=True).stderr
+
+
+def test_put_into_a_directory_ignores_a_local_link(cluster: Cluster, work_directory: Path) -> None:
+    root = cluster.mount().path
+    (root / "archived").write_text("old")
+    (root / "inputs").mkdir()
+    (work_directory / "file").write_text("new")
+    (work_directory / "inputs").mkdir()
+    (work_directory / "inputs/file").symlink_to(root / "archived")
+    cluster.run_command("put", "file", "inputs", cwd=work_directory)
+    assert [(root / name).read_text() for name in ("archived", "inputs/file")] == ["old", "new"]
+
+
+def test_get_refuses_json_beside_the_content(cluster: Cluster) -> None:
+    cluster.run_command("put", "-", "/file", input="content")
+    result = cluster.run_command("get", "--json", "/file", "/dev/stdout", check=False)
+    assert "cannot share the output" in result.stderr and "content" not in result.stdout
+
+
+@pytest.mark.parametrize("delay_seconds, exit_status", [(0, 1), (2, -signal.SIGTERM)])
+def test_second_signal_kills_only_after_a_delay(cluster: Cluster, delay_seconds: int,
+                                                exit_status: int) -> None:
+    process = start_put(cluster, cluster.mount().path, "file")
+    with pause_process(cluster.get_pid("mds0")):
+        process.terminate()
+        while not re.search(r"ShdPnd:\t0+\n", Path(f"/proc/{process.pid}/status").read_text()):
+            time.sleep(0.001)
+        time.sleep(delay_seconds)
+        process.terminate()
+        time.sleep(0.1)
+    assert process.wait() == exit_status

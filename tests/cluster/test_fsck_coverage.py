@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 from support.cluster import Cluster, parse_json_output
@@ -36,15 +37,32 @@ def test_files_without_a_plain_path(start_cluster) -> None:
             "/project/named", deleted, f"inode {os.fstat(file.fileno()).st_ino}"}
 
 
+def run_as_operator(cluster: Cluster, directory: Path,
+                    *arguments: str) -> subprocess.CompletedProcess[str]:
+    """The operator is not root."""
+    for path in (cluster.config_path, cluster.directory / "operator.key", cluster.binary):
+        os.chown(shutil.copy(path, directory), 1000, 1000)
+    return run_as_user(1000, directory / "leasefs", *arguments, "--json", "--config",
+                       directory / "client.toml")
+
+
 @needs_root
 def test_operator_who_is_not_root(start_cluster, work_directory: Path) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     root = cluster.mount().path
     (root / "private").mkdir(0o700)
     (root / "private/file").write_text("content")
-    for path in (cluster.config_path, cluster.directory / "operator.key", cluster.binary):
-        os.chown(shutil.copy(path, work_directory), 1000, 1000)
-    result = run_as_user(1000, work_directory / "leasefs", "fsck", "--json", "--config",
-                         work_directory / "client.toml")
+    result = run_as_operator(cluster, work_directory, "fsck")
     assert result.returncode == 0, result.stderr
     assert parse_json_output(result.stdout)["file_count"] == 1
+
+
+@needs_root
+def test_du_reports_the_readable_part_and_fails(start_cluster, work_directory: Path) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    root = cluster.mount().path
+    (root / "private").mkdir(0o700)
+    (root / "public").write_text("content")
+    result = run_as_operator(cluster, work_directory, "du", "/")
+    assert result.returncode == 1 and "/private" in result.stderr
+    assert parse_json_output(result.stdout)["size_bytes"] == len("content")
