@@ -71,7 +71,10 @@ RestoredView compute_restored_view(const File& file) {
   const bool is_truncated = truncate.epoch() > 0;
   view.size = std::min(std::max(view.size, is_truncated ? truncate.size() : restoration.size()),
                        kMaxFileSize);
-  if (is_truncated) view.lost_ranges = view.lost_ranges.intersect({0, truncate.size()});
+  if (is_truncated) {
+    const bool is_size_known = truncate.stripe_count() > 0;
+    view.lost_ranges = view.lost_ranges.intersect({0, is_size_known ? truncate.size() : view.size});
+  }
   if (is_truncated && is_truncate_partial(file, truncate)) {
     view.size = std::max(view.size, restoration.size());
     uncertain_ranges.push_back({0, view.size});
@@ -183,7 +186,10 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     trim.add_stripes(index);
     trim.add_versions(version);
     RETURN_IF_ERROR(trim_records(trim));
-    update_modify_time(state_.inodes.at(file->id));
+    // The lost writer may have been unprivileged.
+    Inode& inode = state_.inodes.at(file->id);
+    inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
+    update_modify_time(inode);
   }
   store_stripe(file->restorations.back(), change.newer());
   if (!file->is_restored) {

@@ -36,6 +36,12 @@ class DamageTest : public ServerFixture {
     get_value(simulator_.run_task(opened.file->truncate(opened.size - byte_count)));
     get_value(simulator_.run_task(opened.file->sync()));
   }
+  // A seal is not synced.
+  void sync_header(size_t host) {
+    const OpenedFile opened = get_value(
+        simulator_.run_task(hosts_[host].disk.open_file(kLogName, Disk::OpenMode::kExisting)));
+    get_value(simulator_.run_task(opened.file->sync()));
+  }
   void restart_server(size_t host) {
     cut_power(host);
     get_value(start_server(host));
@@ -87,6 +93,7 @@ TEST_F(DamageTest, ReplicaWithAMissingSegmentIsIncomplete) {
 
 TEST_F(DamageTest, ReplicaWithAShortSegmentIsIncomplete) {
   commit_many_batches();
+  sync_header(0);
   for (const size_t host : {0, 1}) cut_power(host);
   shorten_file(0, list_segments(0).front(), 10'000);
   expect_incomplete_until_mirror_returns();
@@ -95,6 +102,7 @@ TEST_F(DamageTest, ReplicaWithAShortSegmentIsIncomplete) {
 TEST_F(DamageTest, ReplicaOfAnEarlierReleaseWithAShortSegmentIsIncomplete) {
   constexpr uint64_t kThirdHeaderPosition = 128;
   commit_many_batches();
+  sync_header(0);
   for (const size_t host : {0, 1}) cut_power(host);
   hosts_[0].disk.flip_bit(kLogName, kThirdHeaderPosition);  // It then counts as absent.
   shorten_file(0, list_segments(0).front(), 10'000);
@@ -110,9 +118,7 @@ TEST_F(DamageTest, ReplicaWithAKnownCorruptChunkIsIncompleteAcrossARestart) {
   simulator_.run_for(50ms);
   EXPECT_TRUE(get_state(0).report->is_incomplete());
   simulator_.run_for(kSealDelay);
-  get_value(simulator_.run_task(
-      get_value(simulator_.run_task(hosts_[0].disk.open_file(kLogName, Disk::OpenMode::kExisting)))
-          .file->sync()));
+  sync_header(0);
   cut_power(0);
   expect_incomplete_until_mirror_returns();
 }

@@ -220,6 +220,48 @@ TEST(SnapshotTest, SizeThatFormatVersion2HasAdoptedSurvivesTheNextInventory) {
   EXPECT_EQ(state.files.at(25).size, 128);
 }
 
+// The file is set-user-ID and incomplete in the backup. Its replica is ahead, and has a truncate
+// record of an earlier release, which does not store the size.
+TEST(SnapshotTest, AdoptedReplicaClearsSetIdBitsAndKeepsLostRanges) {
+  const std::string records[] = {
+      serialize_record(kRecordText), serialize_record(R"pb(
+        format_version: 2
+        next_id: 30
+        mutations {
+          create_inode {
+            attributes { file_id: 25 mode: 0x89ed }
+            file {
+              mirror_count: 1
+              view {
+                size: 60
+                lost_ranges { offset: 4 end: 50 }
+              }
+              placement { epoch: 1 stripe_unit: 64 replica_counts: 1 server_ids: 1 }
+            }
+          }
+        }
+        mutations { add_entry { directory_id: 1 name: "program" file_id: 25 } }
+      )pb")};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
+                                        format_version: 3
+                                        mutations {
+                                          adopt_replica {
+                                            file_id: 25
+                                            server_id: 1
+                                            newer {
+                                              version: 2
+                                              end_offset: 40
+                                              truncate { epoch: 2 }
+                                            }
+                                          }
+                                        }
+                                      )pb")));
+  EXPECT_EQ(state.inodes.at(25).attributes.mode(), S_IFREG | 0755);
+  EXPECT_EQ(state.files.at(25).lost_ranges.format_ranges(), "4-40");
+}
+
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
   const std::string records[] = {serialize_record(kRecordText)};
   std::array<State, 2> states;
