@@ -29,7 +29,7 @@ and its batches were ignored. An independent tester, a model, showed it. The ids
 
 A write that really was uncommitted also makes its file incomplete; `accept-loss` shows the last committed bytes.
 Backups of earlier releases restore as before for files that were open and have no later record. A truncate that no
-replica had saved is undone, like a `chmod`, and so is one that only raised the size.
+replica had saved is undone, like a `chmod`.
 
 ## Test
 

@@ -1,20 +1,18 @@
-# A restore undoes a truncate that raised the size (open)
+# A restore undid a truncate that raised the size
 
 **Found by** an independent tester, a model. After the backup, a file of 4 MiB was truncated to 0, extended to 4 MiB, and written in its
 first MiB. After the restore it had 1 MiB, without a mark. The previous release kept at least the backup's size, which is right here
-and wrong for every file that has shrunk. No written byte is lost, only the hole at the end.
+and wrong for every file that has shrunk.
 
-**Cause.** Only a truncate that lowers the size leaves a record on the replicas. The restored size is that of the last such record, or
-the end of the data.
+**Cause.** Only a truncate that lowered the size left a record on the replicas.
 
-**Considered, not built.**
+**Fix.** A growth, also by `fallocate`, adds a truncate record with epoch 0 to each stripe with data. It discards nothing and refuses no
+ticket, on data servers of earlier releases too. The restored size is at least that of each newest replica's last such record.
 
-| Option | Obstacle |
-| --- | --- |
-| A truncate record for growth too | It also discards uncommitted batches of earlier epochs, and growth does not recall the other writers |
-| A new kind of record | Data servers of earlier releases cannot apply it during a rolling upgrade. A file without data has no replica to hold it |
-| Marking each file that ends below its size in the backup | That is every file that was rewritten with less data |
+**Wrong guess.** That a truncate record discards uncommitted batches, so that growth would need a new kind. Only its epoch affects writers.
 
-A new kind of record, sent only once every data server has the release, should work.
+**Cost.** A growth costs the data servers as much as a commit to all stripes with data.
 
-**Tests.** `test_size_that_a_truncate_has_raised_survives_a_restore` in `tests/cluster/test_restore.py`, expected to fail.
+**Remains.** A file without any data has no replica that could keep its size.
+
+**Tests.** `test_size_that_a_truncate_has_raised_survives_a_restore` in `tests/cluster/test_restore.py`.

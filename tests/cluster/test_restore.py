@@ -33,7 +33,7 @@ def truncate_file(files: ExpectedFiles, path: str, size: int) -> None:
     with client.open_file(path, "w") as file:
         file.truncate(size)
     client.disconnect()
-    del files.contents[path][size:]
+    files.contents[path] = files.contents[path][:size].ljust(size, b"\0")
 
 
 def shut_down_and_restore(cluster: Cluster, backup_path: os.PathLike) -> None:
@@ -410,19 +410,26 @@ def test_holes_are_errors_if_the_backup_precedes_the_report_of_an_aborted_writer
     expect_lost_bytes(cluster.start_client(), "/file", MIB)
 
 
-@pytest.mark.xfail(strict=True, reason="a truncate that raises the size leaves no stripe record")
 def test_size_that_a_truncate_has_raised_survives_a_restore(start_cluster):
     cluster = start_cluster(data_servers=2, **OPTIONS)
     files = ExpectedFiles(cluster)
-    create_file(files, "/file", 4 * MIB, stripe_count=2)
+    truncates = {"/rewritten": [0, 4 * MIB], "/grown": [9 * MIB], "/cut_again": [9 * MIB, 3 * MIB]}
+    for path in truncates:
+        create_file(files, path, 4 * MIB, stripe_count=2)
+    create_file(files, "/new_stripe", MIB, stripe_count=2)
     backup_path = take_backup(cluster)
-    for size in (0, 4 * MIB):
-        truncate_file(files, "/file", size)
-    files.write_range("/file", 0, MIB)
+    for path, sizes in truncates.items():
+        for size in sizes:
+            truncate_file(files, path, size)
+        files.write_range(path, 0, MIB)
+    truncate_file(files, "/new_stripe", 0)
+    files.write_range("/new_stripe", 0, 2 * MIB)
+    truncate_file(files, "/new_stripe", 5 * MIB)
     shut_down_and_restore(cluster, backup_path)
 
     start_in_turn(cluster, ["ds0", "ds1"])
-    assert cluster.start_client().get_size("/file") == 4 * MIB
+    wait_until_fsck_passes(cluster)
+    files.verify_files()
 
 
 def test_file_that_was_undeleted_after_the_backup_stays_in_the_trash(start_cluster):

@@ -107,7 +107,8 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     changes.emplace_back(Truncation{record.first_operand});
     summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
     summary_.truncate_size = record.first_operand;
-    summary_.truncated_stripe_count = record.batch_count;
+    // A record with epoch 0 stems from a growth.
+    if (record.second_operand > 0) summary_.truncated_stripe_count = record.batch_count;
   }
   ++summary_.version;
   return true;

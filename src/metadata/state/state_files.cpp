@@ -228,8 +228,10 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   // Up to format version 2, the size of a replica was adopted in this way.
   if (is_truncate || record_.format_version() > 2) fork_file(*file);
   if (is_truncate) record_truncate(*file, change.size());
-  if (change.size() < file->size) {
-    const uint64_t epoch = ++file->placement.epoch;
+  const bool is_shrinking = change.size() < file->size;
+  // The record of a growth has epoch 0 and changes no byte. It keeps the size for a restore.
+  if (is_shrinking || (change.size() > file->size && record_.format_version() > 2)) {
+    const uint64_t epoch = is_shrinking ? ++file->placement.epoch : 0;
     const auto stripe_count = static_cast<uint32_t>(file->stripes.get_entries().size());
     for (const auto& entry : file->stripes.get_entries()) {
       append_record(*file, entry.index,
@@ -239,7 +241,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
                      .second_operand = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);
-    effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
+    if (is_shrinking) effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
