@@ -27,3 +27,11 @@ average of about 30 on 32 cores. With 1 MiB it was 0.90 to 1.02 ms instead of 0.
 ## Tests
 
 `test_append_after_*` in `tests/applications/test_implicit_offsets.py`.
+
+## A defect of this fix
+
+Another independent tester, a model, kept an `O_TRUNC` descriptor open and unused. So 0 stayed a possible size, and every io_uring overwrite at offset 0 got
+`EINTR`. Before such a refusal the mount now looks whether the opening thread has exited or is in another system call. If it may not trace that thread, the refusals
+last until the descriptor is used or closed. A timeout would take the append after a stalled `open` for a positional write.
+
+Test: `test_unused_truncating_descriptor_blocks_no_hidden_overwrite`.

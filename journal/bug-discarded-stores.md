@@ -18,9 +18,9 @@ Kernels with iomap zero those bytes before the mount hears of them, and recent o
 - Otherwise the mount cannot know whether there was a store. It saves the others in the page, reports `EIO` and marks the rest of the page as lost.
   That also hits a program that stored only below the old size, which worked before. I found no way to tell the two apart.
 - A local write that is still extending the file is no such case. But the kernel may zero its bytes in the cached page, and the next write-back
-  would take the zeros for stores, so the digest ignores them. That comes from reading the source; no test failed without it.
+  would take the zeros for stores.
 
-A local `ftruncate` or `fallocate` that grows the file can still erase such a store unreported: the kernel discards a probe's reply during a resize.
+This fix had [four defects of its own](bug-last-mapped-page.md).
 
 ## Beside a local truncate
 

@@ -81,6 +81,17 @@ of 30 to 45 on 32 cores. Stalls in seconds:
 | Strided, 47,008 B, 256 MiB | 0.36, 0.36, 0.57 | 0.45, 0.40, 0.45 |
 | Strided, 8 KiB, 64 MiB | 0.31, 0.33, 0.45 | 0.30, 0.36, 0.50 |
 
+## Two hangs of this fix
+
+Another independent tester, a model, found both. Each blocked a call for `operation_timeout`.
+
+- If the file's last descriptor closed during a probe, later replies were no longer recorded in the state that the loop examined, so no probe
+  counted. The loop now ends there. Test: `test_call_beside_the_last_close_returns`.
+- The kernel reclaimed the private directory. Its next lookup waited for a rename in the root, which waited for `SEEK_END`, which waited for its probe.
+  A descriptor that pins the directory would make an unmount fail directly after the last `close`, because RELEASE comes later. So a caller that may hold
+  a lock now gives up its probe after 1 s without that directory. `SEEK_END` then fails with `EINTR`, because the kernel may discard its own reply,
+  and a repetition succeeds. Test: `test_seek_beside_a_rename_returns_after_a_reclaim`.
+
 ## What remains
 
 - Between those calls the size lacks other machines' changes, and so do cached pages. See [bug-kernel-caches-open.md](bug-kernel-caches-open.md).

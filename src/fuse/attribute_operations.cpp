@@ -128,9 +128,12 @@ Status update_size_for_stat(const Request& request, FileId file_id, uint64_t siz
   }
   const AttributeUse use = read_attribute_use(request);
   if (use == AttributeUse::kOpen) return {};  // The OPEN request follows.
-  if (!inode) update_size_of_resized_file(request, file_id);
-  return update_kernel_size(request, file_id, size,
-                            use == AttributeUse::kStat ? InodeLock::kFree : InodeLock::kUnknown);
+  RETURN_IF_ERROR(update_kernel_size(
+      request, file_id, size, use == AttributeUse::kStat ? InodeLock::kFree : InodeLock::kUnknown));
+  if ((!inode || inode->handle_count == 0) && file_system.resize_tracker.may_be_resizing(file_id)) {
+    update_size_of_resized_file(request, file_id);
+  }
+  return {};
 }
 
 Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
@@ -192,7 +195,7 @@ Status check_ambiguous_truncate(const Request& request, FuseHandle& handle, uint
   ASSIGN_OR_RETURN(const uint64_t end, request.run_task(handle.file->append({})));
   if (end == size) return {};
   const InodeBarrier& barrier = request.get_file_system().inode_barrier;
-  barrier.start_barrier(handle.file_id);
+  start_size_barrier(request, handle.file_id);
   return make_error(barrier.is_available() ? ErrorCode::kInterrupted : ErrorCode::kIo,
                     "the truncate of file {} from {} to {} bytes may be the kernel's rollback of a "
                     "failed asynchronous write",

@@ -8,6 +8,7 @@
 
 #include "fuse/aio_inspection.h"
 #include "fuse/operations.h"
+#include "fuse/size_update.h"
 #include "fuse/write_flags.h"
 
 namespace leasefs::fuse {
@@ -75,7 +76,7 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
     return {};
   }
   handle.inode->append_tracker.end_call();
-  file_system.inode_barrier.start_barrier(handle.file_id);
+  start_size_barrier(request, handle.file_id);
   pb::Open::Request message;
   *message.mutable_location() = make_location(handle.file_id);
   message.set_read(true);
@@ -109,7 +110,6 @@ Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& w
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
-  inode.extend_local_end(range.end);
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   RETURN_IF_ERROR(place_write(request, handle, write));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);

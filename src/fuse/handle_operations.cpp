@@ -1,5 +1,6 @@
 // Requests that open, commit and close regular files.
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <array>
 #include <thread>
@@ -7,6 +8,7 @@
 #include "fuse/kernel_flags.h"
 #include "fuse/operations.h"
 #include "fuse/process_inspection.h"
+#include "fuse/process_state.h"
 #include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
 
@@ -16,6 +18,8 @@ namespace {
 // How long the RELEASE of a program that has exited may take to arrive.
 constexpr Duration kExitTimeout = 2s;
 constexpr Duration kExitPollInterval = 10ms;
+// The handle of an invalidation, which needs no state; see inode_barrier.h.
+constexpr uint64_t kInvalidationHandle = 0;
 
 pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
   pb::Open::Request message;
@@ -60,9 +64,13 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   handle.allows_stores = message.read() && message.write();
   if (handle.allows_stores) handle.inode->needs_page_digests = true;
-  handle.is_truncating = message.truncate() && !message.create();
-  if (message.truncate()) handle.inode->local_end = 0;
-  if (handle.is_truncating) handle.inode->kernel_size.begin_truncating_open();
+  if (message.truncate()) handle.inode->local_end.limit_to(0);
+  if (message.truncate() && !message.create()) {
+    handle.inode->kernel_size.begin_truncating_open();
+    handle.truncating_thread_id = request.get_thread_id();
+    handle.truncating_call = read_system_call(request.get_thread_id());
+    handle.is_truncating = true;
+  }
   handle.executed_change_count = attributes.change_count();
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
@@ -94,7 +102,17 @@ Status check_not_executing(const Request& request, FileId file_id) {
   return {};
 }
 
+Status reply_to_invalidation(const Request& request) {
+  fuse_file_info info{.fh = kInvalidationHandle};
+  info.direct_io = 1;
+  info.noflush = 1;  // A FLUSH takes the inode lock, which the waiting caller may hold.
+  fuse_reply_open(request.get_raw(), &info);
+  return {};
+}
+
 Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  if (is_thread_of_process(request.get_thread_id(), getpid()))
+    return reply_to_invalidation(request);
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
   if (message.truncate() && !message.write()) RETURN_IF_ERROR(check_not_executing(request, inode));
@@ -163,6 +181,7 @@ void flush_process_handles(const Request& request, const FuseHandle& handle) {
 
 // The kernel sends this request for each close(), and waits for the reply.
 Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+  if (info->fh == kInvalidationHandle) return request.reply_status();
   FuseHandle& handle = get_handle(info);
   handle.confirm_open();
   if (handle.is_writable) {
@@ -172,7 +191,8 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   }
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
   // Every step runs, so that a failed commit still releases the locks.
-  const std::array statuses = {request.run_task(handle.file->flush()), check_stores(handle),
+  const std::array statuses = {request.run_task(handle.file->flush()),
+                               handle.has_lost_stores ? report_stores(request, handle) : Status(),
                                release_descriptor_locks(request, handle, info->lock_owner)};
   request.get_file_system().inode_barrier.wait_for_private_directory();
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
@@ -191,7 +211,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
                  fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
   handle.inode->append_tracker.end_call();
-  RETURN_IF_ERROR(check_stores(handle));
+  RETURN_IF_ERROR(report_stores(request, handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
@@ -200,7 +220,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
 
 // The kernel sends this request after the last close(), and does not wait for the reply.
 Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  close_handle(request.get_file_system(), get_handle(info));
+  if (info->fh != kInvalidationHandle) close_handle(request.get_file_system(), get_handle(info));
   return request.reply_status();
 }
 

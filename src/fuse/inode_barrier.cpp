@@ -27,6 +27,11 @@ int query_cached_size(const char* path, PrivateCallResult& result) {
   return code;
 }
 
+int open_and_close(const char* path, PrivateCallResult& /*result*/) {
+  const int descriptor = open(path, O_RDONLY | O_CLOEXEC);
+  return descriptor < 0 ? descriptor : close(descriptor);
+}
+
 }  // namespace
 
 InodeBarrier::InodeBarrier(const std::filesystem::path& mount_point)
@@ -44,6 +49,10 @@ std::future<PrivateCallResult> InodeBarrier::start_barrier(FileId file_id) const
 
 std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id) const {
   return start_call(fmt::format("{}{}", file_id, kProbeSuffix), query_cached_size);
+}
+
+std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id) const {
+  return start_call(std::to_string(file_id), open_and_close);
 }
 
 void InodeBarrier::cache_private_directory() const {

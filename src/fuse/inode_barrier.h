@@ -6,6 +6,7 @@
 // the inode is running, and always caches the size in the reply.
 // A *probe* is a lookup and a query of the cached size. It needs neither the inode lock nor a
 // writable mount, but the kernel may discard its reply.
+// An *invalidation* is an open() and a close(). The kernel writes back and drops the cached pages.
 #pragma once
 
 #include <atomic>
@@ -46,10 +47,22 @@ class InodeBarrier {
   // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
   std::future<PrivateCallResult> start_barrier(FileId file_id) const;
   [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id) const;
+  [[nodiscard]] std::future<PrivateCallResult> start_invalidation(FileId file_id) const;
   // Makes the kernel cache the private directory, whose lookup needs the lock of the root. It has
   // no further effect until forget_private_directory().
   void cache_private_directory() const;
-  void forget_private_directory() const { state_->is_directory_cached = false; }
+  // Call these two for each LOOKUP and FORGET of that directory.
+  void record_directory_lookup() const { ++state_->directory_reference_count; }
+  void forget_private_directory(uint64_t reference_count) const {
+    state_->directory_reference_count -= reference_count;
+    state_->is_directory_cached = false;
+  }
+  // True if a call that began at `start_time` seems to wait for the lock of the root, because the
+  // kernel has reclaimed the private directory. The holder may be waiting for any inode lock.
+  [[nodiscard]] bool is_call_blocked(LocalTime start_time) const {
+    return state_->directory_reference_count == 0 &&
+           std::chrono::steady_clock::now() - start_time > kBarrierTimeout;
+  }
   // Waits a limited time for that lookup, during which an unmount would fail with EBUSY.
   void wait_for_private_directory() const;
   // False if the latest call could not reach the mount, for example because it was moved.
@@ -66,6 +79,7 @@ class InodeBarrier {
     std::string directory_name;  // Random, because it bypasses the files' own directories.
     std::atomic<bool> is_available = true;
     std::atomic<bool> is_directory_cached = false;
+    std::atomic<uint64_t> directory_reference_count = 0;  // Of the kernel.
     Mutex mutex;
     std::filesystem::path mount_point ABSL_GUARDED_BY(mutex);
     std::future<PrivateCallResult> directory_lookup ABSL_GUARDED_BY(mutex);

@@ -61,13 +61,6 @@ Status set_without_waiting(FileSystem& file_system, FuseHandle& handle, pb::File
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
 
-// Commits the changes of mapped pages, and makes their next access read the file again.
-void sync_mapped_pages(const Request& request, const FuseHandle& handle) {
-  if (!handle.inode->has_cached_pages) return;
-  announce_blocking();  // It waits for write-back.
-  fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, handle.file_id, 0, 0);
-}
-
 // FUSE does not name the kind of a record lock. `state` is that of an earlier one of its owner.
 bool is_description_request(const Request& request, const LockOwnerState& state) {
   const std::optional<SystemCall> call = read_system_call(request.get_thread_id());
@@ -103,7 +96,7 @@ void take_over_owner(const Request& request, FuseHandle& handle, const LockOwner
 Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
                    bool wait) {
   // The request may release or downgrade a lock.
-  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) sync_mapped_pages(request, handle);
+  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) RETURN_IF_ERROR(invalidate_pages(request, handle));
   if (lock.type() != pb::LOCK_TYPE_UNLOCKED) {
     take_over_owner(request, handle, {lock.owner(), lock.is_flock()});
   }
@@ -128,9 +121,10 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
     state.is_marked_closing = false;
   }
   RETURN_IF_ERROR(status);
-  sync_mapped_pages(request, handle);
-  // Not for the bounded locks of data sieving, each of which would pay a round trip.
-  if (decode_range(lock.range()).end == kMaxFileSize || handle.inode->has_cached_pages) {
+  RETURN_IF_ERROR(invalidate_pages(request, handle));
+  // The mount learns of a mapping only at its first access, which may follow this lock.
+  if (decode_range(lock.range()).end == kMaxFileSize || handle.inode->has_cached_pages ||
+      handle.inode->may_allow_stores()) {
     update_size_for_lock(request, handle);
   }
   return {};

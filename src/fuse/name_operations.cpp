@@ -33,7 +33,7 @@ void forget_node(fuse_req_t raw, fuse_ino_t inode, uint64_t reference_count) {
   file_system.nodes.remove_references(inode, reference_count);
   file_system.access_proofs.remove_references(get_file_id(inode), reference_count);
   if (inode == kPrivateDirectoryId) {
-    file_system.inode_barrier.forget_private_directory();
+    file_system.inode_barrier.forget_private_directory(reference_count);
     if (!file_system.open_files.list_all_handles().empty()) {
       file_system.inode_barrier.cache_private_directory();
     }
@@ -83,6 +83,7 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
   if (parent == FUSE_ROOT_ID &&
       request.get_file_system().inode_barrier.is_private_directory(name)) {
     const fuse_entry_param entry = make_private_directory_entry();
+    request.get_file_system().inode_barrier.record_directory_lookup();
     fuse_reply_entry(request.get_raw(), &entry);
     return {};
   }

@@ -5,6 +5,11 @@
 #include "fuse/active_request.h"
 
 namespace leasefs::fuse {
+namespace {
+
+constexpr size_t kMaxUnreportedErrorCount = 65536;
+
+}  // namespace
 
 FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
                                   bool is_writable, std::optional<uint64_t> size) {
@@ -20,6 +25,9 @@ FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId fil
   } else if (entry.handles.empty()) {
     size_log_.restore_kernel_size(file_id, ActiveRequest::get_current().thread_id,
                                   entry.inode->kernel_size);
+  }
+  if (const auto error = unreported_errors_.find(file_id); error != unreported_errors_.end()) {
+    handle->write_back_error = error->second;
   }
   entry.handles.insert(handle);
   ++entry.inode->handle_count;
@@ -67,6 +75,25 @@ std::vector<std::shared_ptr<FuseHandle>> OpenFiles::list_all_handles() {
   return handles;
 }
 
+bool OpenFiles::record_write_back_error(FileId file_id, ErrorCode code) {
+  const MutexLock lock(mutex_);
+  const auto position = entries_.find(file_id);
+  if (position == entries_.end() || unreported_errors_.size() >= kMaxUnreportedErrorCount) {
+    return false;
+  }
+  unreported_errors_.try_emplace(file_id, code);
+  for (const auto& handle : position->second.handles) {
+    if (!handle->write_back_error) handle->write_back_error = code;
+  }
+  return true;
+}
+
+std::optional<ErrorCode> OpenFiles::take_write_back_error(FuseHandle& handle) {
+  const MutexLock lock(mutex_);
+  if (handle.write_back_error) unreported_errors_.erase(handle.file_id);
+  return std::exchange(handle.write_back_error, std::nullopt);
+}
+
 OpenInode* OpenFiles::log_event(const SizeEvent& event) {
   size_log_.add_event(event);
   const auto position = entries_.find(event.file_id);
@@ -82,6 +109,7 @@ void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime
                                 .fetch_time = fetch_time});
   if (inode == nullptr) return;
   inode->kernel_size.add_candidate(attributes.size(), fetch_time);
+  inode->local_end.limit_to(attributes.size(), fetch_time);
   // The caller may go on to read up to the size that it is told.
   inode->reported_change_count = attributes.change_count();
 }
@@ -99,6 +127,7 @@ void OpenFiles::record_overwrite(FileId file_id, std::optional<uint64_t> size) {
   if (inode == nullptr) return;
   if (size) {
     inode->kernel_size.set_exact_size(*size, thread_id);
+    inode->local_end.limit_to(*size);
   } else {
     inode->kernel_size.begin_overwrite(thread_id);
   }

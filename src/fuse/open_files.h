@@ -12,7 +12,9 @@
 #include "common/mutex.h"
 #include "fuse/append_tracker.h"
 #include "fuse/kernel_size.h"
+#include "fuse/local_end.h"
 #include "fuse/page_digests.h"
+#include "fuse/process_state.h"
 #include "fuse/size_log.h"
 
 namespace leasefs::fuse {
@@ -26,8 +28,7 @@ struct OpenInode {
   PageDigests page_digests;
   // Keeps the reads for the page cache from overlapping a truncate of this machine.
   std::shared_mutex page_read_mutex;
-  // Up to this offset, calls of this machine have set or are setting the size.
-  std::atomic<uint64_t> local_end = 0;
+  LocalEnd local_end;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
@@ -38,13 +39,8 @@ struct OpenInode {
   // Of the attributes that the kernel received last.
   std::atomic<uint64_t> reported_change_count = 0;
 
-  void extend_local_end(uint64_t end) {
-    for (uint64_t known = local_end; known < end && !local_end.compare_exchange_weak(known, end);) {
-    }
-  }
-  [[nodiscard]] bool may_have_stores() const {
-    return has_cached_pages && needs_page_digests && writer_count > 0;
-  }
+  [[nodiscard]] bool may_allow_stores() const { return needs_page_digests && writer_count > 0; }
+  [[nodiscard]] bool may_have_stores() const { return has_cached_pages && may_allow_stores(); }
 };
 
 struct LockOwner {
@@ -74,8 +70,12 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;
+  std::optional<ErrorCode> write_back_error;  // Until it is reported. Guarded by OpenFiles.
   // From its open() with O_TRUNC until a request shows that this call has returned.
   std::atomic<bool> is_truncating = false;
+  // Of that call. They are set before `is_truncating`.
+  pid_t truncating_thread_id = 0;
+  std::optional<SystemCall> truncating_call;
   // Writing threads that are known to be an MPI rank's, and not to be one's.
   std::atomic<pid_t> rank_thread_id = 0;
   std::atomic<pid_t> other_thread_id = 0;
@@ -112,6 +112,10 @@ class OpenFiles {
   std::shared_ptr<OpenInode> find_inode(FileId file_id);
   std::vector<std::shared_ptr<FuseHandle>> list_handles(FileId file_id);
   std::vector<std::shared_ptr<FuseHandle>> list_all_handles();
+  // Gives the error to each open handle of the file, and to those that are opened before one has
+  // taken it. Returns false, and records nothing, if too many files have such errors.
+  [[nodiscard]] bool record_write_back_error(FileId file_id, ErrorCode code);
+  std::optional<ErrorCode> take_write_back_error(FuseHandle& handle);
   // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
   void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time);
   // For any other reply from which the kernel may cache `size`.
@@ -132,6 +136,7 @@ class OpenFiles {
 
   Mutex mutex_;
   absl::flat_hash_map<FileId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<FileId, ErrorCode> unreported_errors_ ABSL_GUARDED_BY(mutex_);
   SizeLog size_log_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -35,12 +35,22 @@ Task<Status> flush_if_open(FuseHandle& handle);
 // Fills `pages` for the page cache. Returns the count of bytes below the end of the file.
 Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
                             std::span<char> pages);
+// Commits the stores into the file's cached pages, and makes their next access read the file again.
+// Fails only if the mount stops meanwhile.
+Status invalidate_pages(const Request& request, const FuseHandle& handle);
 // Commits the stores in `pages`. If that fails, so does every handle that could have made them.
+// The result is the reply to the kernel, whose own report of an error would reach other handles.
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages);
 // Fails if stores that may have come from `handle` were not saved.
 Status check_stores(const FuseHandle& handle);
-// Runs `truncate`, which sets the file's size to `size`. The kernel may then write back a part of
-// the page that holds this offset.
+// For fsync() and close(). The same, but each handle that was open at a failed write-back first
+// gets the error of that write-back once.
+Status report_stores(const Request& request, FuseHandle& handle);
+// Runs `resize`, after whose reply the kernel may raise its cached size to `size`.
+Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
+                    absl::FunctionRef<Status()> resize);
+// The same for `truncate`, which sets the file's size to `size`. The kernel may then write back a
+// part of the page that holds this offset.
 Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
                       absl::FunctionRef<Status()> truncate);
 

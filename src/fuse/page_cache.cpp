@@ -1,11 +1,16 @@
 // Fills the kernel's page cache and writes it back, for mappings. See page_digests.h.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "fuse/operations.h"
+#include "fuse/size_update.h"
 
 namespace leasefs::fuse {
 namespace {
+
+constexpr Duration kExitPollInterval = 100ms;
 
 using HandleList = std::vector<std::shared_ptr<FuseHandle>>;
 
@@ -93,9 +98,10 @@ class StoreCheck final : public Precondition {
 };
 
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
-// room for the whole pages of `pages`.
+// room for the whole pages of `pages`. `changes` may point into it and into `restored_pages`.
 Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
                      client::WritePiece pages, std::span<char> content, StoreCheck& check,
+                     std::optional<std::string>& restored_pages,
                      std::vector<client::WritePiece>& changes) {
   // A write that the comparison does not see must outrank the stores. At most every second byte
   // starts a run of them.
@@ -104,15 +110,21 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
                        {pages.offset, pages.offset + content.size()}, content.size() / 2)));
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    request.run_task(check.read_content(pages.offset, content)));
+  PageDigests& digests = handle.inode->page_digests;
+  restored_pages = digests.restore_zeroed_bytes(pages, content);
+  if (restored_pages) pages.bytes = *restored_pages;
+  const auto erased_offset =
+      digests.find_erased_tail({pages.offset, pages.offset + pages.bytes.size()});
+  if (erased_offset) pages.bytes = pages.bytes.substr(0, *erased_offset - pages.offset);
   // Another machine's truncate has discarded the stores past the end of the file.
   const client::WritePiece remaining{pages.offset, pages.bytes.substr(0, byte_count)};
-  PageDigests& digests = handle.inode->page_digests;
   const Status page_status = digests.check_unchanged(remaining, content);
   changes = find_differences(remaining, content);
   // The kernel ends a write-back at its cached size, and discards the stores past it. None is valid
   // there if a call of this machine is still extending the file.
   const ByteRange cropped{pages.offset + remaining.bytes.size(), pages.offset + byte_count};
-  const bool may_lack_stores = !cropped.is_empty() && cropped.end > handle.inode->local_end;
+  const bool may_lack_stores =
+      !cropped.is_empty() && (erased_offset || handle.inode->local_end.is_below(cropped.end));
   const client::WritePiece tail{
       cropped.offset, {content.data() + remaining.bytes.size(), cropped.end - cropped.offset}};
   const size_t store_count = changes.size();
@@ -126,7 +138,9 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   }
   std::ranges::copy(pages.bytes, content.begin());
   digests.store_digests(pages.offset, {content.data(), content.size()});
-  if (!cropped.is_empty()) digests.record_cropped_range(cropped);
+  if (digests.record_cropped_tail(tail)) {
+    std::ignore = request.get_file_system().inode_barrier.start_invalidation(handle.file_id);
+  }
   if (!may_lack_stores) return {};
   changes = {tail};
   return make_error(ErrorCode::kDataLost,
@@ -177,8 +191,31 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
   if (needs_digests) inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
   if (byte_count < pages.size()) {
     request.get_file_system().open_files.record_candidate(handle.file_id, offset + byte_count);
+    inode.local_end.limit_to(offset + byte_count, request.get_fetch_time());
   }
   return byte_count;
+}
+
+Status invalidate_pages(const Request& request, const FuseHandle& handle) {
+  if (!handle.inode->has_cached_pages) return {};
+  announce_blocking();
+  FileSystem& file_system = request.get_file_system();
+  const LocalTime start_time = std::chrono::steady_clock::now();
+  auto invalidation = file_system.inode_barrier.start_invalidation(handle.file_id);
+  while (!file_system.inode_barrier.is_call_blocked(start_time)) {
+    if (invalidation.wait_for(kExitPollInterval) == std::future_status::ready) {
+      if (invalidation.get().error_number == 0) return {};
+      break;
+    }
+    if (fuse_session_exited(file_system.kernel_session) != 0) {
+      return make_error(ErrorCode::kIo, "the mount has stopped during a write-back of file {}",
+                        handle.file_id);
+    }
+  }
+  // A notification needs no path and no permission. But it keeps /dev/fuse open while it waits, so
+  // only the watchdog can end it after the daemon's death.
+  fuse_lowlevel_notify_inval_inode(file_system.kernel_session, handle.file_id, 0, 0);
+  return {};
 }
 
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages) {
@@ -186,19 +223,26 @@ Status write_back_pages(const Request& request, FuseHandle& handle, client::Writ
   std::vector<client::WritePiece> changes = {pages};
   const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
   StoreCheck check(request, handle);
+  std::optional<std::string> restored_pages;
   Status status;
   do {
     status = commit_stores(request, handle, handles, pages, {buffer.data(), buffer.size()}, check,
-                           changes);
+                           restored_pages, changes);
   } while (has_error(status, ErrorCode::kWouldBlock));
   if (status || request.must_restart()) return status;
-  // The kernel reports the error to only one close(), and munmap() reports none.
   for (const auto& other_handle : handles) other_handle->has_lost_stores = true;
   for (const auto& other_handle : handles) {
     if (request.get_file_system().context.run_task(report_lost_stores(*other_handle, changes)))
       break;
   }
-  return status;
+  // The kernel would give the error to the next close() of any descriptor, which would then neither
+  // commit nor unlock, and once more to the fsync() of a later one.
+  if (!request.get_file_system().open_files.record_write_back_error(handle.file_id,
+                                                                    status.error().code)) {
+    return status;
+  }
+  spdlog::warn("write-back of file {} failed: {}", handle.file_id, status.error().message);
+  return {};
 }
 
 Status check_stores(const FuseHandle& handle) {
@@ -207,18 +251,38 @@ Status check_stores(const FuseHandle& handle) {
                     handle.file_id);
 }
 
+Status report_stores(const Request& request, FuseHandle& handle) {
+  const auto code = request.get_file_system().open_files.take_write_back_error(handle);
+  if (!code) return check_stores(handle);
+  return make_error(*code, "a write-back of file {} has failed", handle.file_id);
+}
+
+Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
+                    absl::FunctionRef<Status()> resize) {
+  const auto lock = lock_page_reads<std::unique_lock<std::shared_mutex>>(inode.page_read_mutex);
+  if (!inode.has_cached_pages) return resize();
+  // The kernel zeroes the cached bytes from its size to the new one. Those that another machine has
+  // written would then look like stores.
+  ASSIGN_OR_RETURN(const auto outdated_size,
+                   find_outdated_size(request, file_id, inode.kernel_size));
+  RETURN_IF_ERROR(resize());
+  if (outdated_size && *outdated_size < size) inode.page_digests.record_erased_tail(*outdated_size);
+  return {};
+}
+
 Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
                       absl::FunctionRef<Status()> truncate) {
   const auto inode = request.get_file_system().open_files.find_inode(file_id);
   if (!inode) return truncate();
-  const auto lock = lock_page_reads<std::unique_lock<std::shared_mutex>>(inode->page_read_mutex);
-  const uint64_t page_offset = size - size % get_page_size();
-  std::optional<std::string> content;
-  if (page_offset < size) content = read_mapped_page(request, file_id, page_offset);
-  RETURN_IF_ERROR(truncate());
-  inode->local_end = size;
-  if (content) inode->page_digests.record_truncate(size, std::move(*content));
-  return {};
+  return resize_pages(request, file_id, *inode, size, [&]() -> Status {
+    const uint64_t page_offset = size - size % get_page_size();
+    std::optional<std::string> content;
+    if (page_offset < size) content = read_mapped_page(request, file_id, page_offset);
+    RETURN_IF_ERROR(truncate());
+    inode->local_end.extend_to(size);
+    if (content) inode->page_digests.record_truncate(size, std::move(*content));
+    return {};
+  });
 }
 
 }  // namespace leasefs::fuse

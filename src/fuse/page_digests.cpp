@@ -35,6 +35,9 @@ void PageDigests::begin_read(ByteRange range) {
   for (uint64_t offset = range.offset; offset < range.end; offset += get_page_size()) {
     pages_[offset] = {};
   }
+  for (auto* offsets : {&zeroed_offsets_, &erased_tail_offsets_}) {
+    offsets->erase(offsets->lower_bound(range.offset), offsets->lower_bound(range.end));
+  }
 }
 
 void PageDigests::store_digests(uint64_t offset, std::string_view content) {
@@ -68,10 +71,42 @@ void PageDigests::record_truncate(uint64_t size, std::string content) {
   page.digest = compute_digest(content);
 }
 
-void PageDigests::record_cropped_range(ByteRange range) {
-  record_direct_write(range);
+bool PageDigests::record_cropped_tail(client::WritePiece tail) {
   const MutexLock lock(mutex_);
-  pages_[range.offset - range.offset % get_page_size()].may_have_zeroed_writes = true;
+  for (size_t index = 0; index < tail.bytes.size(); ++index) {
+    if (tail.bytes[index] != '\0') zeroed_offsets_.insert(tail.offset + index);
+  }
+  return tail.bytes.find_first_not_of('\0') != std::string_view::npos;
+}
+
+void PageDigests::record_erased_tail(uint64_t offset) {
+  const MutexLock lock(mutex_);
+  if (offset % get_page_size() != 0) erased_tail_offsets_.insert(offset);
+}
+
+std::optional<uint64_t> PageDigests::find_erased_tail(ByteRange range) {
+  const MutexLock lock(mutex_);
+  const auto position = erased_tail_offsets_.lower_bound(range.offset);
+  if (position == erased_tail_offsets_.end() || *position >= range.end) return std::nullopt;
+  return *position;
+}
+
+std::optional<std::string> PageDigests::restore_zeroed_bytes(client::WritePiece pages,
+                                                             std::span<const char> content) {
+  const MutexLock lock(mutex_);
+  std::optional<std::string> restored;
+  auto position = zeroed_offsets_.lower_bound(pages.offset);
+  while (position != zeroed_offsets_.end() && *position < pages.offset + pages.bytes.size()) {
+    const size_t index = *position - pages.offset;
+    if (pages.bytes[index] != '\0') {
+      position = zeroed_offsets_.erase(position);
+      continue;
+    }
+    if (!restored) restored.emplace(pages.bytes);
+    (*restored)[index] = content[index];
+    ++position;
+  }
+  return restored;
 }
 
 Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> content) {
@@ -93,10 +128,6 @@ Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> co
                           "writer after it was read",
                           cached.offset);
       }
-    }
-    if (!page.may_have_zeroed_writes) continue;
-    for (size_t index = page.written_offset; index < page.written_end; ++index) {
-      if (index >= cached.bytes.size() || cached.bytes[index] == '\0') current[index] = '\0';
     }
   }
   return {};

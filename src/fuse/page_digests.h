@@ -4,8 +4,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -32,9 +35,18 @@ class PageDigests {
   // Call it after this machine has truncated the file to `size`, with the earlier content of the
   // page that holds that offset.
   void record_truncate(uint64_t size, std::string content);
-  // Call it after a write-back that the kernel has ended at `range.offset`, while a call of this
-  // machine was extending the page to `range.end`. The kernel may have zeroed that range.
-  void record_cropped_range(ByteRange range);
+  // Call it after a write-back that the kernel has ended within a page, with the file's `tail` in
+  // the rest of that page. The kernel may have zeroed it. Returns true if that would change a byte.
+  bool record_cropped_tail(client::WritePiece tail);
+  // Call it if the kernel is about to zero its page from `offset`, with any stores and the bytes of
+  // another machine. That lasts until the page is read again.
+  void record_erased_tail(uint64_t offset);
+  [[nodiscard]] std::optional<uint64_t> find_erased_tail(ByteRange range);
+  // Returns a copy of `pages` in which the zeros of a cropped tail are the bytes of `content`
+  // again, or nothing if there are none. A byte that has been seen with another value is no longer
+  // restored.
+  std::optional<std::string> restore_zeroed_bytes(client::WritePiece pages,
+                                                  std::span<const char> content);
 
   // Fails if another machine has changed one of `pages`, of which the last may be partial.
   // Otherwise they then differ from `content` only in their stores.
@@ -47,11 +59,12 @@ class PageDigests {
     // The hull of the direct writes since the page was read, relative to its start.
     uint32_t written_offset = 0;
     uint32_t written_end = 0;
-    bool may_have_zeroed_writes = false;
   };
 
   Mutex mutex_;
   absl::btree_map<uint64_t, Page> pages_ ABSL_GUARDED_BY(mutex_);  // By offset.
+  absl::btree_set<uint64_t> zeroed_offsets_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_set<uint64_t> erased_tail_offsets_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::fuse

@@ -20,12 +20,12 @@ bool is_thread_of_process(pid_t thread_id, pid_t process_id) {
   return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
 }
 
-std::optional<SystemCall> read_system_call(pid_t thread_id) {
+std::optional<SystemCall> read_system_call(pid_t thread_id, Duration timeout) {
   if (thread_id == 0) return std::nullopt;
   // Opening the file costs more than reading it.
   thread_local pid_t cached_thread_id = 0;
   thread_local std::optional<system::FileDescriptor> file;
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const bool is_cached = std::exchange(cached_thread_id, thread_id) == thread_id;
     if (!is_cached) {

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/units.h"
+
 namespace leasefs::fuse {
 
 bool is_thread_of_process(pid_t thread_id, pid_t process_id);
@@ -22,7 +24,8 @@ struct SystemCall {
 };
 
 // Returns the call in which the thread waits for the reply to a request, or nothing if the mount
-// may not trace that thread. It takes a few microseconds.
-std::optional<SystemCall> read_system_call(pid_t thread_id);
+// may not trace that thread. It takes a few microseconds. A thread that keeps running for `timeout`
+// has no result either.
+std::optional<SystemCall> read_system_call(pid_t thread_id, Duration timeout = 5s);
 
 }  // namespace leasefs::fuse

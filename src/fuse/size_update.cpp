@@ -15,6 +15,7 @@ using ProbeResult = KernelSize::ProbeResult;
 
 constexpr Duration kMinProbeInterval = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
+constexpr Duration kRunningThreadTimeout = 1ms;
 
 Status check_caller_waits(const Request& request, FileId file_id, LocalTime deadline) {
   if (ActiveRequest::get_current().is_abandoned() ||
@@ -26,10 +27,18 @@ Status check_caller_waits(const Request& request, FileId file_id, LocalTime dead
                     file_id);
 }
 
-Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, LocalTime deadline) {
-  auto call = request.get_file_system().inode_barrier.start_probe(file_id);
+// Fails with kInterrupted if the probe may be waiting for the request's own caller.
+Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, InodeLock lock,
+                                    LocalTime deadline) {
+  const InodeBarrier& barrier = request.get_file_system().inode_barrier;
+  const LocalTime start_time = Clock::now();
+  auto call = barrier.start_probe(file_id);
   while (call.wait_for(kMaxProbeInterval) == std::future_status::timeout) {
     RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+    if (lock != InodeLock::kFree && barrier.is_call_blocked(start_time)) {
+      return make_error(ErrorCode::kInterrupted,
+                        "the probe of file {} waits for the lock of the root", file_id);
+    }
   }
   const PrivateCallResult result = call.get();
   if (result.error_number == 0 || !result.has_reached_mount) return result;
@@ -39,8 +48,9 @@ Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, Loca
 
 // A probe succeeds unless the file's other callers keep changing the kernel's state. They need the
 // inode lock for that, so a barrier then cannot be waiting for this request's own caller.
-Status probe_until_current(const Request& request, FileId file_id, KernelSize& kernel_size,
-                           uint64_t size, InodeLock lock) {
+Status probe_until_current(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
+                           InodeLock lock) {
+  KernelSize& kernel_size = inode.kernel_size;
   FileSystem& file_system = request.get_file_system();
   const LocalTime start_time = Clock::now();
   const LocalTime deadline =
@@ -50,12 +60,16 @@ Status probe_until_current(const Request& request, FileId file_id, KernelSize& k
   for (Duration interval = kMinProbeInterval;;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
     const KernelSize::Probe probe = kernel_size.begin_probe(size);
-    const Result<PrivateCallResult> call = run_probe(request, file_id, deadline);
+    const Result<PrivateCallResult> call = run_probe(request, file_id, lock, deadline);
     const bool has_size = call && call->has_reached_mount;
     const ProbeResult result =
         kernel_size.finish_probe(probe, has_size ? std::optional(call->cached_size) : std::nullopt,
                                  lock == InodeLock::kHeld);
+    // A stat() gets the size from its reply, and a permission check needs none.
+    if (has_error(call, ErrorCode::kInterrupted) && lock == InodeLock::kUnknown) return {};
     RETURN_IF_ERROR(call);
+    // After the last close, `kernel_size` learns of no reply, and nothing depends on that size.
+    if (inode.handle_count == 0) return {};
     if (!has_size) {
       spdlog::debug("cannot reach the mount point to update the size of file {}", file_id);
       return {};
@@ -82,6 +96,14 @@ Status probe_until_current(const Request& request, FileId file_id, KernelSize& k
   }
 }
 
+// True if /proc shows that the open() with O_TRUNC of `handle` has returned.
+bool has_open_returned(const FuseHandle& handle) {
+  if (!handle.truncating_call) return false;
+  if (has_process_exited(handle.truncating_thread_id)) return true;
+  const auto call = read_system_call(handle.truncating_thread_id, kRunningThreadTimeout);
+  return call && call != handle.truncating_call;
+}
+
 bool begin_reply(const Request& request) {
   if (ActiveRequest::get_current().begin_reply()) return true;
   fuse_reply_none(request.get_raw());  // It could overtake the error of the interrupt monitor.
@@ -98,7 +120,7 @@ Status update_kernel_size(const Request& request, FileId file_id, uint64_t size,
   kernel_size.end_call_of_thread(request.get_thread_id());
   if (kernel_size.get_exact_size() == size) return {};
   announce_blocking();
-  return probe_until_current(request, file_id, kernel_size, size, lock);
+  return probe_until_current(request, file_id, *inode, size, lock);
 }
 
 Status update_kernel_size(const Request& request, const FuseHandle& handle, InodeLock lock) {
@@ -126,6 +148,26 @@ void update_size_for_lock(const Request& request, const FuseHandle& handle) {
   }
 }
 
+void start_size_barrier(const Request& request, FileId file_id) {
+  FileSystem& file_system = request.get_file_system();
+  announce_blocking();
+  for (const auto& handle : file_system.open_files.list_handles(file_id)) {
+    if (handle->is_truncating && has_open_returned(*handle)) handle->confirm_open();
+  }
+  file_system.inode_barrier.start_barrier(file_id);
+}
+
+Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
+                                                   KernelSize& kernel_size) {
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
+  if (!kernel_size.may_be_below(attributes.size())) return std::nullopt;
+  const LocalTime deadline =
+      Clock::now() + request.get_file_system().context.get_config().session.operation_timeout;
+  ASSIGN_OR_RETURN(const auto probe, run_probe(request, file_id, InodeLock::kHeld, deadline));
+  if (!probe.has_reached_mount || probe.cached_size >= attributes.size()) return std::nullopt;
+  return probe.cached_size;
+}
+
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
   OpenFiles& open_files = request.get_file_system().open_files;
   // If an overwrite raises the size, newer kernels erase the stores between the two sizes. After a
@@ -148,6 +190,7 @@ bool finish_size_overwrite(const Request& request, const pb::Attributes& attribu
 bool record_size_extension(const Request& request, const FuseHandle& handle, uint64_t end) {
   if (!begin_reply(request)) return false;
   handle.inode->kernel_size.extend_to(end, request.get_thread_id());
+  handle.inode->local_end.extend_to(end);
   return true;
 }
 

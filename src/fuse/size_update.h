@@ -17,6 +17,14 @@ Status update_kernel_size(const Request& request, const FuseHandle& handle, Inod
 // either; see write_flags.h. The lock is held, so a failure is only logged.
 void update_size_for_lock(const Request& request, const FuseHandle& handle);
 
+// For a request that is refused because its offset may be the kernel's size. Starts to make that
+// size known, so that a repetition succeeds.
+void start_size_barrier(const Request& request, FileId file_id);
+// For a resize, during which the kernel accepts no other size. Returns its size if that is below
+// the file's.
+Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
+                                                   KernelSize& kernel_size);
+
 // Call it before fetching the attributes for a SETATTR or LINK reply.
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize);
 // Call these two directly before the reply that sets or extends the size. If the request has been

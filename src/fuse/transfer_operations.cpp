@@ -44,7 +44,7 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
   if (!byte_count) return tl::unexpected(byte_count.error());
   // The program may go on to store into the bytes that it has read.
-  if (!fills_page_cache && *byte_count > 0 && handle.inode->may_have_stores() &&
+  if (!fills_page_cache && *byte_count > 0 && handle.inode->may_allow_stores() &&
       handle.inode->kernel_size.may_be_below(piece.offset + *byte_count)) {
     RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
   }
@@ -63,6 +63,7 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   if (info->writepage != 0) {
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
+    const auto extension = handle.inode->local_end.begin_request(offset + size);
     RETURN_IF_ERROR(write_directly(request, handle, write));
     if (!record_size_extension(request, handle, offset + size)) return {};
   }
@@ -79,10 +80,7 @@ Status check_copy_target(const Request& request, const FuseHandle& source, const
     return {};
   }
   // Some kernels then read the source through the page cache.
-  if (source.inode->has_cached_pages) {
-    fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, source.file_id, 0,
-                                     0);
-  }
+  RETURN_IF_ERROR(invalidate_pages(request, source));
   return make_error(ErrorCode::kNotSupported, "bytes {} to {} of file {} may share a mapped page",
                     range.offset, range.end, target.file_id);
 }
@@ -101,6 +99,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
       check_copy_target(request, source, target, {target_start, target_start + length}));
   RETURN_IF_ERROR(check_copy_end(request, source, source_offset + length));
   const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
+  const auto extension = target.inode->local_end.begin_request(target_start + length);
   DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
   const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
     const client::ReadPiece piece{source_offset + start,
@@ -139,11 +138,18 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   handle.inode->may_be_modified = true;
   handle.confirm_open();
   handle.inode->append_tracker.end_call();
-  handle.inode->extend_local_end(offset + length);
+  // The kernel would keep a page that it has zeroed past an outdated size.
+  if (handle.inode->has_cached_pages) {
+    ASSIGN_OR_RETURN(const auto outdated_size,
+                     find_outdated_size(request, handle.file_id, handle.inode->kernel_size));
+    if (outdated_size) RETURN_IF_ERROR(invalidate_pages(request, handle));
+  }
+  const auto extension = handle.inode->local_end.begin_request(offset + length);
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
   resize_tracker.begin_resize(handle.file_id);
-  const Status status =
-      request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true));
+  const Status status = resize_pages(request, handle.file_id, *handle.inode, offset + length, [&] {
+    return request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true));
+  });
   resize_tracker.finish_resize(handle.file_id);
   if (status && !record_size_extension(request, handle, offset + length)) return {};
   return request.reply_status(status);

@@ -1,5 +1,6 @@
 """Neither an append nor a truncate takes its offset from an outdated size."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -9,6 +10,7 @@ from collections.abc import Callable
 
 import pytest
 
+from applications import io_uring
 from applications.interpreter import execute_successfully, send_line, start_interpreter
 from applications.scenarios.sizes import RWF_NOAPPEND
 from applications.system_calls import expect_error, open_descriptor, submit_aio_writes
@@ -19,6 +21,7 @@ from applications.test_signals import pause_servers, wait_until_blocked
 from support.cluster import Cluster
 from support.kernel import KERNEL_VERSION
 from support.mount import NEW_PID_NAMESPACE, needs_root
+from support.processes import wait_until
 
 launchers = pytest.mark.parametrize("launcher", [
     pytest.param((), id="traced"),
@@ -153,3 +156,20 @@ def test_hidden_no_append_flag_at_an_outdated_size(cluster: Cluster) -> None:
             write_through_ring(descriptor, b"S", 0, RWF_NOAPPEND)
         assert write_through_ring(descriptor, b" appended", 0) == len(b" appended")
     assert other_path.read_bytes() == b"saved appended"
+
+
+@needs_io_uring
+@needs_tracing
+def test_unused_truncating_descriptor_blocks_no_hidden_overwrite(cluster: Cluster) -> None:
+    path = cluster.mount().path / "file"
+    path.write_bytes(b"previous")
+
+    def try_overwrite() -> int:
+        with contextlib.suppress(InterruptedError):
+            return io_uring.write_through_ring(descriptor, b"new", 0)
+        return 0
+
+    with open_descriptor(path, os.O_WRONLY | os.O_TRUNC), open_descriptor(path) as descriptor:
+        os.write(descriptor, b"old header")
+        wait_until(try_overwrite, "the overwrite succeeds", timeout=20)
+    assert path.read_bytes() == b"new header"

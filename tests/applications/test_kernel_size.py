@@ -1,5 +1,6 @@
 """The kernel's cached size never goes back, and is current after open, stat, SEEK_END and locks."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -24,6 +25,7 @@ from support.cluster import Cluster
 from support.mount import NEW_PID_NAMESPACE, needs_root
 
 RACE_DURATION = 8
+APPEND_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC
 
 
 def mount_twice(cluster: Cluster, name: str = "file") -> tuple[Path, Path]:
@@ -187,6 +189,52 @@ def test_create_follows_a_symbolic_link_that_appears_meanwhile(
             creation = executor.submit(lambda: (time.sleep(0.006 * index), create_name(index)))
             os.close(os.open(mount.path / str(index), os.O_RDWR | os.O_CREAT))
             creation.result()
+
+
+def mount_with_timeout(cluster: Cluster, *arguments: str) -> Path:
+    """A deadlocked call on the returned file fails after 30 s."""
+    config_path = cluster.write_client_config(operation_timeout="30s")
+    return cluster.mount(*arguments, config_path=config_path).path / "file"
+
+
+@pytest.mark.parametrize("call", ["stat", "setxattr"])
+def test_call_beside_the_last_close_returns(cluster: Cluster, call: str) -> None:
+    path = mount_with_timeout(cluster, *(["-o", "ro"] if call == "stat" else []))
+    functions = {"stat": path.stat, "setxattr": lambda: os.setxattr(path, "user.tag", b"1")}
+
+    def open_and_close() -> None:
+        with open_descriptor(path, os.O_RDONLY) as reader:
+            os.read(reader, 1)
+        time.sleep(0.002)
+
+    with (open_descriptor(cluster.mount().path / "file", APPEND_FLAGS) as writer,
+          repeat_in_children(lambda: os.write(writer, b"record"), open_and_close)):
+        for _ in repeat_for(RACE_DURATION):
+            functions[call]()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
+def test_seek_beside_a_rename_returns_after_a_reclaim(cluster: Cluster) -> None:
+    """A remount drops the unused directory entries, as memory pressure does."""
+    path, other_path = mount_with_timeout(cluster), cluster.mount().path / "file"
+    remount_flags = 0x20 | 0x400 | 0x2 | 0x4  # MS_REMOUNT | MS_NOATIME | MS_NOSUID | MS_NODEV.
+
+    def rename_and_restore() -> None:
+        path.rename(path.with_name("renamed"))
+        path.with_name("renamed").rename(path)
+
+    def reclaim_entries() -> None:
+        assert ctypes.CDLL(None).mount(None, bytes(path.parent), None, remount_flags, None) == 0
+        time.sleep(0.1)
+
+    with (open_descriptor(other_path, APPEND_FLAGS) as writer,
+          open_descriptor(path, os.O_RDONLY) as reader,
+          repeat_in_children(lambda: os.write(writer, b"record"), rename_and_restore,
+                             reclaim_entries)):
+        for _ in repeat_for(RACE_DURATION):
+            committed_size = os.fstat(writer).st_size
+            with contextlib.suppress(InterruptedError):
+                assert os.lseek(reader, 0, os.SEEK_END) >= committed_size
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

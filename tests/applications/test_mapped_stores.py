@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import errno
+import fcntl
 import mmap
 import os
 import struct
@@ -15,7 +17,7 @@ import pytest
 from applications.contention import repeat_for, repeat_in_children
 from applications.marks import needs_shared_mappings
 from applications.scenarios.mappings import expect_lost_stores
-from applications.system_calls import open_descriptor
+from applications.system_calls import expect_error, open_descriptor
 from support.cluster import Cluster
 
 pytestmark = needs_shared_mappings
@@ -89,6 +91,87 @@ def test_store_past_the_cached_size_is_reported(paths: list[Path]) -> None:
         store_past_length(mapping, 150, b"stored")
         expect_lost_stores(descriptor, mapping)
     assert os.getxattr(paths[1], "user.leasefs.incomplete") == b"100-200"
+
+
+def test_earlier_local_extension_hides_no_lost_store(paths: list[Path]) -> None:
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as earlier_descriptor:
+        os.write(earlier_descriptor, bytes(mmap.PAGESIZE))
+        os.fsync(earlier_descriptor)
+        paths[1].write_bytes(b"a" * 100)
+        descriptor = os.open(paths[0], os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        os.truncate(paths[1], 200)
+        store_past_length(mapping, 150, b"stored")
+        expect_lost_stores(descriptor, mapping)
+
+
+@contextlib.contextmanager
+def map_and_append(paths: list[Path]) -> Iterator[tuple[int, mmap.mmap]]:
+    """Another machine appends 100 bytes to 100 before the first access to the mapping."""
+    paths[0].write_bytes(b"a" * 100)
+    with open_descriptor(paths[0]) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        with paths[1].open("ab") as file:
+            file.write(b"b" * 100)
+        yield descriptor, mapping
+
+
+@pytest.mark.parametrize("call", ["lock", "read"])
+def test_call_before_the_first_access_updates_the_size(paths: list[Path], call: str) -> None:
+    with map_and_append(paths) as (descriptor, mapping):
+        if call == "lock":
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
+        else:
+            assert len(os.pread(descriptor, 1000, 0)) == 200
+        mapping[:1] = b"s"
+        mapping.flush()
+    assert paths[1].read_bytes() == b"s" + b"a" * 99 + b"b" * 100
+
+
+def grow_file(descriptor: int, call: str) -> None:
+    if call == "ftruncate":
+        os.ftruncate(descriptor, 250)
+    else:
+        os.posix_fallocate(descriptor, 0, 250)
+
+
+@pytest.mark.parametrize("call", ["ftruncate", "fallocate"])
+def test_local_growth_keeps_the_bytes_of_another_machine(paths: list[Path], call: str) -> None:
+    """The kernel zeroes the cached page from its outdated size on."""
+    with map_and_append(paths) as (descriptor, mapping):
+        assert mapping[:1] == b"a"
+        grow_file(descriptor, call)
+        mapping[:1] = b"s"
+        mapping.flush()
+    assert paths[1].read_bytes() == b"s" + b"a" * 99 + b"b" * 100 + bytes(50)
+
+
+@pytest.mark.parametrize("call", ["ftruncate", "fallocate"])
+def test_store_that_a_local_growth_erases_is_reported(cluster: Cluster, paths: list[Path],
+                                                      call: str) -> None:
+    with expect_error(errno.EIO), map_and_append(paths) as (descriptor, mapping):
+        mapping[:1] = b"s"
+        store_past_length(mapping, 150, b"stored")
+        grow_file(descriptor, call)
+        mapping.flush()
+    cluster.run_json_command("accept-loss", "/file")
+    assert paths[1].read_bytes()[:200] == b"s" + b"a" * 99 + b"b" * 100
+
+
+def test_zeros_are_saved_after_a_write_back_beside_an_extension(paths: list[Path]) -> None:
+    for index in range(80):
+        path, other_path = [path.with_name(str(index)) for path in paths]
+        path.write_bytes(b"a" * 100)
+        with open_descriptor(path) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+            mapping[:1] = b"s"
+            extension = threading.Timer(0.001, os.pwrite, (descriptor, b"x", 2 * mmap.PAGESIZE))
+            extension.start()
+            time.sleep(0.0001 * (index % 40))
+            os.pread(descriptor, 1, 0)  # It writes the page back.
+            extension.join()
+            for value in (b"\xff", b"\0"):
+                store_past_length(mapping, 200, value)
+                mapping.flush()
+        assert other_path.read_bytes()[200] == 0
 
 
 @pytest.mark.parametrize("truncates", [True, False])

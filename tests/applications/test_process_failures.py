@@ -15,7 +15,7 @@ from applications.interpreter import (execute_successfully, read_result, send_li
                                       start_interpreter)
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
-from support.processes import pause_process, read_process_status, wait_until
+from support.processes import kill_processes, pause_process, read_process_status, wait_until
 
 # Writes "abc" to one open file description, through three interfaces.
 MIXED_WRITES = ["os.write(descriptor, b'a')", "os.write(os.dup(descriptor), b'b')",
@@ -47,9 +47,11 @@ def test_crash_of_the_mount_loses_only_a_suffix_of_the_writes(start_cluster):
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT, signal.SIGTERM],
-                         ids=["kill", "crash", "stop"])
-def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_number):
+@pytest.mark.parametrize("signal_number,kills_watchdog", [
+    pytest.param(signal.SIGKILL, False, id="kill"), pytest.param(signal.SIGABRT, False, id="crash"),
+    pytest.param(signal.SIGTERM, False, id="stop"),
+    pytest.param(signal.SIGKILL, True, id="kill_with_watchdog")])
+def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_number, kills_watchdog):
     mount = cluster.mount()
     resource.prlimit(mount.process.pid, resource.RLIMIT_CORE, (0, 0))
     (mount.path / "file").write_bytes(bytes(64 * mmap.PAGESIZE))
@@ -67,6 +69,10 @@ def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_numb
                 pauses.enter_context(pause_process(cluster.get_pid(node)))
             send_line(interpreter, "fcntl.lockf(descriptor, fcntl.LOCK_UN)")
             wait_until(is_writing_back, "a thread of the daemon waits for the write-back")
+            if kills_watchdog:
+                pid = mount.process.pid
+                children = Path(f"/proc/{pid}/task/{pid}/children").read_text()
+                kill_processes([int(child) for child in children.split()])
             mount.process.send_signal(signal_number)
         try:
             wait_until(lambda: mount.process.poll() is not None, "the daemon exits", timeout=60)
