@@ -28,6 +28,7 @@ constexpr pid_t kProcessIdLimit = 1 << 22;  // The kernel's PID_MAX_LIMIT.
 constexpr size_t kSlotCount = 1 << 16;      // For the threads that read requests.
 constexpr int kDaemonCheckIntervalMs = 1000;
 constexpr int kSlotScanIntervalMs = 100;
+constexpr unsigned kRankCheckTimeoutSeconds = 1;
 constexpr size_t kRequestBufferSize = 32 * kMiB;  // Above 256 pages of any size.
 
 struct RequestSlot {
@@ -41,6 +42,23 @@ bool is_daemon_ending(int daemon_status) {
   return status.is_zombie() || status.get_number("CoreDumping") != 0;
 }
 
+// False if the id of a rank has been reused. Reading the environment needs the lock of the address
+// space, whose holder may be waiting for the dead mount, so a child does it with a timeout.
+bool may_still_be_rank(pid_t process_id) {
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    std::ignore = signal(SIGALRM, SIG_DFL);
+    pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+    alarm(kRankCheckTimeoutSeconds);
+    _exit(is_mpi_rank(process_id) ? 0 : 1);
+  }
+  int status = 0;
+  if (child_id > 0) waitpid(child_id, &status, 0);
+  return !WIFEXITED(status) || WEXITSTATUS(status) == 0;
+}
+
 // The kernel ignores the reply if the request already has one, or needs none.
 void fail_request(int device, const fuse_in_header& request) {
   const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request.unique};
@@ -51,7 +69,7 @@ void fail_request(int device, const fuse_in_header& request) {
 
 // Only the pages in use take memory.
 struct CrashWatchdog::SharedState {
-  std::atomic<int32_t> total_handle_count;                          // Of writable handles.
+  std::atomic<int32_t> total_handle_count;                          // Of ranks' writable handles.
   std::array<std::atomic<int32_t>, kProcessIdLimit> handle_counts;  // By process id.
   std::array<RequestSlot, kSlotCount> slots;
 };
@@ -145,7 +163,8 @@ void CrashWatchdog::run_watchdog(int device, int input, int daemon_status) const
 void CrashWatchdog::kill_writing_ranks() const {
   if (state_->total_handle_count == 0) return;
   for (pid_t process_id = 1; process_id < kProcessIdLimit; ++process_id) {
-    if (state_->handle_counts[process_id] > 0 && is_mpi_rank(process_id)) kill(process_id, SIGKILL);
+    if (state_->handle_counts[process_id] > 0 && may_still_be_rank(process_id))
+      kill(process_id, SIGKILL);
   }
 }
 

@@ -32,7 +32,7 @@ class CrashWatchdog {
   // The same, and waits for the watchdog's exit. May be repeated.
   void stop_process();
 
-  // Call them for each writable handle. `process_id` is 0 if it is unknown. Thread-safe.
+  // Call them for each writable handle of an MPI rank. They ignore an id of 0. Thread-safe.
   void add_writer(pid_t process_id) { change_handle_count(process_id, 1); }
   void remove_writer(pid_t process_id) { change_handle_count(process_id, -1); }
 

@@ -75,7 +75,11 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
   if (handle.is_writable) handle.opening_process_id = get_process_id(request.get_thread_id());
-  file_system.crash_watchdog.add_writer(handle.opening_process_id);
+  if (handle.opening_process_id != 0) {
+    announce_blocking();
+    if (is_mpi_rank(request.get_thread_id())) handle.rank_process_id = handle.opening_process_id;
+  }
+  file_system.crash_watchdog.add_writer(handle.rank_process_id);
   Status status = check_reading_open(request, message, attributes);
   if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
   if (!status) {
@@ -259,7 +263,7 @@ void close_handle(FileSystem& file_system, FuseHandle& handle) {
     if (!status) spdlog::warn("close of file {}: {}", handle.file_id, status.error().message);
   }
   file_system.context.release(handle.file);
-  file_system.crash_watchdog.remove_writer(handle.opening_process_id);
+  file_system.crash_watchdog.remove_writer(handle.rank_process_id);
   file_system.open_files.remove_handle(handle);
 }
 

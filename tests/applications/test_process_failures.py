@@ -84,6 +84,32 @@ def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_numb
             "ok", "EIO"] * (signal_number == signal.SIGTERM)
 
 
+@needs_shared_mappings
+@pytest.mark.parametrize("is_rank", [False, True])
+def test_crash_ends_an_mmap_that_waits_for_a_write_back(cluster, is_rank):
+    mount = cluster.mount()
+    (mount.path / "file").write_bytes(bytes(mmap.PAGESIZE))
+    environment = {**os.environ, **({"PMIX_RANK": "0"} if is_rank else {})}
+    with start_interpreter(mount.path / "file", env=environment) as interpreter:
+        execute_successfully(interpreter, "import mmap", "mapping = mmap.mmap(descriptor, 0)",
+                             "mapping[0] = 1")
+        with contextlib.ExitStack() as pauses:
+            for node in cluster.list_nodes("ds"):
+                pauses.enter_context(pause_process(cluster.get_pid(node)))
+            # Python's own function would write the page back in fstat().
+            send_line(interpreter, "libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, "
+                      "mmap.MAP_SHARED, descriptor, ctypes.c_long(0)); os._exit(0)")
+            wait_until(lambda: read_process_status(interpreter.pid)["State"].startswith("D"),
+                       "the call waits for the write-back")
+            mount.process.kill()
+        try:
+            wait_until(lambda: interpreter.poll() is not None, "the caller exits", timeout=20)
+        except AssertionError:
+            subprocess.run(["umount", "--force", mount.path])
+            raise
+    assert interpreter.returncode == (-signal.SIGKILL if is_rank else 0)
+
+
 def test_stopped_process_neither_blocks_readers_nor_loses_writes(start_cluster):
     cluster = start_cluster(lease="3s")
     path, other_path = [cluster.mount().path / "file" for _ in range(2)]
