@@ -25,6 +25,7 @@ constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
+constexpr SizeLimit kListedWrittenStripes{"listed_written_stripes", 1 << 20};
 constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 constexpr size_t kMaxReplicasPerUpdate = 16'384;
@@ -138,12 +139,18 @@ void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
   }
 }
 
-// Files with writers or pending aborts may have batches on stripes that the index deems empty.
+// Files with writers or pending aborts may have batches on stripes that the index deems empty. The
+// server is not ready before its listing ends, so their number is limited: it gets the updates of
+// the remaining files once its heartbeats list a replica of them.
 void UpdateStream::start_listing(ServerId server_id) {
   Stream& stream = streams_[server_id - 1];
   stream.listing = Listing::kRunning;
   stream.last_listed_id = 0;
+  const uint64_t max_stripe_count = term_.runtime.get_size_limit(kListedWrittenStripes);
+  uint64_t stripe_count = 0;
   for (const FileId file_id : term_.state.list_written_files(server_id)) {
+    stripe_count += term_.state.files.at(file_id).stripes.size();
+    if (stripe_count > max_stripe_count) break;
     stream.dirty_file_ids.insert(file_id);
   }
 }

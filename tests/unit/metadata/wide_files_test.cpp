@@ -72,5 +72,18 @@ TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenADataServerRestarts) {
   EXPECT_LT(longest_time, measure_stripe_pass());
 }
 
+TEST_F(WideFilesTest, RestartedDataServerIsUpWithoutAListingOfEveryEmptyStripe) {
+  FakeDataServer& server = data_servers_.front();
+  server.kill_process();
+  simulator_.run_for(2s);
+  const size_t update_count = server.update_count;
+  server.start_process();
+  ASSERT_TRUE(simulator_.run_until([&] { return server.update_count > update_count; }, 10s));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_status().data_servers(0).state(), "up");
+  // An update has at most four of these files.
+  EXPECT_LT(server.update_count - update_count, kFileCount / 16);
+}
+
 }  // namespace
 }  // namespace leasefs::metadata
