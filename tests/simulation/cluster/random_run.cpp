@@ -1,5 +1,7 @@
 #include "simulation/cluster/random_run.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "simulation/cluster/fault_injector.h"
@@ -10,6 +12,8 @@ namespace {
 
 constexpr Duration kFaultPhaseDuration = 15s;
 constexpr Duration kRecoveryTimeout = 120s;
+// Enough for a wiped disk to get its identity.
+constexpr uint64_t kMinDiskBytes = 4 * kBlockSize;
 
 struct RunKind {
   // The faults are short and sequential, and no application call may fail.
@@ -19,7 +23,8 @@ struct RunKind {
   // Runs of equally spaced writes, which obtain stamp leases.
   bool has_regular_writes;
   size_t disk_count;  // Of each data server.
-  // Until the faults end, the disks are so small that writes wait for space grants or fail.
+  // The disks are so small that writes wait for space grants or fail. They grow only once every
+  // call has returned and every file has been read, and are full again when the files are removed.
   bool has_small_disks = false;
 };
 
@@ -96,6 +101,10 @@ void draw_latencies(Cluster& cluster, Random& random, bool is_tolerable) {
   }
 }
 
+uint64_t get_full_capacity(SimulatedDisk& disk) {
+  return std::max(disk.get_used_bytes(), kMinDiskBytes);
+}
+
 class RandomRun {
  public:
   explicit RandomRun(uint64_t seed)
@@ -169,23 +178,30 @@ class RandomRun {
     simulator_.run_task(injector_->inject_faults(kFaultPhaseDuration));
     cluster_.get_network().set_options({});
     cluster_.get_store().get_options() = {};
-    for (const auto& machine : cluster_.get_data_machines()) {
-      for (SimulatedDisk* disk : machine->list_disks()) {
-        disk->get_options().capacity_bytes = DiskOptions().capacity_bytes;
-      }
+    if (kind_.has_small_disks) {
+      // The end of a fault has made some disks large.
+      resize_disks([](SimulatedDisk& disk) {
+        const uint64_t capacity_bytes = disk.get_options().capacity_bytes;
+        return capacity_bytes == DiskOptions().capacity_bytes ? get_full_capacity(disk)
+                                                              : capacity_bytes;
+      });
     }
     workload_.stop_applications();
     return {};
   }
 
+  void resize_disks(absl::FunctionRef<uint64_t(SimulatedDisk&)> get_capacity_bytes) {
+    for (const auto& machine : cluster_.get_data_machines()) {
+      for (SimulatedDisk* disk : machine->list_disks()) {
+        disk->get_options().capacity_bytes = get_capacity_bytes(*disk);
+      }
+    }
+  }
+
   void draw_disk_capacities() {
     const uint64_t max_bytes =
         kind_.has_large_files ? 16 * kMiB : random_.draw_value({kMiB, 4 * kMiB});
-    for (const auto& machine : cluster_.get_data_machines()) {
-      for (SimulatedDisk* disk : machine->list_disks()) {
-        disk->get_options().capacity_bytes = random_.draw_integer(max_bytes / 4, max_bytes);
-      }
-    }
+    resize_disks([&](const auto&) { return random_.draw_integer(max_bytes / 4, max_bytes); });
   }
 
   Status check_progress() {
@@ -196,6 +212,10 @@ class RandomRun {
     // By then every lease that a fault has cost is gone, and its client knows.
     simulator_.run_for(cluster_.get_options().metadata.lease + 2s);
     RETURN_IF_ERROR(end_drains(cluster_));
+    if (kind_.has_small_disks) {
+      RETURN_IF_ERROR(read_files_of_full_cluster());
+      resize_disks([](const auto&) { return DiskOptions().capacity_bytes; });
+    }
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     if (recorder_.marks_lost_writes) {
       RETURN_IF_ERROR(simulator_.run_task(workload_.accept_losses(cluster_)));
@@ -225,6 +245,21 @@ class RandomRun {
     return {};
   }
 
+  // Repairs and new files need space; reads do not. The FileHistory judges a refusal of lost bytes.
+  Status read_files_of_full_cluster() {
+    client::Session& session = *get_first_client().get_session();
+    for (const auto& [path, history] : recorder_.get_histories()) {
+      pb::Stat::Request request;
+      *request.mutable_location() = client::make_location(path);
+      if (has_error(simulator_.run_task(session.call(request)), ErrorCode::kNotFound)) continue;
+      const Status status = simulator_.run_task(read_whole_file({recorder_, session}, path));
+      if (!recorder_.marks_lost_writes || !has_error(status, ErrorCode::kDataLost)) {
+        RETURN_IF_ERROR(status);
+      }
+    }
+    return {};
+  }
+
   Status check_loss_of_further_server() {
     DataMachine& machine = *random_.draw_element(cluster_.get_data_machines());
     machine.crash_process();
@@ -238,6 +273,7 @@ class RandomRun {
 
   // One data server is still down, so it misses these deletions.
   Status remove_files() {
+    if (kind_.has_small_disks) resize_disks(&get_full_capacity);
     for (const auto& [path, history] : recorder_.get_histories()) {
       pb::Remove::Request request;
       *request.mutable_location() = client::make_location(path);
