@@ -63,13 +63,13 @@ def test_clients_behind_one_slow_uplink_save_their_files(
         assert reader.read_file(f"/file{index}") == data
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a batch must arrive before the ticket that precedes it expires")
 def test_uplink_slower_than_one_batch_per_lease_saves_a_file(
         start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
-    cluster = start_routed_cluster(2, 100 * MIB)
-    clients = start_clients_behind_uplink(cluster, 1, "600kbit", operation_timeout="5s")
-    assert save_files(clients, os.urandom(MIB)) == []
+    """One batch takes 7 s. The short lease shortens the client's pauses between transfers."""
+    cluster, data = start_routed_cluster(2, 100 * MIB, lease="4s"), os.urandom(MIB)
+    clients = start_clients_behind_uplink(cluster, 1, "1200kbit", operation_timeout="5s")
+    assert save_files(clients, data) == []
+    assert cluster.start_client().read_file("/file0") == data
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

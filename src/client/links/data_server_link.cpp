@@ -1,14 +1,19 @@
 #include "client/links/data_server_link.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+
+#include "protocol/ticket_renewal.pb.h"
 
 namespace leasefs::client {
 namespace {
 
 // A call that takes this long is repeated, on a new channel if its own was silent meanwhile.
 constexpr Duration kCallTimeout = 30s;
+// For a WRITE with a renewed ticket, as long as its payload advances.
+constexpr Duration kMaxTransferDuration = 1h;
 // A missed probe only redirects READs to another replica, so its timeout can be short.
 constexpr Duration kProbeTimeout = 200ms;
 constexpr Duration kUnreachableAfter = 2s;
@@ -124,7 +129,14 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& r
   ticket_lifetime_ = ticket_lifetime;
   const LocalTime start_time = runtime_.get_time();
   const double concurrency = throttle_.get_concurrency();
-  auto result = co_await call<pb::Write>(write_channel_, request, kCallTimeout, std::move(payload));
+  const bool is_renewed = needs_ticket_renewal();
+  if (is_renewed) renewed_write_start_time_ = start_time;
+  const absl::Cleanup on_exit = [&] {
+    if (is_renewed) renewed_write_start_time_.reset();
+  };
+  auto result = co_await call<pb::Write>(write_channel_, request,
+                                         is_renewed ? kMaxTransferDuration : kCallTimeout,
+                                         std::move(payload));
   throttle_.record_transfer({.concurrency = concurrency,
                              .duration = runtime_.get_time() - start_time,
                              .ticket_lifetime = ticket_lifetime,
@@ -136,6 +148,15 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& r
   allowance_.set_limit(unreserved_bytes);
   pool_allowance_.set_limit(unreserved_bytes > 0 ? kSharedUnreservedBytes : 0);
   co_return std::move(response.reply);
+}
+
+Task<Status> DataServerLink::renew_ticket(std::string old_ticket, std::string new_ticket,
+                                          Duration timeout) {
+  pb::RenewTicket::Request request;
+  request.set_old_ticket(std::move(old_ticket));
+  request.set_new_ticket(std::move(new_ticket));
+  CO_RETURN_IF_ERROR(co_await call<pb::RenewTicket>(read_channel_, request, timeout));
+  co_return Status();
 }
 
 Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(const pb::Confirm::Request& request) {
@@ -208,7 +229,12 @@ LocalTime DataServerLink::get_congestion_time() const {
 }
 
 void DataServerLink::abandon_expired_writes() {
-  if (has_pending_writes() && write_channel_->get_send_progress().queue_delay > ticket_lifetime_) {
+  if (!has_pending_writes()) return;
+  const rpc::SendProgress progress = write_channel_->get_send_progress();
+  if (renewed_write_start_time_) {
+    const LocalTime progress_time = std::max(*renewed_write_start_time_, progress.progress_time);
+    if (runtime_.get_time() - progress_time > kCallTimeout) write_channel_->close();
+  } else if (progress.queue_delay > ticket_lifetime_) {
     write_channel_->close();
   }
 }

@@ -57,6 +57,11 @@ class DataServerLink {
   void record_refused_blocks() { blocks_retry_time_ = runtime_.get_time() + kBlocksRetryDelay; }
   void expedite_writes() { reservations_.expedite_reservations(); }
 
+  // True if a WRITE that starts now is not abandoned when its ticket expires. Its caller must
+  // renew that ticket.
+  [[nodiscard]] bool needs_ticket_renewal() const { return throttle_.is_serial(); }
+  Task<Status> renew_ticket(std::string old_ticket, std::string new_ticket, Duration timeout);
+
   // Each of these serializes `request` before it first suspends.
   Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload,
                                        Duration ticket_lifetime);
@@ -70,7 +75,8 @@ class DataServerLink {
 
   // When a payload that had been queued for seconds last advanced.
   [[nodiscard]] LocalTime get_congestion_time() const;
-  // Closes the write channel if a payload is still on its way although its ticket has expired.
+  // Closes the write channel if a payload is still on its way although its ticket has expired, or
+  // if a WRITE with a renewed ticket has not advanced for the timeout of a call.
   void abandon_expired_writes();
   // Since when calls on the write channel have waited without any frame, and without progress of
   // their payloads; unset if there are none.
@@ -117,6 +123,7 @@ class DataServerLink {
   LocalTime last_failure_time_;
   LocalTime blocks_retry_time_ = LocalTime::min();
   std::optional<LocalTime> probe_time_;
+  std::optional<LocalTime> renewed_write_start_time_;     // Set while such a WRITE runs.
   LocalTime earlier_congestion_time_ = LocalTime::min();  // Of the previous write channels.
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
   ReservationQueue reservations_;

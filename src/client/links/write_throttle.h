@@ -6,7 +6,7 @@
 namespace leasefs::client {
 
 // A data server sees only its own link, so nothing else limits the sum of the transfers that share
-// an uplink. They must each end before their tickets expire. The throttle has no effect until one
+// an uplink. They should each end before their tickets expire. The throttle has no effect until one
 // has been congested, and none again after a few hundred that were not.
 //
 // The window is the number of concurrent WRITEs. Below 1, it is the share of the time in which one
@@ -26,6 +26,8 @@ class WriteThrottle {
   // Hold the permit from before the RESERVE until after record_transfer().
   Task<Semaphore::Permit> acquire_permit();
   [[nodiscard]] double get_concurrency() const;
+  // True if WRITEs run one at a time, so that a repetition would be no faster.
+  [[nodiscard]] bool is_serial() const { return permits_.get_capacity() == 1; }
   void record_transfer(const Transfer& transfer);
   // The WRITEs that were acknowledged while others may have waited for the throttle.
   [[nodiscard]] uint64_t get_throttled_write_count() const { return throttled_write_count_; }

@@ -23,6 +23,8 @@ struct BatchSender::BatchReplication {
 
 namespace {
 
+constexpr int kTicketRenewalsPerLease = 8;
+
 void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, uint64_t epoch) {
   if (acknowledged.batch_count == 0 || acknowledged.incarnation != incarnation) {
     acknowledged = {incarnation, epoch, 0};
@@ -196,10 +198,31 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& rep
   delivery.epoch = layout_.get_epoch();
   replication.request.set_ticket(delivery.ticket);
   const bool has_blocks = replication.request.batch().has_blocks();
+  TaskScope renewal_scope;
+  if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
   auto reply = co_await link.write(replication.request, replication.payload,
                                    layout_.get_lease()->get_duration());
   if (has_blocks && has_error(reply, ErrorCode::kCorrupt)) link.record_refused_blocks();
   co_return reply;
+}
+
+// A WRITE carries its ticket ahead of its payload, and the server checks it after the payload.
+Task<> BatchSender::renew_ticket(const Delivery& delivery) {
+  DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
+  Runtime& runtime = layout_.get_runtime();
+  const Duration interval = layout_.get_lease()->get_duration() / kTicketRenewalsPerLease;
+  std::string accepted_ticket = delivery.ticket;
+  while (true) {
+    const LocalTime start_time = runtime.get_time();
+    co_await sleep_for(runtime, interval);
+    if (!layout_.get_status() || layout_.get_epoch() != delivery.epoch) co_return;
+    if (link.get_congestion_time() > start_time) layout_.get_progress_reporter().record_progress();
+    std::string ticket = layout_.get_ticket();
+    if (ticket != accepted_ticket &&
+        co_await link.renew_ticket(delivery.ticket, ticket, interval)) {
+      accepted_ticket = std::move(ticket);
+    }
+  }
 }
 
 }  // namespace leasefs::client

@@ -37,6 +37,7 @@ class BatchSender {
   bool update_deliveries(BatchReplication& replication);
   Task<> deliver_batch(BatchReplication& replication, Delivery& delivery);
   Task<Result<pb::Write::Reply>> transmit_batch(BatchReplication& replication, Delivery& delivery);
+  Task<> renew_ticket(const Delivery& delivery);
 
   Layout& layout_;
   std::function<bool()> may_retry_after_timeout_;

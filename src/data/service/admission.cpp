@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kEpochRetention = 5min;
 constexpr Duration kProgressRetention = 1s;  // Above the longest delay between a client's retries.
 constexpr Duration kMaxFenceRetention = 24h * 365;
+// A client needs one at a time.
+constexpr size_t kMaxRenewalCount = 16'384;
 
 // Returns true if the count of `key` has reached zero.
 template <typename Map>
@@ -57,6 +59,33 @@ Result<pb::Ticket> Admission::admit_ticket(std::string_view bytes, uint32_t stri
   RETURN_IF_ERROR(check_ticket(ticket));
   raise_epoch(ticket.file_id(), ticket.epoch());
   return ticket;
+}
+
+Result<pb::Ticket> Admission::admit_write_ticket(std::string_view bytes, uint32_t stripe) {
+  Result<pb::Ticket> ticket = admit_ticket(bytes, stripe);
+  if (!has_error(ticket, ErrorCode::kFenced)) return ticket;
+  // Every fence that covers the old ticket also covers its renewal.
+  const auto renewal = renewals_.find(std::string(bytes));
+  return renewal == renewals_.end() ? ticket : admit_ticket(renewal->second.bytes, stripe);
+}
+
+Status Admission::renew_ticket(const std::string& old_bytes, const std::string& new_bytes) {
+  ASSIGN_OR_RETURN(const pb::Ticket old_ticket, verify_ticket(old_bytes, key_));
+  ASSIGN_OR_RETURN(pb::Ticket new_ticket, verify_ticket(new_bytes, key_));
+  if (old_ticket.layout_id() != new_ticket.layout_id() ||
+      old_ticket.epoch() != new_ticket.epoch()) {
+    return make_error(
+        ErrorCode::kBadTicket,
+        "a ticket of layout {} and epoch {} cannot renew one of layout {} and epoch {}",
+        new_ticket.layout_id(), new_ticket.epoch(), old_ticket.layout_id(), old_ticket.epoch());
+  }
+  RETURN_IF_ERROR(check_ticket(new_ticket));
+  if (renewals_.size() >= kMaxRenewalCount && !renewals_.contains(old_bytes)) {
+    return make_error(ErrorCode::kRetryLater, "the data server already has {} ticket renewals",
+                      kMaxRenewalCount);
+  }
+  renewals_[old_bytes] = {new_bytes, std::move(new_ticket)};
+  return {};
 }
 
 Status Admission::check_ticket(const pb::Ticket& ticket) const {
@@ -147,6 +176,8 @@ Task<> Admission::drain_all_writes() {
 }
 
 void Admission::prune_fences() {
+  absl::erase_if(renewals_,
+                 [this](const auto& entry) { return !check_ticket(entry.second.ticket); });
   const LocalTime now = runtime_.get_time();
   absl::erase_if(file_fences_, [&](const auto& entry) { return entry.second.expiry < now; });
   absl::erase_if(client_fence_expiries_, [&](const auto& entry) {

@@ -40,6 +40,10 @@ class Admission {
 
   // Checks the MAC and `stripe`, then does check_ticket(), and raises the file's epoch.
   Result<pb::Ticket> admit_ticket(std::string_view bytes, uint32_t stripe);
+  // As admit_ticket(), but with the renewal of `bytes` if that ticket has expired.
+  Result<pb::Ticket> admit_write_ticket(std::string_view bytes, uint32_t stripe);
+  // See pb::RenewTicket.
+  Status renew_ticket(const std::string& old_bytes, const std::string& new_bytes);
   // Checks the fences, the expiry and the server's own time limit: kFenced or kNotReady.
   [[nodiscard]] Status check_ticket(const pb::Ticket& ticket) const;
 
@@ -55,13 +59,18 @@ class Admission {
   // Waits until no write that `fence` covers is running. The fence must have been applied.
   Task<> drain_writes(pb::Fence fence);
   Task<> drain_all_writes();
-  // Forgets fences whose tickets have all expired.
+  // Forgets fences whose tickets have all expired, and renewals that are no longer valid.
   void prune_fences();
 
  private:
   struct FileFence {
     uint64_t epoch = 0;
     LocalTime expiry;
+  };
+
+  struct TicketRenewal {
+    std::string bytes;
+    pb::Ticket ticket;
   };
 
   void raise_epoch(FileId file_id, uint64_t epoch, Duration retention);
@@ -77,6 +86,7 @@ class Admission {
   absl::btree_map<ClientId, LocalTime> client_fence_expiries_;
   absl::btree_map<std::pair<FileId, uint64_t>, size_t> write_counts_by_epoch_;
   absl::btree_map<ClientId, size_t> write_counts_by_client_;
+  absl::btree_map<std::string, TicketRenewal> renewals_;  // By the old ticket.
   absl::btree_set<std::string> revoked_key_names_;
   Condition write_finished_;
 };

@@ -153,6 +153,7 @@ ClientService::ClientService(SharedContext& server, DiskRouter& router, rpc::Dis
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_reserve);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_renew_ticket);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_finish_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
@@ -188,8 +189,8 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
     co_await write_coalescer_.hold_write(call.payload.size(), scheduler.get_last_grant_wait(),
                                          scheduler.is_link_saturated());
   }
-  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
-                      server_.admission.admit_ticket(call.request.ticket(), call.request.stripe()));
+  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket, server_.admission.admit_write_ticket(
+                                                   call.request.ticket(), call.request.stripe()));
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
   // A later incarnation may lack the disk.
   const uint64_t incarnation = server_.admission.get_incarnation();
@@ -212,6 +213,13 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   reply.set_incarnation(incarnation);
   reply.set_unreserved_bytes(scheduler.get_unreserved_bytes());
   co_return reply;
+}
+
+ClientService::Outcome<pb::RenewTicket> ClientService::handle_renew_ticket(
+    rpc::Call<pb::RenewTicket> call) {
+  CO_RETURN_IF_ERROR(
+      server_.admission.renew_ticket(call.request.old_ticket(), call.request.new_ticket()));
+  co_return pb::RenewTicket::Reply();
 }
 
 Task<Status> ClientService::store_batch(DiskContext& disk, Replica& replica,

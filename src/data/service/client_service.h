@@ -5,6 +5,7 @@
 #include "data/service/read_budget.h"
 #include "data/service/write_coalescer.h"
 #include "protocol/admin.pb.h"
+#include "protocol/ticket_renewal.pb.h"
 
 namespace leasefs::data {
 
@@ -25,6 +26,7 @@ class ClientService {
 
   Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
   Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);
+  Outcome<pb::RenewTicket> handle_renew_ticket(rpc::Call<pb::RenewTicket> call);
   Outcome<pb::Confirm> handle_confirm(rpc::Call<pb::Confirm> call);
   Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
   Outcome<pb::FinishRead> handle_finish_read(rpc::Call<pb::FinishRead> call);

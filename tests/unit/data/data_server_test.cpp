@@ -1,5 +1,6 @@
 // One data server's admission, reads, writes, space and directory.
 #include "protocol/segments.h"
+#include "protocol/ticket_renewal.pb.h"
 #include "unit/data/server_fixture.h"
 
 namespace leasefs::data {
@@ -84,6 +85,34 @@ TEST_F(DataServerTest, RefusesTicketsThatDoNotMatch) {
   unsigned_read.set_ticket(sign_ticket(make_ticket(), TicketKey{}));
   EXPECT_EQ(get_error_code(simulator_.run_task(start_call<pb::Read>(0, unsigned_read))),
             ErrorCode::kBadTicket);
+}
+
+TEST_F(DataServerTest, ExpiredTicketOfWriteCountsWhileItsRenewalIsValid) {
+  pb::Ticket expired = make_ticket();
+  expired.set_expiry(metadata_.get_time());
+  const auto renew_ticket = [&](const pb::Ticket& ticket) {
+    pb::RenewTicket::Request request;
+    request.set_old_ticket(sign_ticket(expired, kTicketKey));
+    request.set_new_ticket(sign_ticket(ticket, kTicketKey));
+    return get_error_code(simulator_.run_task(start_call<pb::RenewTicket>(0, request)));
+  };
+  pb::Ticket of_later_epoch = make_ticket();
+  of_later_epoch.set_epoch(expired.epoch() + 1);
+  EXPECT_EQ(renew_ticket(of_later_epoch), ErrorCode::kBadTicket);
+  EXPECT_EQ(renew_ticket(make_ticket(2)), ErrorCode::kBadTicket);
+  EXPECT_EQ(renew_ticket(expired), ErrorCode::kFenced);
+  EXPECT_EQ(get_error_code(write_batch(0, batch_, expired)), ErrorCode::kFenced);
+
+  EXPECT_EQ(renew_ticket(make_ticket()), std::nullopt);
+  EXPECT_TRUE(write_batch(0, batch_, expired));
+  EXPECT_EQ(get_error_code(read_bytes(0, 0, 1, expired)), ErrorCode::kFenced);
+  simulator_.run_for(FakeMetadataServer::kLease + 1s);
+  EXPECT_EQ(get_error_code(write_batch(0, batch_, expired)), ErrorCode::kFenced);
+
+  EXPECT_EQ(renew_ticket(make_ticket()), std::nullopt);
+  of_later_epoch.set_expiry(make_ticket().expiry());
+  EXPECT_TRUE(write_batch(0, batch_, of_later_epoch));
+  EXPECT_EQ(get_error_code(write_batch(0, batch_, expired)), ErrorCode::kFenced);
 }
 
 TEST_F(DataServerTest, RefusesMalformedRequests) {
