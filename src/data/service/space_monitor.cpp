@@ -20,11 +20,16 @@ constexpr Duration kSizeReportDuration = 1s;
 // A disk that does not answer in this time is about to count as stalled.
 constexpr Duration kSampleTimeout = 2s;
 
-void encode_resized_replicas(DiskContext& disk, pb::SpaceReport& report) {
-  const LocalTime now = disk.runtime.get_time();
+// A new metadata server can estimate only the committed bytes.
+void encode_resized_replicas(DiskContext& disk, LocalTime term_change_time,
+                             pb::SpaceReport& report) {
+  const LocalTime min_time = disk.runtime.get_time() - kSizeReportDuration;
   for (const ReplicaKey key : disk.replicas.get_context().loaded) {
     const ReplicaPointer replica = disk.replicas.find_replica(key);
-    if (!replica || now - replica->get_last_change_time() > kSizeReportDuration) continue;
+    if (!replica) continue;
+    const bool is_unknown = term_change_time >= min_time && replica->get_store() &&
+                            !replica->get_store()->get_state().get_uncommitted_batches().empty();
+    if (!is_unknown && replica->get_last_change_time() < min_time) continue;
     pb::ReplicaSize& size = *report.add_resized_replicas();
     size.set_file_id(key.file_id);
     size.set_stripe(key.stripe);
@@ -74,7 +79,7 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
     if (disk->get_storage().take_blocked_copy()) report.set_is_copy_blocked(true);
     has_one_file_system &= disk->get_storage().get_disk_space().file_system_id ==
                            first.get_disk_space().file_system_id;
-    encode_resized_replicas(disk->get_context(), report);
+    encode_resized_replicas(disk->get_context(), term_change_time_, report);
   }
   encode_free_inodes(disks, report);
   if (has_one_file_system &&
@@ -99,6 +104,10 @@ void SpaceMonitor::encode_disk_limits(pb::SpaceReport& report) const {
 void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   if (reply.space_time() < reply_time_ && reply.space_time() != 0) return;
   reply_time_ = reply.space_time();
+  if (std::exchange(term_, reply.term()) != reply.term()) {
+    term_change_time_ = server_.runtime.get_time();
+    server_.heartbeat_urgent.notify_all();
+  }
   is_short_of_space_ = reply.is_short_of_space();
   // A write may be waiting for the limit of a new file.
   if (!std::ranges::includes(granted_file_ids_, reply.granted_file_ids())) {

@@ -22,6 +22,8 @@ class SpaceMonitor {
   DiskRouter& router_;
   std::vector<FileId> granted_file_ids_;
   ClusterTime reply_time_ = 0;
+  uint64_t term_ = 0;
+  LocalTime term_change_time_ = LocalTime::min();
   // The values of `reply_time_` and is_reclaiming_space() just before the free space was last read.
   ClusterTime sample_time_ = 0;
   bool is_reclaiming_ = false;

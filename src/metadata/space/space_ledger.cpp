@@ -65,7 +65,10 @@ const SpaceLedger::ServerSpace& SpaceLedger::get_server(ServerId id) const {
 
 void SpaceLedger::add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count) {
   FileSpace& space = files_[file.id];
-  if (space.grant_count == 0) adopt_placement(file, space);
+  if (space.grant_count == 0) {
+    adopt_placement(file, space);
+    presume_replica_sizes(file, space);
+  }
   space.grant_count += grant_count;
   space.base_bytes += amount.base_bytes();
   for (int index = 0; index < amount.stripes_size(); ++index) {
@@ -153,6 +156,24 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
                            ? count_replacement_targets(domain_indexes, file.mirror_count)
                            : 0;
   for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
+}
+
+// Heartbeats report only the replicas that change, and a file may be opened to append to it.
+void SpaceLedger::presume_replica_sizes(const File& file, FileSpace& space) {
+  for (const auto& entry : file.stripes.get_entries()) {
+    const uint64_t byte_count = estimate_replica_bytes(file, entry.index);
+    if (byte_count < kMinTrackedReplicaBytes) continue;
+    space.stored_bytes[entry.index] = byte_count;
+    for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
+      if (replica.state != pb::REPLICA_IN_SYNC) continue;
+      ServerEntry& server = servers_[replica.server_id];
+      server.replica_bytes.try_emplace({file.id, entry.index}, byte_count);
+      // The next heartbeat adds the server's share of the other replicas.
+      if (space.target_count > 0) {
+        server.replacement_bytes = std::max(server.replacement_bytes, byte_count);
+      }
+    }
+  }
 }
 
 void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request,

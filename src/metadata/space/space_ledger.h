@@ -123,6 +123,7 @@ class SpaceLedger {
   ServerEntry& get_entry(ServerId id);
   [[nodiscard]] ServerSpace divide_file_system(ServerId id) const;
   void adopt_placement(const File& file, FileSpace& space);
+  void presume_replica_sizes(const File& file, FileSpace& space);
   void charge_servers(const FileSpace& file, const pb::SpaceAmount& amount);
   void discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,
                          uint64_t max_stored_bytes);

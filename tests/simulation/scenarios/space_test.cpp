@@ -2,6 +2,7 @@
 #include <list>
 
 #include "common/task_group.h"
+#include "protocol/placement.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -121,6 +122,35 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     expect_saved(writer);
   }
 
+  // Lets another client fill the cluster, and then loses a server of the last write of `writer`.
+  void expect_replacement_beside_other_files(Writer& writer) {
+    // The room for a file's replacement is free again once it is closed.
+    for (int index = 0; index < 8; ++index) {
+      Writer& filler = open_writer(fmt::format("/filler{}", index));
+      ASSERT_THAT(simulator.run_task(fill_cluster(filler), 30s), is_ok());
+      ASSERT_THAT(simulator.run_task(filler.file->close(), 30s), is_ok());
+      if (filler.content.size() < kMiB) break;
+    }
+    const Status status = simulator.run_task(write_bytes(writer, writer.content.size(), 1), 30s);
+    if (!status) EXPECT_THAT(status, fails_with(ErrorCode::kNoSpace));
+    simulator.run_for(1s);
+    find_last_mirror(writer).crash_process();
+    expect_saved(writer);
+  }
+
+  DataMachine& find_last_mirror(const Writer& writer) {
+    pb::DescribeLayout::Request request;
+    *request.mutable_location() = client::make_location(writer.path);
+    const auto layout = simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request));
+    const Placement placement = decode_placement(layout->placement()).value();
+    const uint64_t unit = (writer.content.size() - 1) / placement.stripe_unit;
+    const ServerId id = placement.stripes[unit % placement.stripes.size()].replicas[0].server_id;
+    const auto status = simulator.run_task(cluster.call_as_operator<pb::GetStatus>({}));
+    const auto server = std::ranges::find_if(
+        status->data_servers(), [&](const auto& entry) { return entry.server_id() == id; });
+    return **std::ranges::find(cluster.get_data_machines(), server->name(), &Machine::get_name);
+  }
+
   void fail_over() {
     MetadataMachine* active = cluster.find_active_server();
     ASSERT_NE(active, nullptr);
@@ -229,6 +259,26 @@ TEST_P(SpaceTest, FullClusterHasRoomToReplaceServer) {
   Writer& writer = open_writer("/file");
   expect_replacement_on_full_cluster(writer);
   EXPECT_GT(writer.content.size(), kClusterBytes / 2);
+}
+
+TEST_P(SpaceTest, ReopenedFileKeepsRoomToReplaceServer) {
+  Writer& first = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(first, 0, kClusterBytes / 3), 10s), is_ok());
+  expect_saved(first);
+  simulator.run_for(3s);
+  Writer& writer = open_writer("/file");
+  writer.content = first.content;
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, writer.content.size(), 1), 1s), is_ok());
+  expect_replacement_beside_other_files(writer);
+}
+
+TEST_P(SpaceTest, IdleFileKeepsRoomToReplaceServerAfterFailover) {
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 3), 10s), is_ok());
+  simulator.run_for(3s);
+  fail_over();
+  simulator.run_for(8s);
+  expect_replacement_beside_other_files(writer);
 }
 
 TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
