@@ -26,6 +26,8 @@ constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
 constexpr SizeLimit kListedWrittenStripes{"listed_written_stripes", 1 << 20};
+constexpr uint64_t kMaxResyncedStripeCount = 1 << 17;
+constexpr size_t kResyncedStripesPerStep = 4096;
 constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 constexpr size_t kMaxReplicasPerUpdate = 16'384;
@@ -77,6 +79,7 @@ void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
   Stream& stream = streams_[server_id - 1];
   stream.id = ++last_stream_id_;
   stream.listing = Listing::kNone;
+  stream.unsynced_file_ids.clear();
   if (needs_listing) start_listing(server_id);
   has_new_stream_ = true;
   request_distribution();
@@ -150,9 +153,41 @@ void UpdateStream::start_listing(ServerId server_id) {
   uint64_t stripe_count = 0;
   for (const FileId file_id : term_.state.list_written_files(server_id)) {
     stripe_count += term_.state.files.at(file_id).stripes.size();
-    if (stripe_count > max_stripe_count) break;
-    stream.dirty_file_ids.insert(file_id);
+    if (stripe_count <= max_stripe_count) stream.dirty_file_ids.insert(file_id);
+    if (stripe_count <= kMaxResyncedStripeCount || servers_.get_server(server_id).has_empty_disk) {
+      stream.unsynced_file_ids.push_back(file_id);
+    }
   }
+}
+
+// An empty, old or lost disk can lack uncommitted batches although its versions are current. Such a
+// replica must not count as a mirror, or as a complete source, before it has asked its peers.
+void UpdateStream::resync_written_files(ServerId server_id) {
+  std::vector<FileId>& file_ids = streams_[server_id - 1].unsynced_file_ids;
+  const bool has_empty_disk = servers_.get_server(server_id).has_empty_disk;
+  const auto is_in_sync = [](const ReplicaPlacement& replica) {
+    return replica.state == pb::REPLICA_IN_SYNC;
+  };
+  stored::Record record;
+  for (size_t stripe_count = 0; !file_ids.empty() && stripe_count < kResyncedStripesPerStep;
+       file_ids.pop_back()) {
+    const File* file = term_.state.find_file(file_ids.back());
+    if (file == nullptr || file->writer_ids.empty()) continue;
+    stripe_count += file->stripes.size();
+    for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
+      const StripePlacement stripe = file->placement.stripes[index];
+      if (!is_in_sync(*find_replica(stripe, server_id)) ||
+          (!has_empty_disk && std::ranges::count_if(stripe.replicas, is_in_sync) == 1)) {
+        continue;
+      }
+      stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
+      change.set_file_id(file->id);
+      change.set_stripe(index);
+      change.set_server_id(server_id);
+      change.set_state(pb::REPLICA_SYNCING);
+    }
+  }
+  if (!record.mutations().empty()) term_.write_record(std::move(record));
 }
 
 void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
@@ -240,6 +275,8 @@ Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channe
       const auto permit = co_await listing_mutex_.acquire();
       co_await sleep_for(term_.runtime, kListingPause);
       if (!channel->is_open()) break;
+      resync_written_files(server_id);
+      if (!stream.unsynced_file_ids.empty()) continue;
     }
     const pb::UpdateReplicas::Request request = take_update(server_id);
     const ClusterTime sent_time = stream.has_work() ? stream.applied_time : get_distributed_time();

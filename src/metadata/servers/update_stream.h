@@ -25,6 +25,8 @@ class UpdateStream {
     absl::btree_set<FileId> dirty_file_ids;
     Listing listing = Listing::kNone;
     FileId last_listed_id = 0;  // While kRunning.
+    // Written files whose replicas the listing has yet to mark as syncing.
+    std::vector<FileId> unsynced_file_ids;
     const rpc::Channel* sending_channel = nullptr;
     ClusterTime applied_time = 0;  // See get_applied_time(). As of the last acknowledged update.
 
@@ -37,6 +39,8 @@ class UpdateStream {
   void queue_stripe(FileId file_id, const StripePlacement& stripe);
   void queue_lagging_replicas(const File& file, bool is_poll);
   void start_listing(ServerId server_id);
+  // Processes some of `unsynced_file_ids`.
+  void resync_written_files(ServerId server_id);
   // Queues the next files of a running listing, until `max_file_count` files are queued.
   void advance_listing(ServerId server_id, size_t max_file_count);
   void request_distribution();
