@@ -1,14 +1,18 @@
 # A new replica that could not reach its sources failed commits
 
-**Found by** an independent tester, a model. The target of a drain reached the metadata server and the clients, but not the two mirrors.
+**Found by** independent testers, models. The target of a drain reached the metadata server and the clients, but not the two mirrors.
 `close` gave `ETIMEDOUT`, although both mirrors were up and had the writes.
 
-**Cause.** A commit needs every writable replica. The target answered CONFIRM with `kNotReady` for ever, and nobody reported that.
+**Cause.** A commit needs every writable replica. The target stayed syncing for ever, and nobody noticed that.
 
-**Fix.** If the server of a new replica has copied nothing for 10 s, and a replica in sync is up, the committing client reports the target with
-LAYOUTERROR. The file leaves it as it leaves an unreachable server. Without a source the client reports nothing, because no other target would do better.
+**What failed.** The first fix had the committing client report a target whose CONFIRM did not advance. A second tester broke it twice. A repair
+whose batches need no CONFIRM waits at the metadata server instead. And a client may reject only two servers per minute, so with four bad
+targets `close` never returned.
 
-**Cost.** Such a commit takes over 10 s for each bad target, and one client can reject two per minute. A source that needs 10 s to load its index
-can cost one needless change of target. A file that nobody commits to still keeps its bad target.
+**Fix.** `CopyStallDetector`, at the metadata server, finds a syncing replica of a written file whose server has copied nothing for 10 s while a
+source in sync is up. The file takes no new replica on that server until a minute after its last stall, and postpones drains and rebalances as long.
 
-**Tests.** `IsolatedTargetScenario` in `tests/simulation/scenarios/delayed_commit_test.cpp`, for a drain and for a repair.
+**Cost.** A commit waits 10 s for each bad target of a repair, and once a minute during a stuck drain. A source that needs 10 s to load its index
+can cost a needless change of target. A file without writers keeps its bad target, and `status` shows it as syncing.
+
+**Tests.** `IsolatedTargetScenario` and `ManyTargetsScenario` in `tests/simulation/scenarios/delayed_commit_test.cpp`.

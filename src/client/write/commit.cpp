@@ -7,8 +7,6 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kPlacementPollInterval = 50ms;
-// A new replica whose server copies nothing for this long probably cannot reach its sources.
-constexpr Duration kCopyStallTimeout = 10s;
 
 struct StripeReplica {
   uint32_t stripe;
@@ -47,19 +45,6 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
   return proof;
 }
 
-// True if `replica` is new, and a replica in sync is up, from which another server could copy.
-bool is_replaceable_copy_target(Layout& layout, StripeReplica replica) {
-  const std::shared_ptr<const Placement>& placement = layout.get_placement();
-  bool has_source = false;
-  for (const ReplicaPlacement& other : placement->stripes[replica.stripe].replicas) {
-    if (other.state != pb::REPLICA_IN_SYNC) continue;
-    if (other.server_id == replica.server_id) return false;
-    const DataServerLink& link = layout.get_pool().get_link(other.server_id);
-    has_source |= link.is_up() && !link.is_failing();
-  }
-  return has_source;
-}
-
 Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeReplica replica) {
   StripeWrites& writes = transaction.stripes.at(replica.stripe);
   pb::Confirm::Request request;
@@ -67,7 +52,6 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeRep
   request.set_transaction(transaction.number);
   request.set_batch_count(writes.sealed_count);
   Backoff backoff = layout.create_backoff();
-  LocalTime stall_start_time = layout.get_runtime().get_time();
   while (true) {
     request.set_ticket(layout.get_ticket());
     const uint64_t epoch = layout.get_epoch();
@@ -78,13 +62,6 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeRep
       co_return Status();
     }
     if (reply.error().code == ErrorCode::kDataLost) co_return tl::unexpected(reply.error());
-    const LocalTime now = layout.get_runtime().get_time();
-    if (reply.error().is_progressing || !is_replaceable_copy_target(layout, replica)) {
-      stall_start_time = now;
-    } else if (reply.error().code == ErrorCode::kNotReady &&
-               now - stall_start_time >= kCopyStallTimeout) {
-      layout.get_fault_reporter().report_failed_server(replica.server_id, ServerFault::kFailed);
-    }
     CO_RETURN_IF_ERROR(co_await prepare_write_retry(
         layout, replica.server_id, std::move(reply.error()), request.ticket(), backoff));
   }

@@ -98,6 +98,13 @@ ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId serve
       return ServerAvailability::kUnwritable;
     }
   }
+  if (hints_.stalled_server_ids.contains(server_id)) {
+    const StripePlacement placement = file_.placement.stripes[stripe];
+    const ReplicaPlacement* replica = find_replica(placement, server_id);
+    if (replica == nullptr || replica->state != pb::REPLICA_IN_SYNC) {
+      return ServerAvailability::kUnwritable;
+    }
+  }
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   return move != nullptr && move->source_id == server_id ? ServerAvailability::kLeaving
                                                          : availability;

@@ -17,6 +17,9 @@ struct PlacementHints {
 
   std::map<uint32_t, Move> moves;                // By stripe, from a rebalance.
   std::map<ServerId, LocalTime> rejected_until;  // From LAYOUTERROR.
+  // Servers whose copies of the file have stalled. They keep only their replicas in sync.
+  absl::btree_set<ServerId> stalled_server_ids;
+  LocalTime stall_expiry;
   // The stored sizes of replicas whose estimates fit no target, as of sized_change_count.
   std::optional<uint64_t> sized_change_count;
   std::map<uint32_t, uint64_t> stored_bytes;  // By stripe.

@@ -1,5 +1,7 @@
 #include "metadata/placement/repair.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "metadata/placement/file_scan.h"
@@ -106,6 +108,20 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
                       term_.state.get_server(server_id).name());
   }
   return {};
+}
+
+// A repair takes another target. A drain or rebalance of the file is postponed, so that commits do
+// not wait for one bad target after another. Each stall also extends the earlier rejections.
+void Repair::reject_stalled_target(const File& file, ServerId server_id) {
+  PlacementHints& hints = hints_[file.id];
+  if (hints.stalled_server_ids.insert(server_id).second) {
+    spdlog::warn("data server {} copies nothing of file {}; check that it reaches the other ones",
+                 term_.state.get_server(server_id).name(), file.id);
+  }
+  hints.stall_expiry = term_.runtime.get_time() + FailureDetector::kAvoidanceDuration;
+  LocalTime& move_deadline = move_deadlines_[file.id];
+  move_deadline = std::max(move_deadline, hints.stall_expiry);
+  schedule_file(file.id);
 }
 
 void Repair::process_report(const pb::ReplicaReport& report) {
@@ -231,7 +247,8 @@ void Repair::remove_finished_moves(const File& file) {
     hints->sized_change_count.reset();
     hints->stored_bytes.clear();
   }
-  if (hints->moves.empty() && hints->rejected_until.empty() && !hints->sized_change_count) {
+  if (hints->moves.empty() && hints->rejected_until.empty() && hints->stalled_server_ids.empty() &&
+      !hints->sized_change_count) {
     hints_.erase(file.id);
   }
 }
@@ -361,11 +378,14 @@ void Repair::update_copying_files() {
 }
 
 void Repair::remove_expired_rejections() {
-  const auto has_expired = [now = term_.runtime.get_time()](const auto& entry) {
-    return entry.second <= now;
-  };
+  const LocalTime now = term_.runtime.get_time();
+  const auto has_expired = [now](const auto& entry) { return entry.second <= now; };
   for (auto& [file_id, hints] : hints_) {
     if (std::erase_if(hints.rejected_until, has_expired) > 0) schedule_file(file_id);
+    if (!hints.stalled_server_ids.empty() && hints.stall_expiry <= now) {
+      hints.stalled_server_ids.clear();
+      schedule_file(file_id);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 // bounded number of concurrent copies.
 #pragma once
 
+#include "metadata/placement/copy_stall_detector.h"
 #include "metadata/placement/file_planner.h"
 #include "protocol/layout.pb.h"
 
@@ -62,6 +63,7 @@ class Repair {
   CopyCounts& get_copy_counts();
   // Journals the plan and returns it, without its placement.
   FilePlan plan_file(const File& file, FilePlanner::Options options);
+  void reject_stalled_target(const File& file, ServerId server_id);
   void plan_background_file(const File& file);
   void request_stored_sizes(const File& file, const absl::btree_set<ServerId>& server_ids);
   void remove_finished_moves(const File& file);
@@ -102,6 +104,8 @@ class Repair {
   std::map<FileId, PlacementHints> hints_;
   // Counted on demand, at most once per backlog interval and change of a server.
   std::optional<CopyCounts> copy_counts_;
+  CopyStallDetector stall_detector_{term_, servers_,
+                                    std::bind_front(&Repair::reject_stalled_target, this)};
   TaskScope scope_;
 };
 

@@ -1,4 +1,5 @@
 // A data server or a link delays the commit of a holder that answers.
+#include "simulation/cluster/recovery_checks.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -12,8 +13,11 @@ enum class CallbackKind { kRecall, kFlush };
 
 class DelayedCommitFixture : public testing::Test {
  protected:
-  static ClusterOptions make_options() {
-    ClusterOptions options;
+  explicit DelayedCommitFixture(size_t server_count = 4)
+      : cluster(simulator, make_options(server_count)) {}
+
+  static ClusterOptions make_options(size_t server_count) {
+    ClusterOptions options{.data_server_count = server_count};
     options.metadata.lease = kLease;
     options.metadata.stripe_unit = kMiB;
     options.session.operation_timeout = kOperationTimeout;
@@ -71,7 +75,7 @@ class DelayedCommitFixture : public testing::Test {
   }
 
   Simulator simulator{1};
-  Cluster cluster{simulator, make_options()};
+  Cluster cluster;
   std::vector<std::shared_ptr<client::File>> files;
   std::vector<DataMachine*> mirrors;
 };
@@ -197,6 +201,69 @@ TEST_F(IsolatedTargetScenario, RepairLeavesATargetThatCannotReachTheSource) {
   spares[1]->start_process();
   EXPECT_THAT(simulator.run_task(files[0]->close(), 300s), is_ok());
 }
+
+TEST_F(IsolatedTargetScenario, RepairLeavesSuchATargetIfNoBatchNeedsConfirmation) {
+  add_writer(1);
+  const std::vector<DataMachine*> spares = write_to_one_stripe(8 * kMiB);
+  ASSERT_THAT(simulator.run_task(files[0]->sync()), is_ok());
+  spares.at(1)->crash_process();
+  cluster.get_network().set_blocked(spares[0]->get_node(), mirrors.at(1)->get_node(), true);
+  mirrors[0]->crash_process();
+  simulator.run_for(5s);
+  spares[1]->start_process();
+  write_bytes(8 * kMiB, kKiB);
+  EXPECT_THAT(simulator.run_task(files[0]->close(), 300s), is_ok());
+}
+
+class ManyTargetsScenario : public DelayedCommitFixture {
+ protected:
+  ManyTargetsScenario() : DelayedCommitFixture(16) {}
+};
+
+TEST_F(ManyTargetsScenario, CommitWaitsForOnlyOneIsolatedTargetOfADrain) {
+  add_writer(1);
+  for (const DataMachine* spare : write_to_one_stripe(8 * kMiB)) {
+    for (const DataMachine* mirror : mirrors) {
+      cluster.get_network().set_blocked(spare->get_node(), mirror->get_node(), true);
+    }
+  }
+  drain_first_mirror();
+  EXPECT_THAT(simulator.run_task(files[0]->close(), 30s), is_ok());
+}
+
+// The parameter is true for an empty disk, and false for one from before the writes.
+class RestartedMirrorScenario : public DelayedCommitFixture,
+                                public testing::WithParamInterface<bool> {};
+
+TEST_P(RestartedMirrorScenario, DrainOfTheOtherMirrorKeepsUncommittedWrites) {
+  add_writer(1);
+  std::map<const DataMachine*, SimulatedDisk::Snapshot> snapshots;
+  for (const auto& server : cluster.get_data_machines()) {
+    snapshots[server.get()] = server->get_disk().take_snapshot();
+  }
+  const std::vector<DataMachine*> spares = write_to_one_stripe(8 * kMiB);
+  // Without a target, the restarted server keeps its replica.
+  for (DataMachine* spare : spares) spare->crash_process();
+  simulator.run_for(5s);
+  DataMachine& restarted = *mirrors.at(1);
+  restarted.crash_process();
+  if (GetParam()) {
+    restarted.wipe_disks();
+  } else {
+    restarted.get_disk().restore_snapshot(snapshots.at(&restarted));
+  }
+  restarted.start_process();
+  write_bytes(8 * kMiB, kMiB);
+  simulator.run_for(5s);
+  ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
+  EXPECT_GE(restarted.get_disk().get_used_bytes(), 9 * kMiB);
+  for (DataMachine* spare : spares) spare->start_process();
+  simulator.run_for(5s);
+  ASSERT_THAT(drain_server(cluster, *mirrors[0]), is_ok());
+  EXPECT_THAT(simulator.run_task(files[0]->close(), 300s), is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(IsEmpty, RestartedMirrorScenario, testing::Bool());
 
 }  // namespace
 }  // namespace leasefs::simulation

@@ -1,0 +1,68 @@
+#include "metadata/placement/copy_stall_detector.h"
+
+#include <algorithm>
+
+#include "metadata/placement/file_scan.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kStallTimeout = 10s;
+
+}  // namespace
+
+CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall)
+    : term_(term), servers_(servers), on_stall_(std::move(on_stall)) {
+  scope_.spawn(check_copies());
+}
+
+// A copy may be queued behind others of its server, so the progress of any of them counts.
+absl::btree_set<ServerId> CopyStallDetector::list_idle_targets(const File& file) const {
+  const LocalTime min_copy_time = term_.runtime.get_time() - kCheckInterval;
+  const auto is_source = [&](const ReplicaPlacement& replica) {
+    return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
+  };
+  absl::btree_set<ServerId> server_ids;
+  for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
+    if (std::ranges::none_of(stripe.replicas, is_source)) continue;
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      const RegisteredServer& server = servers_.get_server(replica.server_id);
+      if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
+          server.last_copy_time < min_copy_time && server.report.copy_backlog_bytes() == 0) {
+        server_ids.insert(server.id);
+      }
+    }
+  }
+  return server_ids;
+}
+
+Task<> CopyStallDetector::check_copies() {
+  std::map<std::pair<FileId, ServerId>, LocalTime> idle_times;
+  const FileIdSet& file_ids = term_.state.replicas.get_irregular_file_ids();
+  while (true) {
+    co_await sleep_for(term_.runtime, kCheckInterval);
+    const auto previous_times = std::exchange(idle_times, {});
+    ScanPacer pacer(term_.runtime);
+    for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {
+      size_t stripe_count = 0;
+      if (term_.state.written_file_ids.contains(id)) {
+        const File& file = term_.state.files.at(id);
+        const LocalTime now = term_.runtime.get_time();
+        stripe_count = count_planned_stripes(file);
+        for (const ServerId server_id : list_idle_targets(file)) {
+          const auto previous = previous_times.find({id, server_id});
+          const LocalTime idle_time = previous != previous_times.end() ? previous->second : now;
+          if (now - idle_time < kStallTimeout) {
+            idle_times[{id, server_id}] = idle_time;
+          } else {
+            on_stall_(file, server_id);
+          }
+        }
+      }
+      if (pacer.count_stripes(stripe_count)) co_await pacer.pause_scan();
+    }
+  }
+}
+
+}  // namespace leasefs::metadata
