@@ -38,6 +38,7 @@ Task<> DataServerPool::connect_to_servers() {
 }
 
 void DataServerPool::expedite_writes() {
+  throttle_.end_pause();
   for (auto& [server_id, link] : links_) link.expedite_writes();
 }
 

@@ -27,6 +27,10 @@ class DataServerPool {
   Task<> connect_to_servers();
   // Makes the batches that wait for a reservation urgent.
   void expedite_writes();
+  // True if batches wait for a congested path that advances, or for a pause that it has caused.
+  [[nodiscard]] bool is_throttled() const {
+    return throttle_.is_pausing() || link_monitor_.is_congested();
+  }
   SendWindow& get_send_window() { return send_window_; }
   Semaphore& get_read_permits() { return read_permits_; }
   Semaphore& get_replication_permits() { return replication_permits_; }

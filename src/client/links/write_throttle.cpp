@@ -17,10 +17,13 @@ constexpr double kFailedDurationFactor = 4;
 
 Task<Semaphore::Permit> WriteThrottle::acquire_permit() {
   Semaphore::Permit permit = co_await permits_.acquire();
-  while (runtime_.get_time() < next_start_time_) {
-    co_await sleep_for(runtime_, next_start_time_ - runtime_.get_time());
-  }
+  while (is_pausing()) co_await pause_ended_.wait(next_start_time_ - runtime_.get_time());
   co_return permit;
+}
+
+void WriteThrottle::end_pause() {
+  next_start_time_ = LocalTime::min();
+  pause_ended_.notify_all();
 }
 
 double WriteThrottle::get_concurrency() const {
@@ -42,7 +45,7 @@ void WriteThrottle::record_transfer(const Transfer& transfer) {
     window_ =
         std::max(kMinWindow, std::min(window_, transfer.concurrency * target_seconds / seconds));
   }
-  next_start_time_ = LocalTime::min();
+  end_pause();
   if (window_ < 1 && transfer.was_congested) {
     // Random, so that the clients of one uplink do not pause and resume together.
     const auto mean_pause = std::chrono::duration_cast<Duration>(

@@ -28,6 +28,9 @@ class WriteThrottle {
   [[nodiscard]] double get_concurrency() const;
   // True if WRITEs run one at a time, so that a repetition would be no faster.
   [[nodiscard]] bool is_serial() const { return permits_.get_capacity() == 1; }
+  [[nodiscard]] bool is_pausing() const { return runtime_.get_time() < next_start_time_; }
+  // For a commit that another client waits for.
+  void end_pause();
   void record_transfer(const Transfer& transfer);
   // The WRITEs that were acknowledged while others may have waited for the throttle.
   [[nodiscard]] uint64_t get_throttled_write_count() const { return throttled_write_count_; }
@@ -37,6 +40,7 @@ class WriteThrottle {
 
   Runtime& runtime_;
   Semaphore permits_;
+  Condition pause_ended_{runtime_};
   double window_ = kMaxWindow;
   LocalTime next_start_time_ = LocalTime::min();
   uint64_t throttled_write_count_ = 0;

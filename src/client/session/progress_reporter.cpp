@@ -36,6 +36,7 @@ Task<> ProgressReporter::send_reports() {
 // A stall ends when the file leaves the server that causes it, which an isolated client cannot
 // bring about. The limit leaves the requester half of its own operation timeout.
 Task<bool> ProgressReporter::may_commit_succeed() {
+  if (layout_.get_pool().is_throttled()) record_progress();
   const Duration stall_duration = layout_.get_runtime().get_time() - progress_time_;
   if (stall_duration < layout_.get_lease()->get_duration() / kReportsPerLease) co_return true;
   if (stall_duration >= std::min(kMaxStallDuration, layout_.get_operation_timeout() / 2)) {

@@ -209,14 +209,11 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& rep
 // A WRITE carries its ticket ahead of its payload, and the server checks it after the payload.
 Task<> BatchSender::renew_ticket(const Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
-  Runtime& runtime = layout_.get_runtime();
   const Duration interval = layout_.get_lease()->get_duration() / kTicketRenewalsPerLease;
   std::string accepted_ticket = delivery.ticket;
   while (true) {
-    const LocalTime start_time = runtime.get_time();
-    co_await sleep_for(runtime, interval);
+    co_await sleep_for(layout_.get_runtime(), interval);
     if (!layout_.get_status() || layout_.get_epoch() != delivery.epoch) co_return;
-    if (link.get_congestion_time() > start_time) layout_.get_progress_reporter().record_progress();
     std::string ticket = layout_.get_ticket();
     if (ticket != accepted_ticket &&
         co_await link.renew_ticket(delivery.ticket, ticket, interval)) {
