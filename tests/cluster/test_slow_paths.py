@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import os
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -72,6 +73,25 @@ def test_uplink_slower_than_one_batch_per_lease_saves_a_file(
     assert cluster.start_client().read_file("/file0") == data
 
 
+def test_recall_does_not_revoke_clients_that_pause_after_congestion(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    """The pauses last up to 56 s, and a holder reports its commit for half of its timeout."""
+    cluster = start_routed_cluster(2, 100 * MIB)
+    clients = start_clients_behind_uplink(cluster, 6, "2mbit", operation_timeout="20s")
+    files = [client.open_file(f"/file{index}", "w") for index, client in enumerate(clients)]
+    for file in files:
+        file.write(0, os.urandom(MIB))
+    time.sleep(15)
+    with cluster.enter_machine("uplink"):
+        subprocess.run("tc qdisc del dev uplink root".split(), check=True)
+    with concurrent.futures.ThreadPoolExecutor(len(files)) as executor:
+        results = executor.map(lambda index: cluster.run_json_command("recall", f"/file{index}"),
+                               range(len(files)))
+        assert [result["revoked_count"] for result in results] == [0] * len(files)
+    for file in files:
+        file.close()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the reports of a client that cannot reach most servers move no file")
 def test_client_that_reaches_three_of_eight_servers_saves_a_file(
@@ -80,3 +100,21 @@ def test_client_that_reaches_three_of_eight_servers_saves_a_file(
     client = cluster.start_client("client0", cluster.write_client_config(operation_timeout="15s"))
     with cluster.firewall.partition(["client0"], cluster.list_nodes("ds")[:5]):
         assert save_files([client], os.urandom(8 * MIB)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a read delays commits for at most half a lease")
+def test_read_of_over_half_a_lease_succeeds_under_continuous_commits(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    """The links need 4 s for the read, and the writer changes its first byte."""
+    cluster, size = start_routed_cluster(2, 2 * MIB, lease="4s"), 16 * MIB
+    writer = cluster.start_client().open_file("/file", "w")
+    writer.write(0, os.urandom(size))
+    writer.sync()
+    client = cluster.start_client("reader", cluster.write_client_config(operation_timeout="2s"))
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        read = executor.submit(client.open_file("/file", "r").read, 0, size)
+        while not read.done():
+            writer.write(0, os.urandom(1))
+            writer.sync()
+    assert read.exception() is None

@@ -63,6 +63,7 @@ def test_capacity_bounds_preallocation(start_cluster) -> None:
 @pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="granted space is not reserved in the data server's file system")
 def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster, request) -> None:
+    """A race: the client sends the batch by itself after 0.5 s, perhaps before the disk is full."""
     cluster = start_cluster(metadata_servers=1, data_servers=2)
     limit_disk_sizes(cluster, 32 * MIB, request.addfinalizer)
     file = cluster.start_client().open_file("/file", "w")
@@ -77,7 +78,7 @@ def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster
         raise AssertionError(f"a write that returned was not saved: {error}") from error
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
+@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the space kept for replacing a server is unavailable to overwrites")
 def test_file_at_70_percent_of_the_capacity_can_be_rewritten(start_cluster) -> None:
     cluster = start_cluster(metadata_servers=1, data_servers=8, capacity="32MiB")
@@ -89,3 +90,23 @@ def test_file_at_70_percent_of_the_capacity_can_be_rewritten(start_cluster) -> N
                 file.sync()
     except ClientError as error:
         raise AssertionError(f"rewriting 90 of 128 MiB failed: {error}") from error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no other server keeps room for the replica of a file with one stripe")
+def test_file_with_one_stripe_survives_a_server_failure_on_a_full_cluster(start_cluster) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=3)
+    cluster.reconfigure_node("ds2", capacity="4MiB")
+    cluster.run_command("drain", "--wait", "ds2")
+    client = cluster.start_client("writer", cluster.write_client_config(operation_timeout="5s"))
+    file = client.open_file("/file", "w", striping={"stripe_count": 1})
+    cluster.run_command("undrain", "ds2")
+    try:
+        file.write(0, generate_bytes(16 * MIB))
+    except ClientError as error:
+        assert error.errno == errno.ENOSPC, error
+    cluster.kill_nodes("ds0")
+    try:
+        file.close()
+    except ClientError as error:
+        raise AssertionError(f"a write that returned was not saved: {error}") from error
