@@ -8,5 +8,6 @@
   The last replica in sync of a stripe stays so, unless its disk is empty.
 - **Rejected.** Copying from every peer that is up: one with a failing disk would block its own replacement.
 - **Cost.** After a restart, commits wait for one copy round.
-- **What remains.** Unless the disk is empty, this covers the first 131,072 stripes of written files, so that a restart stays short.
+- **What remains.** So that a restart stays short, this covers about 15,000 written files of 8 stripes, or 80 of 512, and eight times as many
+  for an empty disk. The first version had no such limit on the quadratic cost of wide files; `WideFilesTest` showed that.
 - **Test.** `RestartedMirrorScenario`, with an empty and with an old disk.

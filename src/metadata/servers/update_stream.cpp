@@ -26,8 +26,12 @@ constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
 constexpr SizeLimit kListedWrittenStripes{"listed_written_stripes", 1 << 20};
-constexpr uint64_t kMaxResyncedStripeCount = 1 << 17;
-constexpr size_t kResyncedStripesPerStep = 4096;
+// Changing the state of one replica costs a pass over its file's stripes, plus a constant. These
+// limits are in visited stripes.
+constexpr uint64_t kStateChangeCost = 256;
+constexpr uint64_t kResyncCostPerStep = 1 << 17;
+constexpr uint64_t kMaxResyncCost = 1 << 25;
+constexpr uint64_t kMaxEmptyDiskResyncCost = 1 << 28;
 constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 constexpr size_t kMaxReplicasPerUpdate = 16'384;
@@ -150,13 +154,16 @@ void UpdateStream::start_listing(ServerId server_id) {
   stream.listing = Listing::kRunning;
   stream.last_listed_id = 0;
   const uint64_t max_stripe_count = term_.runtime.get_size_limit(kListedWrittenStripes);
+  const uint64_t max_cost =
+      servers_.get_server(server_id).has_empty_disk ? kMaxEmptyDiskResyncCost : kMaxResyncCost;
   uint64_t stripe_count = 0;
+  uint64_t cost = 0;
   for (const FileId file_id : term_.state.list_written_files(server_id)) {
-    stripe_count += term_.state.files.at(file_id).stripes.size();
+    const uint64_t count = term_.state.files.at(file_id).stripes.size();
+    stripe_count += count;
+    cost += count * (count + kStateChangeCost);
     if (stripe_count <= max_stripe_count) stream.dirty_file_ids.insert(file_id);
-    if (stripe_count <= kMaxResyncedStripeCount || servers_.get_server(server_id).has_empty_disk) {
-      stream.unsynced_file_ids.push_back(file_id);
-    }
+    if (cost <= max_cost) stream.unsynced_file_ids.push_back(file_id);
   }
 }
 
@@ -169,11 +176,11 @@ void UpdateStream::resync_written_files(ServerId server_id) {
     return replica.state == pb::REPLICA_IN_SYNC;
   };
   stored::Record record;
-  for (size_t stripe_count = 0; !file_ids.empty() && stripe_count < kResyncedStripesPerStep;
-       file_ids.pop_back()) {
+  for (uint64_t cost = 0; !file_ids.empty() && cost < kResyncCostPerStep;) {
     const File* file = term_.state.find_file(file_ids.back());
+    file_ids.pop_back();
     if (file == nullptr || file->writer_ids.empty()) continue;
-    stripe_count += file->stripes.size();
+    cost += file->stripes.size();
     for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
       const StripePlacement stripe = file->placement.stripes[index];
       if (!is_in_sync(*find_replica(stripe, server_id)) ||
@@ -185,6 +192,10 @@ void UpdateStream::resync_written_files(ServerId server_id) {
       change.set_stripe(index);
       change.set_server_id(server_id);
       change.set_state(pb::REPLICA_SYNCING);
+      cost += file->stripes.size() + kStateChangeCost;
+      if (cost < kResyncCostPerStep) continue;
+      file_ids.push_back(file->id);  // The next step skips the replicas that this one has changed.
+      break;
     }
   }
   if (!record.mutations().empty()) term_.write_record(std::move(record));
