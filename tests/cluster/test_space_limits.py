@@ -18,7 +18,8 @@ def test_write_that_returns_has_its_inodes(start_cluster, request, keeps_files_o
     cluster = start_cluster(metadata_servers=1, data_servers=2)
     limit_disk_sizes(cluster, 256 * MIB, request.addfinalizer)
     cluster.kill_nodes("ds0")
-    subprocess.run(["mount", "-o", "remount,nr_inodes=64", cluster.get_disk_path("ds0")], check=True)
+    subprocess.run(["mount", "-o", "remount,nr_inodes=64", cluster.get_disk_path("ds0")],
+                   check=True)
     cluster.start_node("ds0")
     cluster.wait_until_healthy()
     client = cluster.start_client()

@@ -1,4 +1,6 @@
 // A data server or a link delays the commit of a holder that answers.
+#include <ranges>
+
 #include "simulation/cluster/recovery_checks.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -57,8 +59,8 @@ class DelayedCommitFixture : public testing::Test {
     return spares;
   }
 
-  // Returns once the stripe has a third replica.
-  void drain_first_mirror() {
+  // Returns once a stripe has a third replica.
+  void drain_first_mirror(int stripe_count = 1) {
     pb::SetDraining::Request request;
     request.set_server_name(mirrors.at(0)->get_name());
     request.set_is_draining(true);
@@ -68,7 +70,7 @@ class DelayedCommitFixture : public testing::Test {
     for (int second = 0; second < 300; ++second) {
       const auto reply =
           simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(description)).value();
-      if (reply.placement().server_ids_size() > 2) return;
+      if (reply.placement().server_ids_size() > 2 * stripe_count) return;
       simulator.run_for(1s);
     }
     FAIL() << "the drain has added no replica";
@@ -221,13 +223,19 @@ class ManyTargetsScenario : public DelayedCommitFixture {
 };
 
 TEST_F(ManyTargetsScenario, CommitWaitsForOnlyOneIsolatedTargetOfADrain) {
-  add_writer(1);
-  for (const DataMachine* spare : write_to_one_stripe(8 * kMiB)) {
+  for (const auto& server : cluster.get_data_machines() | std::views::drop(2)) {
+    server->crash_process();
+  }
+  simulator.run_for(20s);
+  add_writer(8);
+  for (DataMachine* spare : write_to_one_stripe(8 * kMiB)) {
+    spare->start_process();
     for (const DataMachine* mirror : mirrors) {
       cluster.get_network().set_blocked(spare->get_node(), mirror->get_node(), true);
     }
   }
-  drain_first_mirror();
+  simulator.run_for(5s);
+  drain_first_mirror(8);
   EXPECT_THAT(simulator.run_task(files[0]->close(), 30s), is_ok());
 }
 
