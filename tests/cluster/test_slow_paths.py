@@ -100,3 +100,21 @@ def test_client_that_reaches_three_of_eight_servers_saves_a_file(
     client = cluster.start_client("client0", cluster.write_client_config(operation_timeout="15s"))
     with cluster.firewall.partition(["client0"], cluster.list_nodes("ds")[:5]):
         assert save_files([client], os.urandom(8 * MIB)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a read delays commits for at most half a lease")
+def test_read_of_over_half_a_lease_succeeds_under_continuous_commits(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    """The links need 6 s for the read, and the writer changes both stripes."""
+    cluster, size = start_routed_cluster(2, 8 * MIB, lease="4s"), 96 * MIB
+    writer = cluster.start_client().open_file("/file", "w")
+    writer.write(0, os.urandom(size))
+    writer.sync()
+    client = cluster.start_client("reader", cluster.write_client_config(operation_timeout="2s"))
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        read = executor.submit(client.open_file("/file", "r").read, 0, size)
+        while not read.done():
+            writer.write(MIB - 1, os.urandom(2))
+            writer.sync()
+    assert read.exception() is None
