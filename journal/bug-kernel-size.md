@@ -89,8 +89,8 @@ Another independent tester, a model, found both. Each blocked a call for `operat
   counted. The loop now ends there. Test: `test_call_beside_the_last_close_returns`.
 - The kernel reclaimed the private directory. Its next lookup waited for a rename in the root, which waited for `SEEK_END`, which waited for its probe.
   A descriptor that pins the directory would make an unmount fail directly after the last `close`, because RELEASE comes later. So a caller that may hold
-  a lock now gives up its probe after 1 s without that directory. `SEEK_END` then fails with `EINTR`, because the kernel may discard its own reply,
-  and a repetition succeeds. Test: `test_seek_beside_a_rename_returns_after_a_reclaim`.
+  a lock now gives up its probe after 1 s without that directory. `SEEK_END` then probes through its caller's descriptor in `/proc`. If the mount may not trace
+  that caller, and for a change of attributes, the call fails with `EINTR`, and a repetition succeeds. Test: `test_seek_beside_a_rename_returns_after_a_reclaim`.
 
 ## What remains
 

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -126,6 +127,7 @@ Status update_size_for_stat(const Request& request, FileId file_id, uint64_t siz
             : !file_system.resize_tracker.may_be_resizing(file_id)) {
     return {};
   }
+  if (is_thread_of_process(request.get_thread_id(), getpid())) return {};  // Such as a probe.
   const AttributeUse use = read_attribute_use(request);
   if (use == AttributeUse::kOpen) return {};  // The OPEN request follows.
   RETURN_IF_ERROR(update_kernel_size(

@@ -27,6 +27,12 @@ int query_cached_size(const char* path, PrivateCallResult& result) {
   return code;
 }
 
+int refresh_cached_size(const char* path, PrivateCallResult& result) {
+  struct statx status{};
+  const int code = statx(AT_FDCWD, path, AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+  return code != 0 ? code : query_cached_size(path, result);
+}
+
 int open_and_close(const char* path, PrivateCallResult& /*result*/) {
   const int descriptor = open(path, O_RDONLY | O_CLOEXEC);
   return descriptor < 0 ? descriptor : close(descriptor);
@@ -49,6 +55,11 @@ std::future<PrivateCallResult> InodeBarrier::start_barrier(FileId file_id) const
 
 std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id) const {
   return start_call(fmt::format("{}{}", file_id, kProbeSuffix), query_cached_size);
+}
+
+std::future<PrivateCallResult> InodeBarrier::start_descriptor_probe(pid_t thread_id,
+                                                                    int descriptor) const {
+  return start_call(fmt::format("/proc/{}/fd/{}", thread_id, descriptor), refresh_cached_size);
 }
 
 std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id) const {

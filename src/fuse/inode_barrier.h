@@ -47,6 +47,9 @@ class InodeBarrier {
   // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
   std::future<PrivateCallResult> start_barrier(FileId file_id) const;
   [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id) const;
+  // A probe through a descriptor of another thread, which needs no name.
+  [[nodiscard]] std::future<PrivateCallResult> start_descriptor_probe(pid_t thread_id,
+                                                                      int descriptor) const;
   [[nodiscard]] std::future<PrivateCallResult> start_invalidation(FileId file_id) const;
   // Makes the kernel cache the private directory, whose lookup needs the lock of the root. It has
   // no further effect until forget_private_directory().
@@ -87,6 +90,7 @@ class InodeBarrier {
   // Returns -1 and sets errno after a failure.
   using SystemCallFunction = int (*)(const char* path, PrivateCallResult& result);
 
+  // An absolute `name` is outside the private directory.
   static PrivateCallResult run_call(State& state, const std::string& name,
                                     SystemCallFunction function);
   std::future<PrivateCallResult> start_call(const std::string& name,

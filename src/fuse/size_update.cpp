@@ -1,6 +1,7 @@
 #include "fuse/size_update.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -33,15 +34,22 @@ Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, Inod
   const InodeBarrier& barrier = request.get_file_system().inode_barrier;
   const LocalTime start_time = Clock::now();
   auto call = barrier.start_probe(file_id);
+  bool uses_descriptor = false;
   while (call.wait_for(kMaxProbeInterval) == std::future_status::timeout) {
     RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
-    if (lock != InodeLock::kFree && barrier.is_call_blocked(start_time)) {
+    if (lock == InodeLock::kFree || uses_descriptor || !barrier.is_call_blocked(start_time))
+      continue;
+    const std::optional<SystemCall> seek = read_system_call(request.get_thread_id());
+    if (!seek || seek->number != SYS_lseek) {
       return make_error(ErrorCode::kInterrupted,
                         "the probe of file {} waits for the lock of the root", file_id);
     }
+    call = barrier.start_descriptor_probe(request.get_thread_id(),
+                                          static_cast<int>(seek->arguments[0]));
+    uses_descriptor = true;
   }
   const PrivateCallResult result = call.get();
-  if (result.error_number == 0 || !result.has_reached_mount) return result;
+  if (result.error_number == 0 || (!result.has_reached_mount && !uses_descriptor)) return result;
   return make_error(ErrorCode::kIo, "cannot update the kernel's size of file {}: {}", file_id,
                     std::system_category().message(result.error_number));
 }

@@ -1,6 +1,5 @@
 """The kernel's cached size never goes back, and is current after open, stat, SEEK_END and locks."""
 
-import contextlib
 import ctypes
 import errno
 import fcntl
@@ -233,8 +232,7 @@ def test_seek_beside_a_rename_returns_after_a_reclaim(cluster: Cluster) -> None:
                              reclaim_entries)):
         for _ in repeat_for(RACE_DURATION):
             committed_size = os.fstat(writer).st_size
-            with contextlib.suppress(InterruptedError):
-                assert os.lseek(reader, 0, os.SEEK_END) >= committed_size
+            assert os.lseek(reader, 0, os.SEEK_END) >= committed_size
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
