@@ -17,5 +17,6 @@ An evicted client goes on writing until it learns of the eviction, perhaps after
 ## What remains
 
 Of a transaction with more ranges, the longest 128 of its first 256 are listed. A reader of the whole file meets them; a reader of other rows can get older bytes.
+So can a reader of lost stores into a mapping, whose time is unknown: they often lose against another machine's commit, which must stay readable.
 
 Cost: none for complete files. Tests: `test_lost_overwrite_does_not_read_as_the_older_bytes`, `IncompleteFileScenario.LostWriteHidesOnlyOlderBytes`.

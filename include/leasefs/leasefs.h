@@ -81,7 +81,8 @@ LEASEFS_API int leasefs_open(leasefs_client* client, const char* path, int flags
                              const leasefs_open_options* options, leasefs_file** file);
 /* Commits, closes and frees `file`, even on failure. Success means that its writes are saved. */
 LEASEFS_API int leasefs_close(leasefs_file* file);
-/* Commits the writes that have returned, and makes other clients' commits visible to `file`. */
+/* Commits the writes that have returned, and updates the size that leasefs_fstat() reports. Reads
+ * see other clients' commits without it. */
 LEASEFS_API int leasefs_fsync(leasefs_file* file);
 
 typedef struct leasefs_write_piece {
@@ -97,8 +98,8 @@ typedef struct leasefs_read_piece {
 } leasefs_read_piece;
 
 /* Each write function copies all of its data or fails, and returns the number of bytes. The bytes
- * are saved by the next leasefs_fsync() or leasefs_close(). Once writes are lost, every later call
- * on the handle fails. */
+ * are saved by the next leasefs_fsync() or leasefs_close(). Once writes are lost, all later I/O
+ * on the handle fails, and so does its close. An unlock fails too, but releases the lock. */
 LEASEFS_API int64_t leasefs_pwrite(leasefs_file* file, const void* data, size_t size,
                                    uint64_t offset);
 /* Where pieces overlap, the later one wins. */
@@ -132,7 +133,7 @@ LEASEFS_API int leasefs_return_layout(leasefs_file* file, uint64_t offset, uint6
 enum { LEASEFS_LOCK_SHARED = 1, LEASEFS_LOCK_EXCLUSIVE = 2 };
 
 /* Cluster-wide advisory locks that belong to the handle and conflict with fcntl locks on a mount.
- * Locking refreshes the handle's view of the file; unlocking and closing commit first. */
+ * Unlocking and closing commit first. */
 LEASEFS_API int leasefs_lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type);
 /* Fails with -EAGAIN rather than wait. */
 LEASEFS_API int leasefs_try_lock_range(leasefs_file* file, uint64_t offset, uint64_t length,
@@ -152,7 +153,9 @@ typedef struct leasefs_attributes {
   uint32_t group_id;
   uint32_t link_count;
   uint32_t open_transaction_count; /* Handles that are open for writing. */
-  uint32_t lost_transaction_count; /* Such handles that were aborted since the size was last 0. */
+  /* Such handles that ended without a successful close since the size was last 0, including those
+   * of killed processes on a mount, whose writes are saved. */
+  uint32_t lost_transaction_count;
 } leasefs_attributes;
 
 LEASEFS_API int leasefs_stat(leasefs_client* client, const char* path,

@@ -115,12 +115,14 @@ int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t m
   *file = nullptr;
   RETURN_IF_NEGATIVE(check_flags(flags));
   const leasefs_open_options chosen = options == nullptr ? leasefs_open_options{} : *options;
+  const uint64_t lock_owner = client->next_lock_owner++;
   auto opened = client->context.run_task(
-      client->session->open(make_open_request(path, flags, mode, chosen),
-                            {.relaxed_ordering = chosen.relaxed_ordering != 0}),
+      client->session->open(
+          make_open_request(path, flags, mode, chosen),
+          {.relaxed_ordering = chosen.relaxed_ordering != 0, .lock_owner = lock_owner}),
       (flags & (O_CREAT | O_TRUNC)) != 0 ? client : nullptr);
   if (!opened) return report_error(opened.error());
-  *file = new leasefs_file{client, std::move(*opened), client->next_lock_owner++};
+  *file = new leasefs_file{client, std::move(*opened), lock_owner};
   ++client->open_file_count;
   return 0;
 }

@@ -71,6 +71,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   if (status && is_confined)
     status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
   if (status) status = admit_request(*caller, context, policy);
+  if constexpr (requires { call.request.has_send_time(); }) {
+    if (status) status = command_order_.admit_request(call.request);
+  }
   const bool is_admitted = status.has_value();
   if (is_admitted && is_confined && !caller->outcome) {
     status = confinement_.check_bases(*caller, list_locations(call.request));

@@ -3,6 +3,7 @@
 
 #include "metadata/activity/activity_service.h"
 #include "metadata/command_attributes.h"
+#include "metadata/command_order.h"
 #include "metadata/key_service.h"
 #include "metadata/layout/abort_flusher.h"
 #include "metadata/layout/commit_service.h"
@@ -68,6 +69,7 @@ class ActiveService {
   size_t pending_reply_count_ = 0;
   Term term_;
   Sessions sessions_{term_};
+  CommandOrder command_order_{term_};
   Confinement confinement_{term_};
   MetadataSpaceReporter space_reporter_{term_};
   DataServers servers_{term_};

@@ -38,6 +38,9 @@ struct ClientSession {
   uint64_t completed_below = 0;
   // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.
   absl::btree_map<uint64_t, std::optional<Error>> attempts;
+
+  // Both came with the release after 0.1.0.
+  [[nodiscard]] bool knows_lost_ranges() const { return observes_stamp_margins; }
 };
 
 class Sessions {

@@ -108,6 +108,12 @@ Duration MetadataLink::get_remaining_time(const Attempts& attempts) const {
   return std::max(attempts.deadline - runtime_.get_time(), 0ns);
 }
 
+ClusterTime MetadataLink::get_send_time(bool is_resend) {
+  if (is_resend) request_probe(0s);  // The lower bound may be far behind.
+  const auto interval = clock_.get_interval(term_, runtime_.get_time());
+  return interval ? interval->earliest : 0;
+}
+
 Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) {
   while (!get_channel()) {
     std::string causes;

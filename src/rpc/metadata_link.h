@@ -29,7 +29,8 @@ class MetadataLink {
 
   // Sends `request` until it gets an outcome: again after kRetryLater, and again on each new
   // channel. After `timeout`, fails with kTimeout and the last cause in the message. Checks
-  // `precondition` before each transmission.
+  // `precondition` before each transmission. A request with a send_time gets a lower bound of the
+  // cluster time of each transmission, by which the server recognizes a copy that is outdated.
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout,
                                        Precondition* precondition = nullptr) {
@@ -37,6 +38,9 @@ class MetadataLink {
     for (bool is_resend = false;; is_resend = true) {
       CO_ASSIGN_OR_RETURN(ChannelPointer channel, co_await wait_for_channel(attempts));
       CO_RETURN_IF_ERROR(check_precondition(precondition, is_resend));
+      if constexpr (requires { request.set_send_time(0); }) {
+        request.set_send_time(get_send_time(is_resend));
+      }
       auto response = co_await channel->call<M>(request, get_remaining_time(attempts));
       if (response) co_return std::move(response->reply);
       CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, channel, std::move(response.error())));
@@ -84,6 +88,7 @@ class MetadataLink {
 
   [[nodiscard]] Attempts start_attempts(Duration timeout) const;
   [[nodiscard]] Duration get_remaining_time(const Attempts& attempts) const;
+  ClusterTime get_send_time(bool is_resend);
   Task<Result<ChannelPointer>> wait_for_channel(Attempts& attempts);
   Task<Status> prepare_retry(Attempts& attempts, ChannelPointer channel, Error error);
 

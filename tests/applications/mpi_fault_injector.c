@@ -1,7 +1,10 @@
 // Preloaded into mpi_checkpoint, through MPI's profiling interface. The job then never syncs, and
 // rank STOPPING_RANK sends STOPPING_SIGNAL to process STOPPED_MOUNT_PID once it has written 64 KiB.
+// With STOPS_AT_HDF5_CLOSE it does so at the start of H5Fclose instead.
+#include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
+#include <stdint.h>
 #include <stdlib.h>
 
 enum { kMinFieldBytes = 64 * 1024 };  // Above the size of any header.
@@ -15,6 +18,7 @@ static int read_variable(const char* name) {
 // Returns `result`.
 static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
   static long written_bytes = 0;
+  if (getenv("STOPS_AT_HDF5_CLOSE") != NULL) return result;
   int rank = 0;
   int type_size = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -31,6 +35,24 @@ static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
 int MPI_File_sync(MPI_File file) {
   (void)file;
   return MPI_SUCCESS;
+}
+
+int H5Fflush(int64_t file, int scope) {
+  if (getenv("STOPS_AT_HDF5_CLOSE") != NULL) return 0;
+  int (*flush_file)(int64_t, int) = NULL;
+  *(void**)&flush_file = dlsym(RTLD_NEXT, "H5Fflush");
+  return flush_file(file, scope);
+}
+
+int H5Fclose(int64_t file) {
+  int rank = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (getenv("STOPS_AT_HDF5_CLOSE") != NULL && rank == read_variable("STOPPING_RANK")) {
+    kill(read_variable("STOPPED_MOUNT_PID"), read_variable("STOPPING_SIGNAL"));
+  }
+  int (*close_file)(int64_t) = NULL;
+  *(void**)&close_file = dlsym(RTLD_NEXT, "H5Fclose");
+  return close_file(file);
 }
 
 int MPI_File_write_all(MPI_File file, const void* data, int count, MPI_Datatype type,

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import shutil
 import signal
@@ -17,7 +18,9 @@ from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error, open_descriptor
 from applications.test_unchecked_writes import (get_attributes, lose_write,
                                                 wait_for_lost_transaction)
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
 from support.processes import pause_process
+from support.releases import FIRST_RELEASE, get_release_binary
 from support.users import needs_root
 
 OLD_CONTENT = b"old checkpoint"
@@ -174,3 +177,37 @@ def test_descriptor_keeps_its_access_after_a_lease_expiry(machines: Machines) ->
         assert execute_line(writer, "os.open(sys.argv[1], os.O_RDWR)") == "EACCES"
         execute_successfully(writer, "os.write(descriptor, b'saved'); os.fsync(descriptor)",
                              "assert os.pread(descriptor, 99, 0) == b'saved'")
+
+
+def test_library_handle_outlives_the_lost_lock_of_another_handle(machines: Machines,
+                                                                 work_directory: Path) -> None:
+    with start_interpreter(work_directory / "unused", env=machines.environment) as client:
+        execute_successfully(
+            client, f"library = ctypes.CDLL('{LIBRARY_BUILD_DIRECTORY}/lib/libleasefs.so')",
+            "client, holder, reader = [ctypes.c_void_p() for _ in range(3)]",
+            "zero, buffer = ctypes.c_long(0), ctypes.create_string_buffer(3)",
+            "assert library.leasefs_connect(None, ctypes.byref(client)) == 0",
+            "for file in [holder, reader]: assert library.leasefs_open("
+            "client, b'state', os.O_RDONLY, 0, None, ctypes.byref(file)) == 0",
+            "assert library.leasefs_lock_range(holder, zero, zero, 1) == 0")
+        with pause_process(client.pid), open_descriptor(machines.paths[1] / "state") as descriptor:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        execute_successfully(
+            client, f"assert library.leasefs_pread(holder, buffer, 3, zero) == -{errno.EIO}",
+            "assert library.leasefs_pread(reader, buffer, 3, zero) == 3",
+            "assert library.leasefs_close(reader) == 0")
+
+
+def test_mount_of_the_first_release_saves_and_reads_no_zeros(machines: Machines) -> None:
+    machines.cluster.binary = get_release_binary(FIRST_RELEASE)
+    old_mount = machines.cluster.mount()
+    machines.cluster.binary = BINARY
+    root = machines.paths[1]
+    write_bytes_at(root / "marked", 4, b"tail")
+    lose_write(machines, "marked", 0, "LOST")
+    with expect_error(errno.EIO):
+        (old_mount.path / "marked").read_bytes()
+    machines.mounts[0], machines.paths[0] = old_mount, old_mount.path
+    lose_write(machines, "new", 0, "LOST")
+    with expect_error(errno.EIO):
+        os.rename(root / "new", root / "state")

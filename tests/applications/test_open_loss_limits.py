@@ -1,14 +1,18 @@
-"""Cases in which a program still gets no error for unsaved writes."""
+"""Cases in which a program still gets no error for unsaved writes, or a needless one, or hangs."""
 
 import signal
+import subprocess
 
 import pytest
 
 from applications.interpreter import execute_line, execute_successfully, start_interpreter
 from applications.machines import Machines
+from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command
 from applications.test_lost_checkpoints import interrupt_writer, write_bytes_at
 from applications.test_signals import pause_servers
-from applications.test_unchecked_writes import lose_write
+from applications.test_unchecked_writes import (SHAPE, lose_write, start_unsynced_job,
+                                                wait_for_lost_transaction)
+from support.processes import pause_process
 
 
 @pytest.fixture
@@ -44,3 +48,32 @@ def test_archive_of_a_file_with_a_lost_tail_fails(machines: Machines) -> None:
     lose_write(machines, "file", 4, "LOST")
     result = machines.run_command("tar", "-cf", "archive", "file", mount_index=1, check=False)
     assert result.returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the mount cannot tell which readers rely on another descriptor's lock")
+def test_reader_outlives_the_lost_lock_of_another_process(machines: Machines) -> None:
+    path = machines.paths[0] / "file"
+    with start_interpreter(path) as holder, start_interpreter(path) as reader:
+        execute_successfully(holder, "fcntl.flock(descriptor, fcntl.LOCK_SH)")
+        with pause_process(machines.mounts[0].process.pid):
+            wait_for_lost_transaction(machines, "file")
+        assert execute_line(holder, "os.fsync(descriptor)") == "EIO"
+        assert execute_line(reader, "os.pread(descriptor, 1, 0)") == "ok"
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired,
+                   reason="HDF5 1.10 deadlocks if one rank's write fails in H5Fclose")
+def test_hdf5_job_ends_if_a_write_fails_during_its_close(machines: Machines) -> None:
+    machines.environment["STOPS_AT_HDF5_CLOSE"] = "1"
+    command = make_mpi_command(machines, "write", 2, SHAPE, "hdf5", "independent")
+    job = start_unsynced_job(machines, command, 0, signal.SIGSTOP)
+    try:
+        wait_for_lost_transaction(machines, f"{CHECKPOINT_NAME}.tmp")
+    finally:
+        machines.mounts[0].process.send_signal(signal.SIGCONT)
+    try:
+        assert job.wait(20) != 0
+    finally:
+        job.terminate()  # mpirun then ends its ranks.
+        job.wait()

@@ -3,6 +3,7 @@
 #include "client/read/atomic_read.h"
 #include "client/read/cached_read.h"
 #include "client/read/reader.h"
+#include "protocol/segment_limit.h"
 
 namespace leasefs::client {
 namespace {
@@ -261,7 +262,8 @@ Task<> Handle::accept_recall(pb::LayoutRecall::Request recall) {
 Task<> Handle::complete_recall(LayoutRelease release) {
   co_await writer_.wait_for_appended_record();
   // A return of the whole file adds no segment.
-  if (!release.range.is_empty() && layout_.is_near_segment_limit()) {
+  if (!release.range.is_empty() &&
+      layout_.is_near_segment_limit(layout_.get_runtime().get_size_limit(kSegmentCountLimit))) {
     release.range = kWholeFile;
     release.retained_iomode = pb::IOMODE_NONE;
   }

@@ -18,6 +18,8 @@ struct SharedFile {
   uint64_t write_loss_count = 0;       // Of the handles that have lost writes.
   uint64_t seen_write_loss_count = 0;  // See File::take_write_loss().
 
+  std::map<uint64_t, bool> has_lost_locks;  // By OpenOptions::lock_owner of the open Files.
+
   // The committed size, extended by the handles' uncommitted writes.
   [[nodiscard]] uint64_t get_size() const;
   // The end of the handles' uncommitted writes; 0 if there are none.

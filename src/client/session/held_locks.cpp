@@ -26,18 +26,18 @@ bool HeldLocks::has_locks(FileId file_id, const pb::FileLock& lock) const {
   return locked_ranges_.contains({file_id, lock.owner(), lock.is_flock()});
 }
 
-std::set<FileId> HeldLocks::clear_locks() {
-  std::set<FileId> file_ids;
+std::map<FileId, std::set<uint64_t>> HeldLocks::clear_locks() {
+  std::map<FileId, std::set<uint64_t>> owners;
   if (!locked_ranges_.empty()) ++loss_count_;
   for (const auto& [key, ranges] : std::exchange(locked_ranges_, {})) {
-    file_ids.insert(std::get<0>(key));
+    owners[std::get<0>(key)].insert(std::get<1>(key));
     LostLock& lost_lock = lost_locks_[key];
     lost_lock.loss_count = loss_count_;
     for (const auto& segment : ranges.get_segments()) {
       lost_lock.ranges.raise_iomode(segment.range, pb::IOMODE_READ);
     }
   }
-  return file_ids;
+  return owners;
 }
 
 void HeldLocks::release_lost_locks(FileId file_id, const pb::FileLock& unlock) {

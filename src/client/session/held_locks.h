@@ -17,8 +17,8 @@ class HeldLocks {
   void apply_lock(FileId file_id, const pb::FileLock& lock);
   // True if the owner of `lock` holds any lock of the same kind on the file.
   [[nodiscard]] bool has_locks(FileId file_id, const pb::FileLock& lock) const;
-  // Marks every lock as lost, and returns the files that had any.
-  std::set<FileId> clear_locks();
+  // Marks every lock as lost, and returns the owners that had any, by file.
+  std::map<FileId, std::set<uint64_t>> clear_locks();
   // Records that the owner of `unlock` no longer relies on its lost locks in that range.
   void release_lost_locks(FileId file_id, const pb::FileLock& unlock);
   // Increases whenever locks are lost.

@@ -58,8 +58,8 @@ class LayoutState {
   [[nodiscard]] bool permits(ByteRange range, pb::Iomode iomode) const;
   // True if the metadata server might refuse a return that splits a segment. The margin is for the
   // grants that are on their way.
-  [[nodiscard]] bool is_near_segment_limit() const {
-    return segments_.get_segments().size() + 2 * releases_.size() > kMaxSegmentCount / 2;
+  [[nodiscard]] bool is_near_segment_limit(uint64_t max_count) const {
+    return segments_.get_segments().size() + 2 * releases_.size() > max_count / 2;
   }
   [[nodiscard]] bool is_only_writer() const;
   [[nodiscard]] bool is_ticket_valid() const;

@@ -50,8 +50,11 @@ class OpenFile final : public File {
         file_(handle_->get_file()),
         lock_loss_count_(file_->lock_loss_count),
         write_loss_count_(file_->seen_write_loss_count),
-        reopen_mutex_(session.get_runtime(), 1) {}
+        reopen_mutex_(session.get_runtime(), 1) {
+    if (options_.lock_owner) file_->has_lost_locks[*options_.lock_owner] = false;
+  }
   ~OpenFile() override {
+    if (options_.lock_owner) file_->has_lost_locks.erase(*options_.lock_owner);
     if (is_closed_ && !reopen_request_.write()) return;  // The handle may be in use again.
     handle_->get_layout().end({ErrorCode::kBadHandle, "the handle was released without close"});
   }
@@ -353,7 +356,9 @@ class OpenFile final : public File {
   }
 
   [[nodiscard]] Status check_locks() const {
-    if (file_->lock_loss_count == lock_loss_count_) return {};
+    const bool has_lost_locks = options_.lock_owner ? file_->has_lost_locks.at(*options_.lock_owner)
+                                                    : file_->lock_loss_count != lock_loss_count_;
+    if (!has_lost_locks) return {};
     return make_error(ErrorCode::kDataLost, "locks on file {} ended with the client's lease",
                       get_file_id());
   }

@@ -124,6 +124,9 @@ struct OpenOptions {
   // From the reply to a STATPATH with `opens_last_step` during the same call of the application.
   // The open may then take effect at the time of that request.
   LayoutId prefetched_layout_id = 0;
+  // If set, the owner of this File's locks, and only their loss fails it. Otherwise the loss of any
+  // lock on the file does, because a process may lock one descriptor and use another.
+  std::optional<uint64_t> lock_owner;
 };
 
 struct SessionOptions {

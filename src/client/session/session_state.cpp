@@ -94,8 +94,16 @@ bool SessionState::has_open_below(uint64_t open_number) const {
 }
 
 void SessionState::handle_expiry(const Lease& lease) {
-  for (const FileId file_id : locks_.clear_locks()) {
-    if (const auto file = find_file(file_id)) ++file->lock_loss_count;
+  for (const auto& [file_id, owners] : locks_.clear_locks()) {
+    const auto file = find_file(file_id);
+    if (!file) continue;
+    ++file->lock_loss_count;
+    for (const uint64_t owner : owners) {
+      if (const auto entry = file->has_lost_locks.find(owner);
+          entry != file->has_lost_locks.end()) {
+        entry->second = true;
+      }
+    }
   }
   const Error cause{ErrorCode::kExpired,
                     fmt::format("the lease of client {} has ended", lease.get_client_id())};

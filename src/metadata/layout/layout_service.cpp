@@ -6,6 +6,7 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/servers/inventory.h"
 #include "protocol/open_request.h"
+#include "protocol/segment_limit.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -20,10 +21,11 @@ Status check_iomode(pb::Iomode iomode) {
   return make_error(ErrorCode::kInvalidArgument, "invalid iomode {}", static_cast<int>(iomode));
 }
 
-Status check_segment_count(const Layout& layout, const SegmentSet& segments) {
-  if (segments.get_segments().size() <= kMaxSegmentCount) return {};
+Status check_segment_count(const Term& term, const Layout& layout, const SegmentSet& segments) {
+  const uint64_t max_count = term.runtime.get_size_limit(kSegmentCountLimit);
+  if (segments.get_segments().size() <= max_count) return {};
   return make_error(ErrorCode::kLimitExceeded, "layout {} would have more than {} segments",
-                    layout.id, kMaxSegmentCount);
+                    layout.id, max_count);
 }
 
 // Returns the access to `file` that the handle with the previous_ticket of `request` had.
@@ -108,6 +110,13 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_, caller, request, path));
+    if (request.read() && !request.truncate() && !file->lost_ranges.is_empty() &&
+        !sessions_.get_session(caller.client_id).knows_lost_ranges()) {
+      co_return make_error(
+          ErrorCode::kDataLost,
+          "file {} is incomplete, and a client of version 0.1.0 would read its lost bytes as zeros",
+          file->id);
+    }
     if (request.accepts_soft_layout() && is_read_only(request)) {
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
@@ -247,7 +256,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     const ByteRange range = claim.widen_range(decode_range(request.desired()));
     SegmentSet segments = layout->segments;
     segments.raise_iomode(range, iomode);
-    CO_RETURN_IF_ERROR(check_segment_count(*layout, segments));
+    CO_RETURN_IF_ERROR(check_segment_count(term_, *layout, segments));
     if (is_writable) CO_RETURN_IF_ERROR(repair_.prepare_for_writing(term_.state.files.at(file_id)));
     stored::Record record;
     stored::SegmentChange& change = *record.add_mutations()->mutable_grant_segment();
@@ -269,7 +278,7 @@ Result<pb::LayoutReturn::Reply> LayoutService::return_layout(
     const ByteRange range = decode_range(request.range());
     SegmentSet segments = layout->segments;
     segments.lower_iomode(range, request.retained_iomode());
-    RETURN_IF_ERROR(check_segment_count(*layout, segments));
+    RETURN_IF_ERROR(check_segment_count(term_, *layout, segments));
     stored::Record record;
     stored::SegmentChange& change = *record.add_mutations()->mutable_return_segment();
     change.set_layout_id(layout->id);

@@ -1,4 +1,6 @@
 // Recalls of a layout that has nearly the most segments that the metadata server allows.
+#include "protocol/segment_limit.h"
+
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -8,9 +10,11 @@ using SegmentLimitScenario = Scenario;
 
 TEST_F(SegmentLimitScenario, HolderThatAnswersARecallKeepsItsWrites) {
   constexpr uint64_t kFirstGapOffset = 100;
+  constexpr uint64_t kSegmentCount = 64;
+  simulator.set_size_limit(std::string(kSegmentCountLimit.name), kSegmentCount);
   Client& holder = add_client();
   Client& other = add_client(pb::IOMODE_READ);
-  for (uint64_t index = 0; index < kMaxSegmentCount - 1; ++index) {
+  for (uint64_t index = 0; index < kSegmentCount - 1; ++index) {
     const uint64_t offset = kFirstGapOffset + 2 * index;
     ASSERT_THAT(run_task(holder.file->get_file().return_layout({offset, offset + 1})), is_ok());
   }

@@ -1,0 +1,51 @@
+// Keeps a delayed or duplicated request of a command from undoing a later command. Such requests
+// have no lease, and so no journaled outcome. See journal/bug-late-operator-request.md.
+#pragma once
+
+#include "metadata/term.h"
+
+namespace leasefs::metadata {
+
+class CommandOrder {
+ public:
+  explicit CommandOrder(Term& term);
+
+  // Fails with kRetryLater if the subject of `request` may have changed since its send_time. A
+  // command that still waits then sends it again, with a new time.
+  template <typename Request>
+  Status admit_request(const Request& request) {
+    ClusterTime& change_time = get_change_time(request);
+    if (request.has_send_time() && request.send_time() <= change_time) {
+      return make_error(ErrorCode::kRetryLater,
+                        "send_time {} precedes another change of the request's subject at {}",
+                        request.send_time(), change_time);
+    }
+    // Only a new loss outdates an ACCEPTLOSS.
+    if (&change_time != &loss_time_) change_time = term_.get_time();
+    return {};
+  }
+
+ private:
+  // Subjects share slots, so the times are upper bounds.
+  static constexpr size_t kSlotCount = 256;
+
+  template <typename Request>
+  ClusterTime& get_change_time(const Request& request) {
+    if constexpr (std::is_same_v<Request, pb::AcceptLoss::Request>) {
+      return loss_time_;
+    } else if constexpr (requires { request.server_name(); }) {
+      return get_slot(request.server_name());
+    } else if constexpr (requires { request.name(); }) {
+      return get_slot(request.name());
+    } else {
+      return get_slot(Request::descriptor()->full_name());
+    }
+  }
+  ClusterTime& get_slot(std::string_view subject);
+
+  const Term& term_;
+  ClusterTime loss_time_;  // Of the last mark or abort in any file.
+  std::vector<ClusterTime> change_times_;
+};
+
+}  // namespace leasefs::metadata
