@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "metadata/state/stripe_usage.h"
-
 namespace leasefs::metadata {
 namespace {
 
@@ -17,6 +15,13 @@ bool is_fully_replicated(const File& file) {
                              [](const auto& entry) { return entry.value.records.empty(); });
 }
 
+}  // namespace
+
+const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id) {
+  const auto* replica = std::ranges::find(stripe.replicas, server_id, &ReplicaPlacement::server_id);
+  return replica == stripe.replicas.end() ? nullptr : replica;
+}
+
 void add_state_change(stored::Record& record, FileId file_id, uint32_t stripe, ServerId server_id,
                       pb::ReplicaState state) {
   stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
@@ -24,13 +29,6 @@ void add_state_change(stored::Record& record, FileId file_id, uint32_t stripe, S
   change.set_stripe(stripe);
   change.set_server_id(server_id);
   change.set_state(state);
-}
-
-}  // namespace
-
-const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id) {
-  const auto* replica = std::ranges::find(stripe.replicas, server_id, &ReplicaPlacement::server_id);
-  return replica == stripe.replicas.end() ? nullptr : replica;
 }
 
 size_t count_syncing_replicas(const StripePlacement& stripe) {
@@ -77,28 +75,6 @@ void ReplicaTracker::process_report(ServerId server_id, const pb::ReplicaReport&
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
     set_replica_state(report, server_id, pb::REPLICA_IN_SYNC);
-  }
-}
-
-void ReplicaTracker::resync_uncommitted_stripes(ServerId server_id) {
-  for (const FileId file_id : term_.state.list_written_files(server_id)) {
-    const SpaceLedger::FileSpace* space = term_.space_ledger.find_file(file_id);
-    if (space == nullptr) continue;
-    StripeList stripes;
-    for (const auto& entry : space->stored_bytes) stripes.push_back(entry.first);
-    normalize_stripe_list(stripes);
-    const File& file = term_.state.files.at(file_id);
-    stored::Record record;
-    for (const uint32_t index : stripes) {
-      const StripePlacement stripe = file.placement.stripes[index];
-      const ReplicaPlacement* replica = find_replica(stripe, server_id);
-      if (file.stripes[index].version > 0 || replica == nullptr ||
-          replica->state != pb::REPLICA_IN_SYNC || stripe.replicas.size() == 1) {
-        continue;
-      }
-      add_state_change(record, file_id, index, server_id, pb::REPLICA_SYNCING);
-    }
-    if (!record.mutations().empty()) term_.write_record(std::move(record));
   }
 }
 

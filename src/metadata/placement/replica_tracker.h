@@ -29,9 +29,6 @@ class ReplicaTracker {
   explicit ReplicaTracker(Term& term);
 
   void process_report(ServerId server_id, const pb::ReplicaReport& report);
-  // For a server that may have lost a disk. Its replicas at version 0 cannot report the loss, so
-  // those of stripes that are known to have batches must sync.
-  void resync_uncommitted_stripes(ServerId server_id);
 
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
@@ -57,6 +54,8 @@ class ReplicaTracker {
 
 // Returns the replica of `stripe` on `server_id`, or null.
 const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id);
+void add_state_change(stored::Record& record, FileId file_id, uint32_t stripe, ServerId server_id,
+                      pb::ReplicaState state);
 const ReplicaPlacement* find_replica(const StripePlacement&& stripe, ServerId server_id) = delete;
 size_t count_syncing_replicas(const StripePlacement& stripe);
 size_t count_syncing_replicas(const File& file);

@@ -30,12 +30,6 @@ Status check_new_owner(const pb::Register::Request& request) {
                     request.name(), request.address());
 }
 
-// A process that has applied updates needs a listing only after a change of its disks.
-bool may_have_lost_disk(const pb::Register::Request& request) {
-  return request.needs_listing() && (request.cluster_id() == 0 || request.has_applied_updates() ||
-                                     request.directories_size() > 1);
-}
-
 }  // namespace
 
 Task<Status> ControlService::check_server_name(const pb::Register::Request& request) {
@@ -89,7 +83,6 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
     CO_RETURN_IF_ERROR(server_id);
     fences_.restart_delivery(*server_id);
     updates_.restart_stream(*server_id, request.needs_listing());
-    if (may_have_lost_disk(request)) tracker_.resync_uncommitted_stripes(*server_id);
     if (request.needs_listing()) repair_.forget_rejections(*server_id);
     term_.runtime.reach_fault_point("server_registered");
   }

@@ -183,15 +183,11 @@ void UpdateStream::resync_written_files(ServerId server_id) {
     cost += file->stripes.size();
     for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
       const StripePlacement stripe = file->placement.stripes[index];
-      if (!is_in_sync(*find_replica(stripe, server_id)) ||
+      if (!is_in_sync(*find_replica(stripe, server_id)) || stripe.replicas.size() == 1 ||
           (!has_empty_disk && std::ranges::count_if(stripe.replicas, is_in_sync) == 1)) {
         continue;
       }
-      stored::SetReplicaState& change = *record.add_mutations()->mutable_set_replica_state();
-      change.set_file_id(file->id);
-      change.set_stripe(index);
-      change.set_server_id(server_id);
-      change.set_state(pb::REPLICA_SYNCING);
+      add_state_change(record, file->id, index, server_id, pb::REPLICA_SYNCING);
       cost += file->stripes.size() + kStateChangeCost;
       if (cost < kResyncCostPerStep) continue;
       file_ids.push_back(file->id);  // The next step skips the replicas that this one has changed.
