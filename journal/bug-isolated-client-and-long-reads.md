@@ -1,10 +1,11 @@
 # A client without most data servers, and a long read under commits, time out (open)
 
-The manual recorded both. Each has an expected failure in `tests/cluster/test_slow_paths.py`. The options were judged from the code; none was built.
+The manual recorded both. Each has an expected failure in `tests/cluster/test_slow_paths.py`. The options for what stays open were judged from the code, and not built.
 
 **A client that cannot reach most data servers** loses its uncommitted writes after `operation_timeout`, with an error. Acting on its reports
-moved shared checkpoints off healthy servers ([degraded-servers.md](degraded-servers.md)). A small file with no other writer could move as a last resort,
-which needs a new field in LAYOUTERROR and would not help a shared file.
+moved shared checkpoints off healthy servers ([degraded-servers.md](degraded-servers.md)). So did the limit of two rejected servers
+per minute, which a tester saw fail a client without 4 of 10 servers. Both are now fixed for a file of up to 1 GiB with no other writing client: after 30 s
+of reports it leaves every reported server, at the cost of copies and an uneven placement. A shared or larger file would crowd onto a few servers, and stays.
 
 **A read that needs more than half a lease** fails with a timeout while commits never pause. Nothing is lost. Renewing the reader's hold would make the
 writers' commits time out instead, and lose their writes. A fix needs replicas that serve older versions.

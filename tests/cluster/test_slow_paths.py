@@ -92,14 +92,22 @@ def test_recall_does_not_revoke_clients_that_pause_after_congestion(
         file.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the reports of a client that cannot reach most servers move no file")
+@pytest.mark.parametrize("is_shared, operation_timeout", [
+    (False, "120s"),
+    pytest.param(True, "15s", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="the reports of a client that cannot reach most servers move no shared file"))])
 def test_client_that_reaches_three_of_eight_servers_saves_a_file(
-        start_cluster: Callable[..., Cluster]) -> None:
+        start_cluster: Callable[..., Cluster], is_shared: bool, operation_timeout: str) -> None:
     cluster = start_cluster(data_servers=8, metadata_servers=1, is_partitionable=True)
-    client = cluster.start_client("client0", cluster.write_client_config(operation_timeout="15s"))
+    client = cluster.start_client(
+        "client0", cluster.write_client_config(operation_timeout=operation_timeout))
+    other_client, data = cluster.start_client(), os.urandom(8 * MIB)
+    if is_shared:
+        other_client.open_file("/file0", "w").write(len(data), b"x")
     with cluster.firewall.partition(["client0"], cluster.list_nodes("ds")[:5]):
-        assert save_files([client], os.urandom(8 * MIB)) == []
+        assert save_files([client], data) == []
+    assert other_client.read_file("/file0")[:len(data)] == data
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -28,6 +28,10 @@ constexpr Duration kMinIdleDuration = 1s;
 // A client that cannot reach more servers than this is cut off itself. Reports of more servers
 // than this also make a missed PING insufficient.
 constexpr size_t kMaxUnreachableCount = 2;
+// After failures for this long, a file up to this size leaves every server that its only client
+// reports. The alternative is the loss of that client's writes, and no other writer is delayed.
+constexpr Duration kLastResortDelay = 30s;
+constexpr uint64_t kMaxLastResortFileSize = kGiB;
 // A client that still cannot reach a server repeats its report about every five seconds.
 constexpr Duration kReportMemory = 8s;
 // A server that most writers reach is left only if one of the others has reported it for this long.
@@ -200,11 +204,30 @@ void FailureDetector::detect_slowness(RegisteredServer& server) {
 }
 
 bool FailureDetector::record_report(const Layout& layout, const pb::LayoutError::Request& request) {
+  const bool is_last_resort = !request.is_suspicion() && is_last_resort_due(layout);
+  return judge_report(layout, request) || is_last_resort;
+}
+
+bool FailureDetector::is_last_resort_due(const Layout& layout) {
+  const LocalTime now = term_.runtime.get_time();
+  ReportSeries& series =
+      layout_failures_.try_emplace(layout.id, ReportSeries{.first_time = now}).first->second;
+  series.last_time = now;
+  const File& file = term_.state.files.at(layout.file_id);
+  return layout.may_write && now - series.first_time >= kLastResortDelay &&
+         file.size <= kMaxLastResortFileSize &&
+         std::ranges::all_of(file.writer_ids, [&](LayoutId id) {
+           return term_.state.layouts.at(id).client_id == layout.client_id;
+         });
+}
+
+bool FailureDetector::judge_report(const Layout& layout, const pb::LayoutError::Request& request) {
   const LocalTime now = term_.runtime.get_time();
   if (request.is_client_isolated()) {
     if (isolation_times_.insert_or_assign(layout.client_id, now).second) {
-      spdlog::warn("client {} ({:?}) cannot reach most data servers; its reports are ignored",
-                   layout.client_id, term_.state.clients.at(layout.client_id).identity.name());
+      spdlog::warn(
+          "client {} ({:?}) cannot reach most data servers; its reports move no shared file",
+          layout.client_id, term_.state.clients.at(layout.client_id).identity.name());
     }
     return false;
   }
@@ -264,6 +287,8 @@ void FailureDetector::remove_expired_reports() {
                   [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
   }
   std::erase_if(failures_, is_empty);
+  std::erase_if(layout_failures_,
+                [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
   for (auto& [client_id, accepted_times] : accepted_reports_) {
     std::erase_if(accepted_times,
                   [&](const auto& entry) { return now - entry.second >= kAvoidanceDuration; });

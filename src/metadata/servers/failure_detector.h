@@ -56,6 +56,9 @@ class FailureDetector {
   [[nodiscard]] Duration get_observed_heartbeat_delay() const;
   void detect_failures();
   void detect_slowness(RegisteredServer& server);
+  bool judge_report(const Layout& layout, const pb::LayoutError::Request& request);
+  // Counts a failure report. Returns true if the file should move whatever the reports' number.
+  bool is_last_resort_due(const Layout& layout);
   bool confirm_failure(const RegisteredServer& server, const Layout& layout, bool is_idle);
   // Counts a report by `client_id` that `server` is unreachable, and marks the server as suspected.
   // Returns false if the client has reached its limit of recently reported servers.
@@ -69,6 +72,7 @@ class FailureDetector {
   std::map<ServerId, LocalTime> report_times_;       // The latest about each server.
   std::map<ClientId, LocalTime> isolation_times_;    // The latest of each client.
   std::map<std::pair<FileId, ServerId>, std::map<LayoutId, ReportSeries>> failures_;
+  std::map<LayoutId, ReportSeries> layout_failures_;  // About any server.
   std::map<ClientId, std::map<ServerId, LocalTime>> accepted_reports_;
   // The last server that a file left although only a minority of its writers had reported it.
   ServerId minority_server_id_ = 0;
