@@ -119,7 +119,7 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
 std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
   const bool is_draining = term_.state.get_server(server.id).is_draining();
   if (is_draining && is_up) {
-    if (const Status space = check_drain_space(term_.state, servers_); !space) {
+    if (const Status space = check_drain_space(term_, servers_); !space) {
       return "the drain cannot proceed: " + space.error().message;
     }
   }

@@ -259,8 +259,8 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   const auto has_space = [&](const Candidate& candidate) {
     uint64_t available_bytes = candidate.free_bytes;
     if (is_voluntary) {
-      available_bytes = std::min(
-          available_bytes, get_move_budget(term_.state, servers_.get_server(candidate.server_id)));
+      available_bytes = std::min(available_bytes,
+                                 get_move_budget(term_, servers_.get_server(candidate.server_id)));
     }
     if (is_for_space) {
       available_bytes =

@@ -8,9 +8,11 @@ namespace {
 constexpr uint64_t kReservePercent = 10;
 
 // The capacity would include what other programs store on the same file system.
-uint64_t get_unreserved_bytes(const RegisteredServer& server) {
+uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server) {
   const uint64_t free_bytes = server.report.free_bytes();
-  const uint64_t reserve_bytes = (server.report.used_bytes() + free_bytes) / 100 * kReservePercent;
+  const uint64_t reserve_bytes =
+      std::max((server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
+               term.space_ledger.get_server(server.id).replacement_bytes);
   return free_bytes - std::min(free_bytes, reserve_bytes);
 }
 
@@ -20,9 +22,9 @@ uint64_t limit_bytes(absl::uint128 bytes, uint64_t limit) {
 
 }  // namespace
 
-uint64_t get_move_budget(const State& state, const RegisteredServer& server) {
-  const uint64_t bytes = get_unreserved_bytes(server);
-  return bytes - limit_bytes(state.replicas.get_replicas(server.id).syncing_bytes, bytes);
+uint64_t get_move_budget(const Term& term, const RegisteredServer& server) {
+  const uint64_t bytes = get_unreserved_bytes(term, server);
+  return bytes - limit_bytes(term.state.replicas.get_replicas(server.id).syncing_bytes, bytes);
 }
 
 uint64_t get_max_replica_bytes(const RegisteredServer& server) {
@@ -41,7 +43,8 @@ uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& serve
                      server.is_up() ? server.report.used_bytes() : kMaxFileSize);
 }
 
-Status check_drain_space(const State& state, const DataServers& servers) {
+Status check_drain_space(const Term& term, const DataServers& servers) {
+  const State& state = term.state;
   uint64_t needed_bytes = 0;
   uint64_t available_bytes = 0;
   for (const RegisteredServer& server : servers.get_servers()) {
@@ -49,13 +52,13 @@ Status check_drain_space(const State& state, const DataServers& servers) {
     if (state.get_server(server.id).is_draining()) {
       needed_bytes += estimate_stored_bytes(state, server);
     } else if (!server.report.is_full()) {
-      available_bytes += get_unreserved_bytes(server);
+      available_bytes += get_unreserved_bytes(term, server);
     }
   }
   if (needed_bytes <= available_bytes) return {};
   return make_error(ErrorCode::kNoSpace,
                     "the draining servers hold {}, and the others have room for {} above their "
-                    "reserve of {}%",
+                    "reserve of {}% and the room for replacing replicas that are being written",
                     format_size(needed_bytes), format_size(available_bytes), kReservePercent);
 }
 

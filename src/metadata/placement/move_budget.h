@@ -1,5 +1,5 @@
 // The space that drains and rebalances may use. They leave each server a tenth of its usable space,
-// for clients and for repairs.
+// for clients and for repairs, and at least the room that it keeps for replacing written replicas.
 #pragma once
 
 #include "metadata/servers/data_servers.h"
@@ -7,7 +7,7 @@
 namespace leasefs::metadata {
 
 // Returns how many bytes may still move to `server`, beyond the copies that it is receiving.
-uint64_t get_move_budget(const State& state, const RegisteredServer& server);
+uint64_t get_move_budget(const Term& term, const RegisteredServer& server);
 // Returns the free space of the server's emptiest disk, since a replica lies on one.
 uint64_t get_max_replica_bytes(const RegisteredServer& server);
 
@@ -15,6 +15,6 @@ uint64_t get_max_replica_bytes(const RegisteredServer& server);
 uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& server);
 
 // Fails with kNoSpace if the replicas of the draining servers that are up do not fit on the others.
-Status check_drain_space(const State& state, const DataServers& servers);
+Status check_drain_space(const Term& term, const DataServers& servers);
 
 }  // namespace leasefs::metadata

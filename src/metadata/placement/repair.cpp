@@ -306,7 +306,7 @@ Task<> Repair::plan_backlog() {
     });
 
     const ReplicaIndex& index = term_.state.replicas;
-    has_drain_space_ = check_drain_space(term_.state, servers_).has_value();
+    has_drain_space_ = check_drain_space(term_, servers_).has_value();
     std::vector<const FileIdSet*> repaired_sets{&index.get_irregular_file_ids()};
     std::vector<const FileIdSet*> drained_sets;
     const bool starts_drain_pass = is_pass_due(drain_pass_);

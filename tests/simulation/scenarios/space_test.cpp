@@ -281,6 +281,28 @@ TEST_P(SpaceTest, IdleFileKeepsRoomToReplaceServerAfterFailover) {
   expect_replacement_beside_other_files(writer);
 }
 
+TEST_P(SpaceTest, DrainLeavesRoomToReplaceServer) {
+  const auto& servers = cluster.get_data_machines();
+  servers.back()->crash_process();
+  simulator.run_for(20s);
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 9 * kMiB), 10s), is_ok());
+  servers.back()->start_process();
+  simulator.run_for(3s);
+  for (int index = 0; servers.front()->get_disk().get_used_bytes() < 11 * kMiB; ++index) {
+    Writer& filler = open_writer(fmt::format("/filler{}", index));
+    ASSERT_THAT(simulator.run_task(write_bytes(filler, 0, kMiB / 2), 10s), is_ok());
+    ASSERT_THAT(simulator.run_task(filler.file->close(), 10s), is_ok());
+  }
+  pb::SetDraining::Request request;
+  request.set_server_name(servers.back()->get_name());
+  request.set_is_draining(true);
+  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+  simulator.run_for(20s);
+  servers.front()->crash_process();
+  expect_saved(writer);
+}
+
 TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
   Writer& first = open_writer("/first");
   ASSERT_THAT(simulator.run_task(fill_cluster(first), 10s), is_ok());
