@@ -93,8 +93,6 @@ class MountedTrashConnection final : public TrashConnection {
     if (::lstat(get_local_path(path).c_str(), &status) != 0) return make_system_error(errno, path);
     pb::Attributes attributes;
     attributes.set_mode(status.st_mode);
-    attributes.set_user_id(status.st_uid);
-    attributes.set_group_id(status.st_gid);
     return attributes;
   }
   Status make_directory(const std::string& path, uint32_t mode) override {
@@ -113,6 +111,9 @@ class MountedTrashConnection final : public TrashConnection {
     const std::string value = command.SerializeAsString();
     if (::setxattr(directory.c_str(), kTrashCommandAttribute, value.data(), value.size(), 0) == 0) {
       return {};
+    }
+    if (command.has_undelete() && errno == EPERM) {
+      return make_error(ErrorCode::kNotPermitted, "a directory above it {}", kLessPrivateMessage);
     }
     return make_system_error(errno,
                              command.has_undelete() ? "cannot restore it" : directory.native());

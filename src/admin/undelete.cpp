@@ -22,18 +22,38 @@ std::string get_parent_path(const std::string& path) {
   return path.substr(0, std::max<size_t>(path.rfind('/'), 1));
 }
 
-// The entries below a removed directory are older than its own, and newer than that of the previous
-// entry with its path. Returns the exclusive bounds of their ids.
-std::pair<uint64_t, uint64_t> find_id_bounds(const pb::ListTrash::Reply& listing,
-                                             uint64_t entry_id) {
-  if (entry_id == 0) return {0, UINT64_MAX};
-  uint64_t previous_id = 0;
+// True if the removed `directory` was above `entry`, under its last path. For an entry without
+// ancestor ids, true if the directory existed at that time, because all ids are from one counter.
+bool was_deleted_from(const pb::TrashEntry& entry, const pb::TrashEntry& directory) {
+  const std::string prefix = join_path(directory.path(), "");
+  if (!entry.path().starts_with(prefix)) return false;
+  const auto index = static_cast<int>(std::ranges::count(entry.path().substr(prefix.size()), '/'));
+  if (index < entry.ancestor_ids_size())
+    return entry.ancestor_ids(index) == directory.original_id();
+  return directory.original_id() < entry.entry_id() && entry.entry_id() < directory.entry_id();
+}
+
+// Leaves the entry `entry_id` of the listed path, and those that were deleted from it.
+Status select_version(pb::ListTrash::Reply& listing, uint64_t entry_id) {
+  std::optional<pb::TrashEntry> root;
+  uint64_t previous_id = 0;  // Of that path.
   for (const pb::TrashEntry& entry : listing.entries()) {
-    if (entry.path() == listing.canonical_path() && entry.entry_id() < entry_id) {
-      previous_id = std::max(previous_id, entry.entry_id());
-    }
+    if (entry.path() != listing.canonical_path()) continue;
+    if (entry.entry_id() == entry_id) root = entry;
+    if (entry.entry_id() < entry_id) previous_id = entry.entry_id();
   }
-  return {previous_id, entry_id};
+  if (!root) {
+    return make_error(ErrorCode::kNotFound, "{}: the trash has no entry with this path and id {}",
+                      listing.canonical_path(), entry_id);
+  }
+  const auto is_excluded = [&](const pb::TrashEntry& entry) {
+    return entry.entry_id() != entry_id &&
+           (!is_directory(*root) || !was_deleted_from(entry, *root) ||
+            (entry.ancestor_ids().empty() && entry.entry_id() < previous_id));
+  };
+  auto& entries = *listing.mutable_entries();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_excluded), entries.end());
+  return {};
 }
 
 // A later entry below its path shows that a directory has replaced the file or link.
@@ -52,67 +72,35 @@ Result<EntriesByPath> select_entries(const pb::ListTrash::Reply& listing,
   const std::string& root_path = listing.canonical_path();
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
   EntriesByPath entries;
-  const auto [lower_id, upper_id] = find_id_bounds(listing, options.entry_id);
   for (const pb::TrashEntry& entry : listing.entries()) {
-    const bool is_root = entry.path() == root_path;
-    if (is_root && entry.entry_id() == options.entry_id) entries[root_path] = entry;
-    if (entry.entry_id() <= lower_id || entry.entry_id() >= upper_id ||
-        (!is_root && is_temporary_name(get_last_component(entry.path())))) {
-      continue;
-    }
-    if (options.max_age == 0s || now - Duration(entry.delete_time_ns()) <= options.max_age) {
+    if (entry.path() != root_path && is_temporary_name(get_last_component(entry.path()))) continue;
+    if (entry.entry_id() == options.entry_id || options.max_age == 0s ||
+        now - Duration(entry.delete_time_ns()) <= options.max_age) {
       entries[entry.path()] = entry;
     }
   }
   std::erase_if(entries, [&](const auto& entry) { return is_superseded(entries, entry.second); });
   const auto root = entries.find(root_path);
   if (root != entries.end() && !is_directory(root->second)) return EntriesByPath{*root};
-  if (options.entry_id != 0 && root == entries.end()) {
-    return make_error(ErrorCode::kNotFound, "{}: the trash has no entry with this path and id {}",
-                      root_path, options.entry_id);
-  }
   if (!entries.empty()) return entries;
   return make_error(ErrorCode::kNotFound, "{}: the trash has no entry that this user may restore{}",
                     root_path, options.max_age > 0s ? " and that is recent enough" : "");
 }
 
-// True if someone can read or search the `existing` directory who could not the `deleted` one.
-bool is_less_private(const pb::Attributes& existing, const pb::Attributes& deleted) {
-  if (!S_ISDIR(existing.mode())) return false;
-  if (existing.user_id() != deleted.user_id() && existing.user_id() != 0) return true;
-  const uint32_t other_rights = deleted.mode() & S_IRWXO;
-  const uint32_t group_rights =
-      existing.group_id() == deleted.group_id() ? deleted.mode() & S_IRWXG : other_rights << 3;
-  return (existing.mode() & ~(group_rights | other_rights) &
-          (S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH)) != 0;
-}
-
 // Sends the entries in batches, each directory before its entries.
 class TreeRestorer {
  public:
-  TreeRestorer(TrashConnection& trash, std::string target_path, bool is_target_chosen)
-      : trash_(trash), target_path_(std::move(target_path)), is_target_chosen_(is_target_chosen) {}
+  TreeRestorer(TrashConnection& trash, std::string target_path)
+      : trash_(trash), target_path_(std::move(target_path)) {}
 
   Status restore_entry(const pb::TrashEntry& entry, const std::string& path) {
-    if (find_exposing_directory(entry, path) == nullptr) {
-      RETURN_IF_ERROR(provide_directory(get_parent_path(path)));  // It may find such a directory.
-    }
-    if (const std::string* directory = find_exposing_directory(entry, path)) {
-      report_.errors.push_back(fmt::format(
-          "{}: {} has another owner or a wider mode than the deleted directory; use --to", path,
-          *directory));
-      return {};
-    }
+    RETURN_IF_ERROR(provide_directory(get_parent_path(path), entry));
     pb::Undelete::Item& item = *request_.add_items();
     item.set_entry_id(entry.entry_id());
     item.set_file_id(entry.attributes().file_id());
     item.set_is_directory(is_directory(entry));
     item.set_target_path(path);
-    if (is_directory(entry)) {
-      known_paths_.insert(path);
-      if (!restored_paths_.contains(get_parent_path(path))) return send_directory(entry, path);
-      restored_paths_.insert(path);
-    }
+    if (is_directory(entry)) known_paths_.insert(path);
     return request_.items_size() < kItemsPerRequest ? Status() : send_items();
   }
 
@@ -122,56 +110,13 @@ class TreeRestorer {
   }
 
  private:
-  // The directory may exist, which must be known before its entries are sent.
-  Status send_directory(const pb::TrashEntry& entry, const std::string& path) {
-    RETURN_IF_ERROR(send_items());
-    if (report_.skipped_paths.empty() || report_.skipped_paths.back() != path) {
-      restored_paths_.insert(path);
-    } else if (!is_target_chosen_ || path != target_path_) {
-      ASSIGN_OR_RETURN(const auto existing, trash_.get_attributes(path));
-      record_replacement(existing, entry, path);
-    }
-    return {};
-  }
-
-  // For an existing directory above the selected path.
-  Status check_ancestor(const pb::Attributes& existing, const std::string& path) {
-    pb::TrashSelection selection;
-    selection.set_path(path);
-    selection.set_excludes_descendants(true);
-    ASSIGN_OR_RETURN(const auto page, trash_.list_page(selection));  // Its own entries come first.
-    for (const pb::TrashEntry& entry : page.entries()) {
-      if (entry.path() == path && is_directory(entry)) record_replacement(existing, entry, path);
-    }
-    return {};
-  }
-
-  void record_replacement(const pb::Attributes& existing, const pb::TrashEntry& entry,
-                          const std::string& path) {
-    if (is_less_private(existing, entry.attributes())) exposing_paths_[path] = entry.entry_id();
-  }
-
-  // Returns a directory above `path` that has replaced a more private one, which held `entry`.
-  [[nodiscard]] const std::string* find_exposing_directory(const pb::TrashEntry& entry,
-                                                           std::string path) const {
-    while (!exposing_paths_.empty() && path != "/") {
-      path = get_parent_path(path);
-      const auto found = exposing_paths_.find(path);
-      if (found != exposing_paths_.end() && entry.entry_id() < found->second) return &found->first;
-    }
-    return nullptr;
-  }
-
-  // Any error but a missing name is left to the entries below `path`.
-  Status provide_directory(const std::string& path) {
+  // Any error but a missing name is left to the entries below `path`, of which `entry` is the
+  // first.
+  Status provide_directory(const std::string& path, const pb::TrashEntry& entry) {
     if (!known_paths_.insert(path).second) return {};
-    RETURN_IF_ERROR(provide_directory(get_parent_path(path)));
+    RETURN_IF_ERROR(provide_directory(get_parent_path(path), entry));
     RETURN_IF_ERROR(send_items());
-    const auto existing = trash_.get_attributes(path);
-    if (existing && !is_target_chosen_ && path.size() < target_path_.size()) {
-      return check_ancestor(*existing, path);
-    }
-    if (!has_error(existing, ErrorCode::kNotFound)) return {};
+    if (!has_error(trash_.get_attributes(path), ErrorCode::kNotFound)) return {};
     if (path.size() >= target_path_.size()) {
       // Its former mode is unknown, and may have protected the entries.
       RETURN_IF_ERROR(trash_.make_directory(path, S_IRWXU));
@@ -179,9 +124,13 @@ class TreeRestorer {
       return {};
     }
     ASSIGN_OR_RETURN(const auto versions, trash_.list_entries(path, /*excludes_descendants=*/true));
-    const auto entry =
-        std::find_if(versions.entries().rbegin(), versions.entries().rend(), is_directory);
-    if (entry != versions.entries().rend()) return restore_entry(*entry, path);
+    const pb::TrashEntry* selected = nullptr;  // The one that held `entry`, or else the latest.
+    for (const pb::TrashEntry& version : versions.entries()) {
+      if (!is_directory(version) || version.entry_id() == entry.entry_id()) continue;
+      selected = &version;
+      if (was_deleted_from(entry, version)) break;
+    }
+    if (selected != nullptr) return restore_entry(*selected, path);
     return make_error(ErrorCode::kNotFound,
                       "{}: the directory neither exists nor is in the trash; create it, or choose "
                       "another with --to",
@@ -208,10 +157,7 @@ class TreeRestorer {
 
   TrashConnection& trash_;
   std::string target_path_;
-  bool is_target_chosen_;                           // By --to.
-  std::set<std::string> known_paths_{"/"};          // Directories that need no further action.
-  std::set<std::string> restored_paths_;            // Directories that did not exist.
-  std::map<std::string, uint64_t> exposing_paths_;  // With the entry id of the deleted directory.
+  std::set<std::string> known_paths_{"/"};  // Directories that need no further action.
   pb::Undelete::Request request_;
   UndeleteReport report_;
 };
@@ -219,8 +165,8 @@ class TreeRestorer {
 }  // namespace
 
 Result<UndeleteReport> undelete_tree(TrashConnection& trash, const UndeleteOptions& options) {
-  ASSIGN_OR_RETURN(const auto listing,
-                   trash.list_entries(options.path, /*excludes_descendants=*/false));
+  ASSIGN_OR_RETURN(auto listing, trash.list_entries(options.path, /*excludes_descendants=*/false));
+  if (options.entry_id != 0) RETURN_IF_ERROR(select_version(listing, options.entry_id));
   ASSIGN_OR_RETURN(const EntriesByPath entries, select_entries(listing, options));
   const std::string& root_path = listing.canonical_path();
   std::string target_path = root_path;
@@ -229,7 +175,7 @@ Result<UndeleteReport> undelete_tree(TrashConnection& trash, const UndeleteOptio
                      trash.list_entries(options.target_path, /*excludes_descendants=*/true));
     target_path = target.canonical_path();
   }
-  TreeRestorer restorer(trash, target_path, !options.target_path.empty());
+  TreeRestorer restorer(trash, target_path);
   const size_t prefix_length = join_path(root_path, "").size();
   for (const auto& [path, entry] : entries) {
     RETURN_IF_ERROR(restorer.restore_entry(

@@ -11,6 +11,10 @@ namespace leasefs {
 // Of one Undelete or PurgeTrash request.
 inline constexpr int kMaxTrashItemCount = 512;
 
+// Follows the name of a directory. An Undelete item fails with kNotPermitted only for this reason.
+inline constexpr std::string_view kLessPrivateMessage =
+    "has another owner or a wider mode than the deleted directory; use --to";
+
 // True if `path` is `directory_path` or below it. Both are canonical.
 inline bool is_within(std::string_view directory_path, std::string_view path) {
   return path.starts_with(directory_path) &&

@@ -6,8 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from applications.sharing import fail_over
+from support.build import BINARY
 from support.cluster import Cluster
-from support.users import expect_command_error, needs_root
+from support.releases import RELEASES, get_release_binary
+from support.users import expect_command_error, needs_root, run_as_user
 
 
 @pytest.fixture
@@ -91,3 +94,86 @@ def test_misleading_arguments_are_refused(cluster: Cluster) -> None:
     expect_command_error(cluster, "inherit", "trash", "set", "/", "--inherit=false")
     expect_command_error(cluster, "no entry", "trash", "purge", "/", "--id", "123456")
     assert cluster.run_json_command("trash", "list", "/")["retention_s"] == 86400
+
+
+def run_script(user_id: int, directory: Path, script: str) -> None:
+    result = run_as_user(user_id, "sh", "-ec", f'cd "$0"; {script}', directory)
+    assert result.returncode == 0, result.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("removal, replacement", [
+    ("rm -r run", "mkdir run; rmdir run; mkdir run"),
+    ("rm -r run", "mkdir run; rmdir run"),
+    ("rm run/file; mv run renamed", "mkdir run"),
+])
+def test_private_file_stays_private_after_its_directory_is_replaced(
+        cluster: Cluster, removal: str, replacement: str) -> None:
+    root = cluster.mount().path
+    root.chmod(0o1777)
+    run_script(2000, root, f"mkdir -m 700 run; echo secret > run/file; {removal}")
+    run_script(2002, root, replacement)
+    expect_command_error(cluster, "another owner or a wider mode", "undelete", "/run")
+    assert os.listdir(root / "run") == []
+    cluster.run_command("undelete", "/run/file", "--to", "/chosen")
+    assert (root / "chosen").read_text() == "secret\n"
+
+
+def test_tree_returns_after_its_mode_was_widened(cluster: Cluster) -> None:
+    run = cluster.mount().path / "run"
+    run.mkdir(0o700)
+    (run / "file").write_text("saved")
+    (run / "file").unlink()
+    run.chmod(0o755)
+    run.rmdir()
+    cluster.run_command("undelete", run)
+    assert read_files(run) == {"file": "saved"}
+
+
+def test_file_returns_with_the_directory_that_held_it(cluster: Cluster) -> None:
+    run = cluster.mount().path / "run"
+    run.mkdir(0o700)
+    (run / "file").write_text("secret")
+    shutil.rmtree(run)
+    run.mkdir()
+    run.rmdir()
+    cluster.run_command("undelete", run / "file")
+    assert (run.stat().st_mode & 0o777, read_files(run)) == (0o700, {"file": "secret"})
+
+
+def test_id_excludes_the_entries_of_a_renamed_directory(cluster: Cluster) -> None:
+    root = cluster.mount().path
+    for name in ("next", "run"):
+        (root / name).mkdir()
+        (root / name / f"{name}.log").write_text(name)
+    (root / "run/run.log").unlink()
+    (root / "run").rename(root / "previous")
+    (root / "next").rename(root / "run")
+    shutil.rmtree(root / "run")
+    entries = cluster.run_json_command("trash", "list", "/run")["entries"]
+    (entry_id,) = [entry["id"] for entry in entries if entry["path"] == "/run"]
+    expect_command_error(cluster, "neither exists", "undelete", "/run", "--to", "/run/old")
+    cluster.run_command("undelete", "/run", "--id", entry_id)
+    assert read_files(root / "run") == {"next.log": "next"}
+
+
+@needs_root
+def test_entries_of_the_previous_release_stay_restorable_and_private(start_cluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1,
+                            binary=get_release_binary(RELEASES[1]))
+    cluster.run_command("trash", "set", "/", "--retention", "1d")
+    root = cluster.mount().path
+    root.chmod(0o1777)
+    run_script(2000, root, """
+        for name in removed renamed intact; do mkdir -m 700 $name; echo secret > $name/file; done
+        mkdir kept; echo public > kept/file
+        rm -r removed renamed/file intact kept/file; mv renamed other""")
+    run_script(2002, root, "mkdir removed renamed; rmdir removed; mkdir removed")
+    cluster.binary = BINARY
+    fail_over(cluster)
+    for name in ("removed", "renamed"):
+        expect_command_error(cluster, "another owner or a wider mode", "undelete", f"/{name}")
+        cluster.run_command("undelete", f"/{name}/file", "--to", f"/{name}.file")
+    for name in ("intact", "kept"):
+        cluster.run_command("undelete", f"/{name}")
+        assert os.listdir(root / name) == ["file"]

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/namespace/inode_records.h"
+#include "metadata/quota/quota_grants.h"
 #include "metadata/state/lost_ranges.h"
 
 namespace leasefs::metadata {
@@ -191,8 +192,15 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     commit.set_layout_id(layout.id);
     commit.set_transaction(request.transaction());
     commit.set_end_offset(request.end_offset());
-    if (request.has_written_bytes()) commit.set_written_bytes(request.written_bytes());
     commit.set_compressed_bytes(request.compressed_bytes());
+    if (request.has_written_bytes()) {
+      commit.set_written_bytes(term_.quota_grants->charge_commit(layout, request));
+      if (commit.written_bytes() < request.written_bytes()) {  // Keeps the compression ratio.
+        commit.set_compressed_bytes(
+            static_cast<uint64_t>(absl::uint128(request.compressed_bytes()) *
+                                  commit.written_bytes() / request.written_bytes()));
+      }
+    }
     *commit.mutable_stripes() = request.stripes();
     *commit.mutable_batch_counts() = request.batch_counts();
     if (!file.unreported_losses.empty()) {

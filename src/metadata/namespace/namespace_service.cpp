@@ -107,7 +107,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
     return make_error(ErrorCode::kLimitExceeded, "inode {} has {} links", file_id, kMaxLinkCount);
   }
   RETURN_IF_ERROR(check_metadata_space(term_));
-  RETURN_IF_ERROR(check_link_quotas(term_.state, *inode, target.directory->get_id()));
+  RETURN_IF_ERROR(check_link_quotas(term_, *inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(*inode));
   stored::Record record;
   add_entry(record, target, file_id);
@@ -150,7 +150,7 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
     RETURN_IF_ERROR(check_rename(term_.state, caller.credentials, source, target));
     RETURN_IF_ERROR(directory_leases_.check_change(*source.inode));
     if (target.inode != nullptr) RETURN_IF_ERROR(directory_leases_.check_change(*target.inode));
-    RETURN_IF_ERROR(check_link_quotas(term_.state, *source.inode, target.directory->get_id(),
+    RETURN_IF_ERROR(check_link_quotas(term_, *source.inode, target.directory->get_id(),
                                       source.directory->get_id()));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.target()));

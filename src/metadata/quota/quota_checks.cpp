@@ -4,6 +4,7 @@
 
 #include "common/arithmetic.h"
 #include "common/units.h"
+#include "metadata/quota/quota_grants.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -54,11 +55,16 @@ FileId predict_charged_directory(const State& state, FileId file_id, FileId dire
 }
 
 // Checks the quotas that `usage` enters when its charge changes.
-Status check_transfer(const State& state, const Charge& source, const Charge& target,
+Status check_transfer(const Term& term, const Charge& source, const Charge& target,
                       const Usage& usage) {
-  const QuotaKeys source_keys = state.usage.list_quotas(source);
-  for (const QuotaKey key : state.usage.list_quotas(target)) {
-    if (std::ranges::count(source_keys, key) == 0) RETURN_IF_ERROR(check_quota(state, key, usage));
+  const QuotaKeys source_keys = term.state.usage.list_quotas(source);
+  QuotaKeys entered_keys;
+  for (const QuotaKey key : term.state.usage.list_quotas(target)) {
+    if (std::ranges::count(source_keys, key) == 0) entered_keys.push_back(key);
+  }
+  RETURN_IF_ERROR(check_quotas(term.state, entered_keys, usage, usage.byte_count));
+  for (const QuotaKey key : entered_keys) {
+    RETURN_IF_ERROR(term.quota_grants->check_ungranted_room(key, usage.byte_count));
   }
   return {};
 }
@@ -89,19 +95,19 @@ Status check_growth_quotas(const State& state, const File& file, uint64_t size) 
                       {.byte_count = growth}, growth);
 }
 
-Status check_owner_change_quotas(const State& state, const stored::Attributes& attributes) {
-  const Charge source = compute_charge(state, attributes.file_id());
+Status check_owner_change_quotas(const Term& term, const stored::Attributes& attributes) {
+  const Charge source = compute_charge(term.state, attributes.file_id());
   Charge target = source;
   target.user_id = attributes.user_id();
   target.group_id = attributes.group_id();
-  return check_transfer(state, source, target, source.usage);
+  return check_transfer(term, source, target, source.usage);
 }
 
-Status check_link_quotas(const State& state, const Inode& inode, FileId directory_id,
+Status check_link_quotas(const Term& term, const Inode& inode, FileId directory_id,
                          FileId previous_directory_id) {
-  const UsageTable& table = state.usage;
+  const UsageTable& table = term.state.usage;
   const FileId file_id = inode.get_id();
-  const Charge source = compute_charge(state, file_id);
+  const Charge source = compute_charge(term.state, file_id);
   // The names of a file can be under different quotas if they are older than those.
   const bool changes_quota =
       table.find_quota_directory(directory_id) !=
@@ -115,16 +121,24 @@ Status check_link_quotas(const State& state, const Inode& inode, FileId director
                       "the hard links {} inode {} would be under different directory quotas",
                       inode.is_directory() ? "of a file below" : "of", file_id);
   }
+  return check_link_room(term, inode, directory_id, previous_directory_id);
+}
+
+Status check_link_room(const Term& term, const Inode& inode, FileId directory_id,
+                       FileId previous_directory_id) {
+  const State& state = term.state;
+  const FileId file_id = inode.get_id();
+  const Charge source = compute_charge(state, file_id);
   Usage usage = source.usage;
   Charge target = source;
   target.directory_id = directory_id;
   if (inode.is_directory()) {
-    usage += table.get_usage({pb::QUOTA_KIND_DIRECTORY, file_id});
+    usage += state.usage.get_usage({pb::QUOTA_KIND_DIRECTORY, file_id});
   } else {
     target.directory_id =
         predict_charged_directory(state, file_id, directory_id, previous_directory_id);
   }
-  return check_transfer(state, source, target, usage);
+  return check_transfer(term, source, target, usage);
 }
 
 }  // namespace leasefs::metadata

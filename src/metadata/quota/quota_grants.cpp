@@ -26,6 +26,7 @@ uint64_t get_allocated_end(const File& file) {
 
 QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)
     : term_(term), sessions_(sessions), space_(space) {
+  term.quota_grants = this;
   update_all_files();
   invalid_layout_ids_.clear();
   for (auto& [file_id, file] : files_) {
@@ -163,12 +164,13 @@ uint64_t QuotaGrants::choose_extra_bytes(FileId file_id, const pb::SpaceAmount& 
   return byte_count;
 }
 
-void QuotaGrants::encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message) {
+void QuotaGrants::encode_grant(FileId file_id, LayoutQuota& grant, pb::SpaceGrant& message) {
   const File& file = *term_.state.find_file(file_id);
   pb::QuotaGrant& quota = *message.mutable_quota();
   quota.set_byte_count(grant.byte_count);
   quota.set_allocated_end(get_allocated_end(file));
   files_.at(file_id).has_free_overwrites |= quota.allocated_end() > 0;
+  grant.had_free_overwrites |= quota.allocated_end() > 0;
   quota.set_epoch(file.placement.epoch);
 }
 
@@ -200,7 +202,8 @@ void QuotaGrants::process_reply(const pb::Connect::Request& request,
     const LayoutQuota* grant = file != nullptr ? find_value(file->layouts, layout_id) : nullptr;
     if (grant == nullptr || !grant->is_presumed) continue;
     const pb::ReclaimedSpace* reclaimed = reclaims[layout_id];
-    set_grant(*file, layout_id, reclaimed != nullptr ? reclaimed->quota_bytes() : 0);
+    set_grant(*file, layout_id, reclaimed != nullptr ? reclaimed->quota_bytes() : 0)
+        .had_free_overwrites = reclaimed != nullptr && reclaimed->has_quota_bytes();
     if (reclaimed != nullptr && !reclaimed->has_quota_bytes())
       invalid_layout_ids_.insert(layout_id);
   }
@@ -218,6 +221,7 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
   if (request.sequence() > grant->sequence) {
     set_grant(*file, layout->id, request.held_quota_bytes()).sequence = request.sequence();
     grant->transaction = layout->last_transaction;
+    grant->committed_bytes = 0;
     invalid_layout_ids_.erase(layout->id);
   }
   const uint64_t required_bytes =
@@ -265,14 +269,44 @@ Status QuotaGrants::resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t 
     RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes}));
   }
   if (!grant.wait_start_time) grant.wait_start_time = term_.get_time();
+  return request_round(key, *grant.wait_start_time, required_bytes);
+}
+
+Status QuotaGrants::request_round(QuotaKey key, ClusterTime wait_start_time,
+                                  uint64_t required_bytes) {
   Account& account = accounts_.at(key);
   if (account.round.is_running()) return {};
-  if (is_short(account) && account.round.get_start_time() >= *grant.wait_start_time) {
+  if (is_short(account) && account.round.get_start_time() >= wait_start_time) {
     RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes},
                                 sum_uncommitted_bytes(account)));
   }
   account.round.start_round(list_holders(account));
   return {};
+}
+
+Status QuotaGrants::check_ungranted_room(QuotaKey key, uint64_t byte_count) {
+  if (!accounts_.contains(key) || byte_count <= get_available_bytes(key)) return {};
+  RETURN_IF_ERROR(request_round(key, /*wait_start_time=*/0, byte_count));
+  return make_error(ErrorCode::kRetryLater, "the quota of {} is granted to writes",
+                    describe_quota(term_.state, key));
+}
+
+// The writer has needed a grant for each byte that was no overwrite, so its commits together fill
+// at most that much of a hole.
+uint64_t QuotaGrants::charge_commit(const Layout& layout,
+                                    const pb::LayoutCommit::Request& request) {
+  FileQuota* quota = find_value(files_, layout.file_id);
+  LayoutQuota* grant = quota != nullptr ? find_value(quota->layouts, layout.id) : nullptr;
+  uint64_t byte_count = request.written_bytes();
+  if (grant == nullptr) return byte_count;
+  const File& file = *term_.state.find_file(layout.file_id);
+  if (grant->had_free_overwrites && get_charged_bytes(file) < file.size) {
+    byte_count =
+        std::min(byte_count, subtract_saturating(grant->byte_count, grant->committed_bytes));
+  }
+  grant->committed_bytes +=
+      std::min(byte_count, std::max(file.size, request.end_offset()) - get_charged_bytes(file));
+  return byte_count;
 }
 
 uint64_t QuotaGrants::sum_uncommitted_bytes(const Account& account) const {
@@ -317,14 +351,28 @@ Task<> QuotaGrants::wait_for_recalls(uint64_t invalidation_count) {
   }
 }
 
+bool QuotaGrants::has_excess_grants(QuotaKey key) const {
+  const UsageTable& usage = term_.state.usage;
+  const Account& account = accounts_.at(key);
+  return account.granted_bytes - account.presumed_bytes >
+         subtract_saturating(usage.get_limits().at(key).max_bytes, usage.get_usage(key).byte_count);
+}
+
+void QuotaGrants::invalidate_excess_grants(QuotaKey key) {
+  if (!accounts_.contains(key) || !has_excess_grants(key)) return;
+  ++invalidation_count_;
+  for (const auto& [layout_id, client_id] : list_holders(accounts_.at(key))) {
+    files_.at(term_.state.layouts.at(layout_id).file_id).invalidation_number = invalidation_count_;
+    invalid_layout_ids_.insert(layout_id);
+  }
+}
+
 void QuotaGrants::recall_invalid_grants() {
   const State& state = term_.state;
   absl::btree_map<LayoutId, ClientId> holders;
   for (const LayoutId id : invalid_layout_ids_) holders[id] = state.layouts.at(id).client_id;
   for (const auto& [key, account] : accounts_) {
-    const uint64_t room = subtract_saturating(state.usage.get_limits().at(key).max_bytes,
-                                              state.usage.get_usage(key).byte_count);
-    if (account.granted_bytes - account.presumed_bytes > room) holders.merge(list_holders(account));
+    if (has_excess_grants(key)) holders.merge(list_holders(account));
   }
   send_space_recalls(sessions_, holders);
 }

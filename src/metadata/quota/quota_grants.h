@@ -16,11 +16,20 @@ class QuotaGrants {
   // Called after SpaceService::process_reply().
   void process_reply(const pb::Open::Request& request, pb::Open::Reply& reply);
   void process_reply(const pb::Connect::Request& request, const pb::Connect::Reply& reply);
+  // Checks that `byte_count` bytes that enter the quota leave room for the writes that it has
+  // granted. Fails with kRetryLater while the writers return their unused grants.
+  Status check_ungranted_room(QuotaKey key, uint64_t byte_count);
+  // Call it once for each new transaction, before its record is written. Returns the part of its
+  // written bytes that may fill holes, which excludes the overwrites that needed no grant.
+  uint64_t charge_commit(const Layout& layout, const pb::LayoutCommit::Request& request);
+  // Call it after a change of the quota's limits. If they no longer cover its grants, these become
+  // invalid, so that wait_for_recalls() waits for them.
+  void invalidate_excess_grants(QuotaKey key);
   // Recalls the grants that a change of limits, owners or names has invalidated. Call it after such
   // a change, and periodically because a client may miss a recall.
   void recall_invalid_grants();
   // Increases whenever a file that is open for writing enters a quota, or gets a hole while its
-  // writers presume that it has none.
+  // writers presume that it has none, and in invalidate_excess_grants().
   [[nodiscard]] uint64_t get_invalidation_count() const { return invalidation_count_; }
   // For the files to which that has happened since get_invalidation_count() was
   // `invalidation_count`: recalls their grants, and waits until they are returned, for at most a
@@ -34,6 +43,8 @@ class QuotaGrants {
     uint64_t transaction = 0;  // The last one that was committed at that time.
     bool is_complete = false;  // `byte_count` is the reply to that request or to OPEN.
     bool is_presumed = false;  // An upper bound, until the client sends CONNECT.
+    bool had_free_overwrites = false;  // Any of its grants may have had an allocated_end.
+    uint64_t committed_bytes = 0;      // The part of `byte_count` that commits have added to usage.
     std::optional<ClusterTime> wait_start_time;
   };
   struct FileQuota {
@@ -66,11 +77,14 @@ class QuotaGrants {
   // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
   [[nodiscard]] uint64_t choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
                                             bool is_requested) const;
-  void encode_grant(FileId file_id, const LayoutQuota& grant, pb::SpaceGrant& message);
+  void encode_grant(FileId file_id, LayoutQuota& grant, pb::SpaceGrant& message);
+  [[nodiscard]] bool has_excess_grants(QuotaKey key) const;
   // While this is true, the quota grants only required bytes.
   [[nodiscard]] bool is_short(const Account& account) const;
   // Starts a round that may make `required_bytes` available. Fails if the last one has not.
   Status resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes);
+  // As resolve_shortage(), for a request that a round from `wait_start_time` on can refuse.
+  Status request_round(QuotaKey key, ClusterTime wait_start_time, uint64_t required_bytes);
   // The grants of the layouts that have not committed since they reported.
   [[nodiscard]] uint64_t sum_uncommitted_bytes(const Account& account) const;
   [[nodiscard]] absl::btree_map<LayoutId, ClientId> list_holders(const Account& account) const;

@@ -103,6 +103,7 @@ Result<pb::SetQuota::Reply> QuotaService::set_quota(const Caller& /*caller*/,
   spdlog::info("the quota of {} is {} bytes and {} files (0: no limit)",
                absl::CEscape(describe_quota(state, key)), limits.max_bytes, limits.max_file_count);
   term_.write_record(std::move(record));
+  grants_.invalidate_excess_grants(key);
   grants_.recall_invalid_grants();
   pb::SetQuota::Reply reply;
   *reply.mutable_report() = make_report(state, key);

@@ -103,6 +103,8 @@ class RecordApplier {
   Status set_quota(const stored::Quota& quota);
   // A `directory_id` of 0 ends the charge.
   void charge_unlinked_file(FileId file_id, FileId directory_id);
+  // Charges a file without a name to the directory of its latest trash entry, if that is known.
+  void charge_trash_directory(const Inode& inode);
   Status set_unlinked_file_directory(const stored::Entry& entry);
   Status set_trash_retention(const stored::TrashRetention& change);
   Status add_trash_entry(const stored::TrashEntry& entry);

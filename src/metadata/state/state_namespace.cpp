@@ -121,6 +121,7 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
   const UsageUpdate update(state_, inode->get_id());
   if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
+    charge_trash_directory(*inode);
   }
   if (inode->is_directory()) {
     state_.usage.detach_directory(inode->get_id());

@@ -6,7 +6,8 @@ namespace {
 
 uint64_t estimate_entry_bytes(const stored::TrashEntry& entry) {
   constexpr uint64_t kBytesPerTrashEntry = 56;
-  return kBytesPerTrashEntry + entry.path().size();
+  constexpr uint64_t kBytesPerAncestor = 20;
+  return kBytesPerTrashEntry + entry.path().size() + kBytesPerAncestor * entry.ancestors_size();
 }
 
 Status check_directory(const State& state, FileId directory_id) {
@@ -32,6 +33,17 @@ void RecordApplier::charge_unlinked_file(FileId file_id, FileId directory_id) {
     state_.usage.unlinked_file_directories.erase(file_id);
   } else {
     state_.usage.unlinked_file_directories[file_id] = directory_id;
+  }
+}
+
+void RecordApplier::charge_trash_directory(const Inode& inode) {
+  const stored::TrashEntry* entry = state_.trash.find_latest_entry(inode.get_id());
+  if (entry == nullptr || inode.is_directory() || inode.link_count > 0) return;
+  for (const stored::TrashAncestor& ancestor : entry->ancestors()) {
+    const Inode* directory = state_.find_inode(ancestor.file_id());
+    if (directory == nullptr || directory->parent_id == 0) continue;
+    charge_unlinked_file(inode.get_id(), state_.usage.find_quota_directory(ancestor.file_id()));
+    return;
   }
 }
 
@@ -69,8 +81,10 @@ Status RecordApplier::remove_trash_entry(uint64_t entry_id) {
   }
   const UsageUpdate update(state_, entry->file_id());
   state_.namespace_bytes -= estimate_entry_bytes(*entry);
-  deletion_candidates_.push_back(entry->file_id());
+  ASSIGN_OR_RETURN(const Inode* inode, get_inode(entry->file_id()));
+  deletion_candidates_.push_back(inode->get_id());
   state_.trash.remove_entry(entry_id);
+  charge_trash_directory(*inode);
   return {};
 }
 

@@ -7,7 +7,7 @@ bool TrashTable::add_entry(const stored::TrashEntry& entry) {
   if (!entries_.try_emplace(entry.entry_id(), copy).second) return false;
   path_index_.emplace(copy->path(), entry.entry_id());
   expiry_index_.emplace(entry.expiry_time_ns(), entry.entry_id());
-  ++entry_counts_[entry.file_id()];
+  inode_index_.emplace(entry.file_id(), entry.entry_id());
   return true;
 }
 
@@ -15,7 +15,13 @@ void TrashTable::remove_entry(uint64_t entry_id) {
   const auto entry = std::move(entries_.extract(entry_id).mapped());
   path_index_.erase({entry->path(), entry_id});
   expiry_index_.erase({entry->expiry_time_ns(), entry_id});
-  if (--entry_counts_[entry->file_id()] == 0) entry_counts_.erase(entry->file_id());
+  inode_index_.erase({entry->file_id(), entry_id});
+}
+
+const stored::TrashEntry* TrashTable::find_latest_entry(FileId file_id) const {
+  const auto position = inode_index_.upper_bound({file_id, UINT64_MAX});
+  if (position == inode_index_.begin() || std::prev(position)->first != file_id) return nullptr;
+  return find_entry(std::prev(position)->second);
 }
 
 const stored::TrashEntry* TrashTable::find_entry(uint64_t entry_id) const {

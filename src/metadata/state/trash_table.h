@@ -25,7 +25,10 @@ class TrashTable {
   void remove_entry(uint64_t entry_id);
 
   [[nodiscard]] const stored::TrashEntry* find_entry(uint64_t entry_id) const;
-  [[nodiscard]] bool has_inode(FileId file_id) const { return entry_counts_.contains(file_id); }
+  [[nodiscard]] bool has_inode(FileId file_id) const {
+    return find_latest_entry(file_id) != nullptr;
+  }
+  [[nodiscard]] const stored::TrashEntry* find_latest_entry(FileId file_id) const;
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] const absl::btree_set<PathKey>& get_path_index() const { return path_index_; }
   [[nodiscard]] const absl::btree_set<ExpiryKey>& get_expiry_index() const { return expiry_index_; }
@@ -37,7 +40,7 @@ class TrashTable {
   Entries entries_;  // Shared, so that `path_index_` is also valid in a copy.
   absl::btree_set<PathKey> path_index_;
   absl::btree_set<ExpiryKey> expiry_index_;
-  absl::btree_map<FileId, uint32_t> entry_counts_;
+  absl::btree_set<std::pair<FileId, uint64_t>> inode_index_;
 };
 
 }  // namespace leasefs::metadata

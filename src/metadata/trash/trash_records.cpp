@@ -1,5 +1,7 @@
 #include "metadata/trash/trash_records.h"
 
+#include "metadata/trash/trash_ancestors.h"
+
 namespace leasefs::metadata {
 
 FileId find_retention_directory(const State& state, FileId directory_id) {
@@ -32,6 +34,7 @@ void add_trash_entry(stored::Record& record, const Term& term, const pb::Credent
   entry.set_delete_time_ns(term.runtime.get_wall_time_ns());
   entry.set_expiry_time_ns(entry.delete_time_ns() + retention_ns);
   entry.set_expiry_cluster_time(term.get_time() + retention_ns);
+  record_ancestors(state, *path.directory, entry);
 }
 
 bool is_only_in_trash(const State& state, const Inode& inode) {

@@ -5,6 +5,7 @@
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
+#include "metadata/trash/trash_ancestors.h"
 #include "metadata/trash/trash_records.h"
 #include "protocol/trash.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 constexpr int kMaxExaminedEntryCount = 4096;
 // With one more entry and the paths of the reply, a page fits into an extended attribute.
-constexpr size_t kMaxPageBytes = 36 * kKiB;
+constexpr size_t kMaxPageBytes = 30 * kKiB;
 constexpr Duration kExpiryCheckInterval = 500ms;
 // Between two steps of one expiry; each deletion is an update for every data server of the file.
 constexpr Duration kExpiryStepDelay = 20ms;
@@ -81,6 +82,10 @@ pb::TrashEntry encode_entry(const State& state, const pb::Credentials& credentia
   message.set_delete_time_ns(entry.delete_time_ns());
   message.set_expiry_time_ns(entry.expiry_time_ns());
   message.set_may_purge(may_purge(state, credentials, entry));
+  message.set_original_id(get_original_id(state.find_inode(entry.file_id())->attributes));
+  for (const stored::TrashAncestor& ancestor : entry.ancestors()) {
+    message.add_ancestor_ids(get_original_id(ancestor));
+  }
   return message;
 }
 
@@ -247,7 +252,10 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
-  RETURN_IF_ERROR(check_link_quotas(state, inode, target.directory->get_id()));
+  RETURN_IF_ERROR(check_ancestor_privacy(state, credentials, *entry, *target.directory));
+  RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())
+                      ? check_link_room(term_, inode, target.directory->get_id())
+                      : check_link_quotas(term_, inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(inode));
   stored::Record record;
   add_entry(record, target,
@@ -263,6 +271,7 @@ FileId TrashService::add_directory_copy(stored::Record& record, const Inode& dir
   stored::Attributes& attributes =
       *record.add_mutations()->mutable_create_inode()->mutable_attributes() = directory.attributes;
   attributes.set_file_id(copy_id);
+  attributes.set_original_id(get_original_id(directory.attributes));
   for (const auto& [name, value] : directory.extended_attributes) {
     stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();
     change.set_file_id(copy_id);
