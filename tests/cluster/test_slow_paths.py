@@ -73,6 +73,18 @@ def test_uplink_slower_than_one_batch_per_lease_saves_a_file(
     assert cluster.start_client().read_file("/file0") == data
 
 
+def test_file_leaves_a_server_behind_a_slow_link(
+        start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
+    """One batch would need 28 s on that link."""
+    cluster, data = start_routed_cluster(6, 100 * MIB), os.urandom(8 * MIB)
+    subprocess.run("tc qdisc replace dev ds0 root tbf rate 300kbit burst 16k latency 100ms".split(),
+                   check=True)
+    client = cluster.start_client()
+    assert save_files([client], data) == []
+    assert cluster.get_received_bytes()["ds0"] < 2 * MIB
+    assert client.read_file("/file0") == data
+
+
 def test_recall_does_not_revoke_clients_that_pause_after_congestion(
         start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
     """The pauses last up to 56 s, and a holder reports its commit for half of its timeout."""

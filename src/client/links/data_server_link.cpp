@@ -16,6 +16,7 @@ constexpr Duration kCallTimeout = 30s;
 constexpr Duration kMaxTransferDuration = 1h;
 // A missed probe only redirects READs to another replica, so its timeout can be short.
 constexpr Duration kProbeTimeout = 200ms;
+constexpr Duration kExemptionInterval = 1min;
 constexpr Duration kUnreachableAfter = 2s;
 // Failures that are further apart than this are unrelated.
 constexpr Duration kFailureMemory = 5s;
@@ -137,13 +138,16 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& r
   auto result = co_await call<pb::Write>(write_channel_, request,
                                          is_renewed ? kMaxTransferDuration : kCallTimeout,
                                          std::move(payload));
+  const bool was_congested =
+      get_congestion_time() > start_time && (result || !is_exempt_from_throttle(start_time));
   throttle_.record_transfer({.concurrency = concurrency,
                              .duration = runtime_.get_time() - start_time,
                              .ticket_lifetime = ticket_lifetime,
-                             .was_congested = get_congestion_time() > start_time,
+                             .was_congested = was_congested,
                              .is_acknowledged = result.has_value()});
   CO_ASSIGN_OR_RETURN(auto response, std::move(result));
   ++acknowledged_write_count_;
+  acknowledgement_time_ = runtime_.get_time();
   const uint64_t unreserved_bytes = response.reply.unreserved_bytes();
   allowance_.set_limit(unreserved_bytes);
   pool_allowance_.set_limit(unreserved_bytes > 0 ? kSharedUnreservedBytes : 0);
@@ -202,6 +206,15 @@ Task<Status> DataServerLink::connect() {
   if (write_channel_ && write_channel_->is_open()) co_return Status();
   CO_RETURN_IF_ERROR(co_await call<pb::Ping>(write_channel_, {}, kFailureMemory));
   co_return Status();
+}
+
+// For a failed WRITE. Files leave a server whose own link is slow, so the first failures there must
+// not delay the WRITEs to the others. If a repetition fails too, the file has stayed.
+bool DataServerLink::is_exempt_from_throttle(LocalTime write_start_time) {
+  if (!monitor_.is_only_congested_link(*this)) return false;
+  const LocalTime now = runtime_.get_time();
+  if (exemption_time_ < now - kExemptionInterval) exemption_time_ = now;
+  return write_start_time < exemption_time_;
 }
 
 void DataServerLink::record_failure() {

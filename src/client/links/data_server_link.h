@@ -73,6 +73,8 @@ class DataServerLink {
 
   // For the LinkMonitor.
 
+  // When a WRITE last succeeded.
+  [[nodiscard]] LocalTime get_acknowledgement_time() const { return acknowledgement_time_; }
   // When a payload that had been queued for seconds last advanced.
   [[nodiscard]] LocalTime get_congestion_time() const;
   // Closes the write channel if a payload is still on its way although its ticket has expired, or
@@ -93,6 +95,7 @@ class DataServerLink {
   Task<Result<rpc::Response<M>>> call(rpc::ChannelPointer& channel,
                                       const typename M::Request& request, Duration timeout,
                                       BufferList payload = {});
+  bool is_exempt_from_throttle(LocalTime write_start_time);
   void record_failure();
   void close_channels();
   Task<Status> send_reserve_request(pb::Reserve::Request request);
@@ -121,6 +124,8 @@ class DataServerLink {
   Duration ticket_lifetime_ = kNoTimeout;        // Of the latest WRITE.
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;
+  LocalTime acknowledgement_time_ = LocalTime::min();
+  LocalTime exemption_time_ = LocalTime::min();  // See is_exempt_from_throttle().
   LocalTime blocks_retry_time_ = LocalTime::min();
   std::optional<LocalTime> probe_time_;
   std::optional<LocalTime> renewed_write_start_time_;     // Set while such a WRITE runs.

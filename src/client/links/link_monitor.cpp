@@ -22,6 +22,8 @@ constexpr size_t kMaxSampleSize = 16;
 constexpr Duration kSampleLifetime = 1s;
 // TCP's retransmission backoff can stop every connection of a congested client for seconds.
 constexpr Duration kCongestionMemory = 10s;
+// A throttled client uses one link at a time, with long pauses.
+constexpr Duration kComparisonMemory = 5min;
 
 }  // namespace
 
@@ -37,6 +39,18 @@ bool LinkMonitor::is_congested() const {
   const LocalTime min_time = runtime_.get_time() - kCongestionMemory;
   return std::ranges::any_of(
       links_, [&](const auto& entry) { return entry.second.get_congestion_time() > min_time; });
+}
+
+bool LinkMonitor::is_only_congested_link(const DataServerLink& link) const {
+  const LocalTime now = runtime_.get_time();
+  if (link.get_congestion_time() <= now - kCongestionMemory) return false;
+  bool has_fast_link = false;
+  for (const auto& [server_id, other] : links_) {
+    if (&other == &link) continue;
+    if (other.get_congestion_time() > now - kComparisonMemory) return false;
+    has_fast_link |= other.get_acknowledgement_time() > now - kComparisonMemory;
+  }
+  return has_fast_link;
 }
 
 // The interval is random, so that among many clients some notice a silent server at once.

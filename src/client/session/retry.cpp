@@ -32,13 +32,15 @@ Task<Status> prepare_retry(Layout& layout, ServerId server_id, Error error, std:
 Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error,
                                  std::string ticket, Backoff& backoff) {
   if (error.is_progressing) layout.get_progress_reporter().record_progress();
+  const DataServerLink& link = layout.get_pool().get_link(server_id);
+  const LinkMonitor& monitor = layout.get_pool().get_link_monitor();
+  const bool is_late = is_transport_error(error) || error.code == ErrorCode::kFenced;
   if (error.code == ErrorCode::kNoSpace) {
     Status status =
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
     if (has_error(status, ErrorCode::kNoSpace)) co_return status;
-  } else if (error.code == ErrorCode::kIo ||
-             (layout.get_pool().get_link(server_id).is_unreachable() &&
-              !layout.get_pool().get_link_monitor().is_congested())) {
+  } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||
+             (is_late && monitor.is_only_congested_link(link))) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);
   }
   co_return co_await prepare_retry(layout, server_id, std::move(error), std::move(ticket), backoff);
