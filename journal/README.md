@@ -135,6 +135,162 @@ Some decisions have been [superseded](#superseded-decisions).
 | [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | Behind 2 ms, MPICH at 59 to 77% of `pwrite`, from 10 to 13%; the default is unchanged |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
 
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix with its cost, and the test.
+[deletion-evidence](deletion-evidence.md) lists the places that delete data, [test-changes](test-changes.md) has the review of changed tests, and
+[fix-costs](fix-costs.md) the measured costs. [reproducers/](reproducers) has the testers' reports and scripts.
+
+Open:
+
+- [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
+- [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
+- [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
+- [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
+- [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
+- [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
+- [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [A node acts on a stopped clock until its next message (open)](bug-stopped-clocks.md)
+- [syncfs commits nothing (open)](bug-syncfs.md)
+
+Fixed; an entry names any part that remains:
+
+- [An abandoned copy blocked writes for a minute](bug-abandoned-copy-session.md)
+- [`RWF_APPEND` overwrote a record or left a gap](bug-append-at-cached-size.md)
+- [A damaged etcd member gave old backups](bug-backup-from-stale-etcd-member.md)
+- [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
+- [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
+- [A forward step of the wall clock emptied the trash](bug-clock-step-empties-trash.md)
+- [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
+- [Documents that contradicted each other](bug-contradictions.md)
+- [`put` and `get` made a private file readable](bug-copy-widens-permissions.md)
+- [A replica with missing segments counted as a mirror](bug-damaged-replica-counted.md)
+- [Programs wrote into the local directory while a dead mount was replaced](bug-dead-mount-replacement.md)
+- [A server whose only disk was dead counted as a mirror](bug-dead-single-disk.md)
+- [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
+- [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
+- [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
+- [A drain filled one disk of its target](bug-drain-fills-disk.md)
+- [A drain deleted a source that it could not read](bug-drain-of-unreadable-source.md)
+- [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
+- [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
+- [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
+- [An empty path named the root](bug-empty-path-names-root.md)
+- [A file that entered a quota took the room of uncommitted writes](bug-entering-file-ignores-grants.md)
+- [Error messages printed the control characters of names](bug-error-prints-control-characters.md)
+- [An interrupted rejoin blocked the move of an etcd member](bug-etcd-abandoned-learner.md)
+- [One flipped bit on the etcd leader stopped every metadata server](bug-etcd-damaged-database.md)
+- [A rollback brought the exemption of `etcd init` back](bug-etcd-exemption-in-snapshot.md)
+- [One failed start erased an intact etcd directory](bug-etcd-failed-start-erases-directory.md)
+- [`etcd init` on an empty member lost closed files](bug-etcd-init-on-empty-member.md)
+- [An etcd member from before a restore stopped the restored cluster](bug-etcd-member-from-before-restore.md)
+- [A moved etcd member and its old machine displaced each other](bug-etcd-moved-member.md)
+- [A process exited with 0 before its commit](bug-exit-before-commit.md)
+- [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
+- [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
+- [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
+- [fsync succeeded although another descriptor's commit had failed](bug-fsync-of-other-descriptor.md)
+- [`get --json FILE /dev/stdout` appended JSON to the content](bug-get-json-beside-content.md)
+- [`get` replaced its destination before the copy was saved](bug-get-replaces-before-saving.md)
+- [`get FILE /dev/stdout` replaced the job's log](bug-get-replaces-standard-output.md)
+- [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
+- [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
+- [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
+- [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
+- [Without free inodes, `write` succeeded and `close` failed](bug-inode-exhaustion.md)
+- [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
+- [An invalid compressed block was committed](bug-invalid-compressed-block.md)
+- [A new replica that could not reach its sources failed commits](bug-isolated-copy-target.md)
+- [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
+- [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
+- [The last mapped page: stores vanished, and zeros replaced saved bytes](bug-last-mapped-page.md)
+- [A late mark damaged what was saved after the loss](bug-late-mark.md)
+- [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
+- [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
+- [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
+- [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
+- [`LINK/` named another tree](bug-link-with-trailing-slash.md)
+- [The listing of a data directory omitted a file on any error](bug-listing-omits-file.md)
+- [A lock outlived its process after an outage](bug-lock-outlives-process.md)
+- [A waiting `flock` returned errno 512](bug-lock-wait-errno-512.md)
+- [A lost lock failed readers that had never locked (open on mounts)](bug-lost-lock-fails-other-readers.md)
+- [A lost overwrite read as the older bytes](bug-lost-overwrite.md)
+- [Stores that were lost with a lock marked nothing](bug-lost-stores-under-lock.md)
+- [A file with a lost tail was copied without an error](bug-lost-tail.md)
+- [`quota set` returned before the writers knew a lower limit](bug-lowered-limit-not-awaited.md)
+- [Two replicas in one failure domain counted as two mirrors](bug-mirrors-in-one-domain.md)
+- [Some arguments meant something else than they said](bug-misleading-command-arguments.md)
+- [`munmap` ended a later record lock](bug-munmap-ends-later-lock.md)
+- [`mv` replaced a link to a directory](bug-mv-replaces-link-to-directory.md)
+- [A directory listed as empty, and calls failed after they had taken effect](bug-name-races.md)
+- [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
+- [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
+- [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
+- [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
+- [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
+- [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
+- [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
+- [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
+- [`put` left its temporary file](bug-put-leaves-temporary-file.md)
+- [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
+- [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
+- [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
+- [A relative path named, and removed, another file](bug-relative-path-names-other-entry.md)
+- [A removed directory was charged to no quota](bug-removed-directory-leaves-quota.md)
+- [A segment that was removed under a running server was never repaired](bug-removed-segment.md)
+- [A rename failed beside a killed writer whose writes were saved](bug-rename-beside-killed-writer.md)
+- [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
+- [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
+- [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
+- [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
+- [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
+- [One unlink was executed twice](bug-request-of-forgotten-client.md)
+- [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
+- [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
+- [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
+- [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
+- [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
+- [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
+- [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
+- [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
+- [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
+- [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
+- [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
+- [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
+- [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
+- [After a restore, a replica that failed to load counted as empty](bug-restore-unreadable-replica.md)
+- [A process that resumed counted as a mirror of files that it lacked](bug-resumed-server-skips-listing.md)
+- [Of two copies on one server, the intact one was deleted](bug-returning-disk.md)
+- [`rm -r` followed a new link out of its tree](bug-rm-follows-new-symlink.md)
+- [`rm -rf` stopped at a file that had vanished](bug-rm-force-stops-at-vanished-file.md)
+- [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
+- [Root kept opening a private file after the squash](bug-root-squash-misses-cached-handles.md)
+- [A scrub skipped the descriptors of a busy replica](bug-scrub-of-busy-replica.md)
+- [A scrub verified the page cache](bug-scrub-reads-cache.md)
+- [A restart erased what a scrub had found](bug-scrub-result-forgotten.md)
+- [A second scrub passed an unreadable file](bug-second-scrub-passes.md)
+- [`timeout leasefs put` left its temporary file](bug-second-signal-leaves-temporary-file.md)
+- [A restart undid the repair of a short segment](bug-short-segment.md)
+- [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
+- [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
+- [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
+- [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
+- [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
+- [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
+- [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
+- [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
+- [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
+- [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
+- [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
+- [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
+- [A server stored replicas below the mount point of its absent disk](bug-unmounted-data-disk.md)
+- [A checkpoint with lost writes replaced the last good one](bug-unreported-loss.md)
+- [Commands exited with 0 although their output was not written](bug-unwritten-output-exits-with-zero.md)
+- [The watchdog waited for a caller that waited for the dead mount](bug-watchdog-waits-for-caller.md)
+- [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
+- [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
+- [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
+
 ## Superseded decisions
 
 | Entry | What no longer holds | See |
