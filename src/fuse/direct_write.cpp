@@ -106,6 +106,7 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
 
 Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
   handle.confirm_open();
+  handle.is_flushed = false;
   RETURN_IF_ERROR(check_stores(handle));
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;

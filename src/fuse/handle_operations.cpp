@@ -190,6 +190,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   handle.confirm_open();
   if (handle.is_writable) {
     const std::optional<SignalState> state = get_signal_state(request.get_thread_id());
+    handle.is_flushed = true;
     handle.is_unfinished = state == SignalState::kKilled;
     if (state == SignalState::kSucceeding) flush_process_handles(request, handle);
   }

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -50,10 +49,10 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
-// Sets `is_terminated` if it ends while the file system is mounted.
+// Sets `device` to the device number of the mount's files.
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     Duration operation_timeout, const std::function<void()>& on_mounted,
-                    bool& is_terminated) {
+                    dev_t& device) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
   MountAttachment attachment(options.mount_point);
   fuse_session* session = create_kernel_session(file_system, options);
@@ -81,6 +80,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
+  device = root.device;
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();
@@ -92,10 +92,18 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RequestLoop request_loop(session, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
-  Status status = request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
-  pollfd device{.fd = fuse_session_fd(session)};
-  is_terminated = poll(&device, 1, 0) <= 0 || (device.revents & POLLERR) == 0;
-  return status;
+  return request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
+}
+
+// False if only the RELEASE of `handle` is missing, which the kernel drops with the connection.
+bool may_have_writer(const FuseHandle& handle, dev_t device) {
+  if (!handle.is_writable) return false;
+  if (!handle.is_flushed) return true;
+  const pid_t opener_id = handle.opening_process_id;
+  const bool may_be_mapped = handle.allows_stores && handle.inode->has_cached_pages;
+  if (opener_id == 0) return may_be_mapped;
+  return !has_process_exited(opener_id) &&
+         (may_be_mapped || ProcessReference(opener_id).may_have_open(device, handle.file_id));
 }
 
 Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,
@@ -148,15 +156,14 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point)};
   Status status = select_subdirectory(file_system, options.subdirectory);
-  bool is_terminated = false;
+  dev_t device = 0;
   if (status) {
-    status =
-        serve_kernel(file_system, resolved_options, operation_timeout, on_mounted, is_terminated);
+    status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted, device);
   }
   // A program that is still writing has not finished its file. A layout that ends with the lease
   // tells the metadata server so.
   for (const auto& handle : file_system.open_files.list_all_handles()) {
-    if (!is_terminated || !handle->is_writable || !context.run_task(flush_if_open(*handle))) {
+    if (!may_have_writer(*handle, device) || !context.run_task(flush_if_open(*handle))) {
       close_handle(file_system, *handle);
     }
   }

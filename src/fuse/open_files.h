@@ -68,6 +68,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   pid_t rank_process_id = 0;                  // The same process if it is an MPI rank, or 0.
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
+  std::atomic<bool> is_flushed = false;  // A close() has followed its last write.
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;

@@ -6,6 +6,7 @@
 
 #include "fuse/operations.h"
 #include "fuse/size_update.h"
+#include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -182,12 +183,16 @@ Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::Writ
 Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
                             std::span<char> pages) {
   OpenInode& inode = *handle.inode;
-  inode.has_cached_pages = true;
+  if (!inode.has_cached_pages.exchange(true)) {
+    request.get_file_system().context.get_runtime().run_locked(
+        [&] { handle.file->record_mapping(); });
+  }
   const auto lock = lock_page_reads<std::shared_lock<std::shared_mutex>>(inode.page_read_mutex);
   const bool needs_digests = inode.needs_page_digests;
   if (needs_digests) inode.page_digests.begin_read({offset, offset + pages.size()});
   ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(read_padded(handle, offset, pages)));
   RETURN_IF_ERROR(check_executable(request, handle));
+  RETURN_IF_ERROR(check_copy_end(request, handle, offset + pages.size()));
   if (needs_digests) inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
   if (byte_count < pages.size()) {
     request.get_file_system().open_files.record_candidate(handle.file_id, offset + byte_count);

@@ -17,7 +17,8 @@ void RefusedRenames::record_refusal(const Request& request, const pb::Rename::Re
   const Clock::time_point now = Clock::now();
   const MutexLock lock(mutex_);
   absl::erase_if(refusals_, [&](const auto& entry) { return entry.second.expiry < now; });
-  refusals_[request.get_thread_id()] = {source->file_id(), target->file_id(), now + kRetention};
+  refusals_[request.get_thread_id()] = {
+      source->file_id(), S_ISLNK(target->mode()) ? 0 : target->file_id(), now + kRetention};
 }
 
 Status RefusedRenames::check_open(const Request& request, const pb::Open::Request& message) {
@@ -28,7 +29,8 @@ Status RefusedRenames::check_open(const Request& request, const pb::Open::Reques
   const Refusal refusal = position->second;
   if (file_id == refusal.source_id) position->second.has_opened_source = !message.write();
   lock.unlock();
-  if (file_id != refusal.target_id || !message.truncate() || !refusal.has_opened_source ||
+  if ((refusal.target_id != 0 && file_id != refusal.target_id) || !message.truncate() ||
+      !refusal.has_opened_source ||
       !request.get_file_system().open_files.find_inode(refusal.source_id)) {
     return {};
   }
@@ -37,7 +39,7 @@ Status RefusedRenames::check_open(const Request& request, const pb::Open::Reques
   return make_error(ErrorCode::kDataLost,
                     "file {} is not truncated, because the caller is about to copy file {} over "
                     "it, whose rename was refused for lost writes",
-                    refusal.target_id, refusal.source_id);
+                    file_id, refusal.source_id);
 }
 
 }  // namespace leasefs::fuse

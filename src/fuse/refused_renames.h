@@ -30,7 +30,7 @@ class RefusedRenames {
 
   struct Refusal {
     uint64_t source_id = 0;
-    uint64_t target_id = 0;
+    uint64_t target_id = 0;  // 0 for a symbolic link, which may lead to any file.
     Clock::time_point expiry;
     bool has_opened_source = false;
   };

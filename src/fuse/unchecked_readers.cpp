@@ -32,6 +32,11 @@ pb::Attributes get_known_attributes(const Request& request, const FuseHandle& ha
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes) {
   if (!attributes.is_incomplete() || !message.read()) return {};
+  // sendfile() and copy_file_range() would succeed without a request.
+  if (attributes.size() == 0 && !message.write()) {
+    return make_error(ErrorCode::kDataLost, "all writes to file {} were lost",
+                      attributes.file_id());
+  }
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
   if (can_inspect_process(thread_id) &&

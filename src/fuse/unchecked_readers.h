@@ -20,7 +20,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
                          const Result<uint64_t>& result);
 
 // Fails if a copy up to `end_offset` reaches the end of a file whose tail was lost. The kernel
-// answers the next copy_file_range() itself, with the end of the file.
+// answers the next copy_file_range() or sendfile() itself, with the end of the file.
 Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t end_offset);
 
 }  // namespace leasefs::fuse

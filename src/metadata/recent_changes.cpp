@@ -40,10 +40,16 @@ bool RecentChanges::may_have_changed(const pb::Credentials& credentials,
                                      bool includes_tree) const {
   if (last_change_time_ < time) return false;
   bool has_changed = false;
-  const auto check_step = [&](const ResolvedPath& step) {
-    has_changed |=
-        step.inode != nullptr && change_times_[step.inode->get_id() % kSlotCount] >= time;
+  const auto check_inode = [&](const Inode* inode) {
+    has_changed |= inode != nullptr && change_times_[inode->get_id() % kSlotCount] >= time;
   };
+  const auto check_step = [&](const ResolvedPath& step) { check_inode(step.inode); };
+  // A mount has resolved the caller's path up to the base.
+  for (const Inode* directory = term_.state.find_inode(location.base_id());
+       directory != nullptr && directory->is_directory() && directory->get_id() != kRootId;
+       directory = term_.state.find_inode(directory->parent_id)) {
+    check_inode(directory);
+  }
   const auto path = resolve_path(term_.state, credentials, location, location.follow_symlink(),
                                  std::ref(check_step));
   return has_changed ||

@@ -7,11 +7,12 @@ import pytest
 
 from applications.interpreter import execute_line, execute_successfully, start_interpreter
 from applications.machines import Machines
+from applications.marks import needs_shared_mappings
 from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command
 from applications.test_lost_checkpoints import interrupt_writer, write_bytes_at
 from applications.test_signals import pause_servers
-from applications.test_unchecked_writes import (SHAPE, lose_write, start_unsynced_job,
-                                                wait_for_lost_transaction)
+from applications.test_unchecked_writes import (SHAPE, get_attributes, lose_write,
+                                                start_unsynced_job, wait_for_lost_transaction)
 from support.processes import pause_process
 
 
@@ -77,3 +78,26 @@ def test_hdf5_job_ends_if_a_write_fails_during_its_close(machines: Machines) -> 
     finally:
         job.terminate()  # mpirun then ends its ranks.
         job.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a writer that opens after the abort looks like the restarted job")
+def test_head_from_a_late_writer_is_no_rewrite(machines: Machines) -> None:
+    with interrupt_writer(machines, signal.SIGKILL, offset=4):
+        write_bytes_at(machines.paths[1] / "new", 0, b"head")
+    assert get_attributes(machines, "new")["may_be_incomplete"]
+
+
+@needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a store has no stamp by which to find the bytes that it replaced")
+def test_lost_store_does_not_read_as_the_older_bytes(machines: Machines) -> None:
+    (machines.paths[1] / "file").write_bytes(b"old")
+    with start_interpreter(machines.paths[0] / "file") as writer:
+        execute_successfully(writer, "fcntl.flock(descriptor, fcntl.LOCK_EX)",
+                             "import mmap; mapping = mmap.mmap(descriptor, 0)",
+                             "mapping[:] = b'NEW'")
+        with pause_process(machines.mounts[0].process.pid):
+            wait_for_lost_transaction(machines, "file")
+        assert execute_line(writer, "mapping.flush()") == "EIO"
+    assert machines.run_command("cat", "file", mount_index=1, check=False).returncode != 0

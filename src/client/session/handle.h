@@ -20,6 +20,8 @@ struct SharedFile {
 
   std::map<uint64_t, bool> has_lost_locks;  // By OpenOptions::lock_owner of the open Files.
 
+  bool is_mapped = false;  // See File::record_mapping().
+
   // The committed size, extended by the handles' uncommitted writes.
   [[nodiscard]] uint64_t get_size() const;
   // The end of the handles' uncommitted writes; 0 if there are none.
@@ -62,6 +64,9 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Writer& get_writer() { return writer_; }
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
+  // True if the handle's File is to report at its close that the ended layout has lost nothing.
+  [[nodiscard]] bool is_report_deferred() const { return is_report_deferred_; }
+  void defer_report() { is_report_deferred_ = true; }
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
 
   // `range` is the hull of `pieces`, and is not empty.
@@ -95,6 +100,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   std::shared_ptr<SharedFile> file_;
   MemoryBudgets& budgets_;
   bool is_writable_;
+  bool is_report_deferred_ = false;
   bool was_view_outdated_ = false;  // At the last read without a view lease.
   std::function<void(Handle&)> on_retired_;
   LocalTime open_time_;

@@ -164,6 +164,8 @@ class OpenFile final : public File {
     co_return check_locks();
   }
 
+  void record_mapping() override { file_->is_mapped = true; }
+
   Status take_write_loss() override {
     file_->seen_write_loss_count = file_->write_loss_count;
     if (write_loss_count_ == file_->write_loss_count) return {};
@@ -197,6 +199,10 @@ class OpenFile final : public File {
     const auto permit = co_await reopen_mutex_.acquire();
     if (reopen_request_.write()) {
       const Status status = co_await commit_handle(handle_, Writer::CommitMode::kClose);
+      if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
+      for (const auto& handle : std::exchange(unreported_handles_, {})) {
+        session_.get_loss_reporter().report_no_loss(handle->get_layout());
+      }
       if (!status) file_->seen_write_loss_count = file_->write_loss_count;
       CO_RETURN_IF_ERROR(status);
     } else {
@@ -298,6 +304,7 @@ class OpenFile final : public File {
       co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
                            "cannot reopen file {}: {}", get_file_id(), error.message);
     }
+    if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
     handle_ = std::move(opened->handle);
     // The reply to an OPEN whose layout had ended has only the file id.
     if (attributes_.mode() == 0) attributes_ = std::move(opened->attributes);
@@ -386,6 +393,7 @@ class OpenFile final : public File {
   OpenOptions options_;
   pb::Attributes attributes_;
   std::shared_ptr<Handle> handle_;
+  std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
   std::shared_ptr<SharedFile> file_;
   uint64_t lock_loss_count_;   // Of file_, at open.
   uint64_t write_loss_count_;  // Of file_, at the last take_write_loss().

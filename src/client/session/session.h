@@ -92,6 +92,8 @@ class File {
   // Fails once after any handle of the file in this Session has lost writes, unless the file has
   // been repaired. As in Linux, a loss from before the open counts only if nobody has seen it.
   virtual Status take_write_loss() = 0;
+  // Records that the caller may hold unsaved changes of the file outside the Session.
+  virtual void record_mapping() = 0;
   // With `grow_only`, never lowers the size.
   virtual Task<Status> truncate(uint64_t size, bool grow_only) = 0;
   // Commits and closes. The handle is closed even if the result is an error.

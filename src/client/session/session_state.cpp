@@ -144,7 +144,12 @@ void SessionState::retire_handle(Handle& handle) {
   // A handle that the program has given up, or left open at a disconnect, may have been unfinished.
   if (handle.is_writable() && !has_lost_writes && !layout.is_closed() && !is_disconnected_ &&
       cause.code != ErrorCode::kBadHandle && !layout.get_ticket().empty()) {
-    loss_reporter_.report_no_loss(layout);
+    // Stores that depend on a lost lock turn out to be lost only at their write-back.
+    if (handle.get_file()->is_mapped && !locks_.list_lost_locks().empty()) {
+      handle.defer_report();
+    } else {
+      loss_reporter_.report_no_loss(layout);
+    }
   }
   if (Layout::is_revocation(cause)) return;
   if (has_lost_writes) {

@@ -13,6 +13,7 @@ class WrittenRanges {
   void record_write(ByteRange range, ClusterTime stamp, const FileView& view, bool keeps_superset) {
     if (keeps_superset) {
       lowest_stamp_ = std::min(lowest_stamp_, stamp);
+      record_run(range, stamp);
       superset_.add_range(range);
       if (is_oversized(superset_)) {
         if (subset_.is_empty()) subset_ = superset_;
@@ -36,12 +37,34 @@ class WrittenRanges {
       *writes.emplace_back().mutable_range() = encode_range(range);
       writes.back().set_stamp(lowest_stamp_);
     }
+    for (const Run& run : runs_) {
+      if (run.stamp == lowest_stamp_) continue;
+      *writes.emplace_back().mutable_range() = encode_range(run.range);
+      writes.back().set_stamp(run.stamp);
+    }
   }
   // A subset of the written bytes that were or may have been lost at the time.
   [[nodiscard]] const RangeSet& get_rewritten() const { return rewritten_; }
   [[nodiscard]] uint64_t get_range_checksum() const { return range_checksum_; }
 
  private:
+  // Contiguous writes, with the lowest of their stamps.
+  struct Run {
+    ByteRange range;
+    ClusterTime stamp = 0;
+  };
+
+  static constexpr size_t kMaxRunCount = kMaxLostRangeCount / 2;
+
+  // The first writes are kept apart, because another client's write may lie between two of them.
+  void record_run(ByteRange range, ClusterTime stamp) {
+    if (runs_.size() >= kMaxRunCount / 2 && runs_.back().range.end == range.offset) {
+      runs_.back() = {runs_.back().range.get_hull(range), std::min(runs_.back().stamp, stamp)};
+    } else if (runs_.size() < kMaxRunCount) {
+      runs_.push_back({range, stamp});
+    }
+  }
+
   // The slack amortizes the cost of a reduction.
   static bool is_oversized(const RangeSet& ranges) {
     return ranges.get_ranges().size() >= 2 * kMaxLostRangeCount;
@@ -50,6 +73,7 @@ class WrittenRanges {
   RangeSet superset_;
   RangeSet subset_;  // `superset_` before its first reduction, until which that is exact.
   ClusterTime lowest_stamp_ = INT64_MAX;
+  std::vector<Run> runs_;
   RangeSet rewritten_;
   uint64_t range_checksum_ = 0;
 };

@@ -5,6 +5,7 @@
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/servers/inventory.h"
+#include "metadata/state/unreported_losses.h"
 #include "protocol/open_request.h"
 #include "protocol/segment_limit.h"
 
@@ -58,6 +59,21 @@ Result<const File*> check_existing_file(const Term& term, const Caller& caller,
   return file;
 }
 
+// The client never got the layout of its repeated OPEN, so it has neither lost writes nor a ticket
+// with which to say so.
+void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Request& request) {
+  FileId file_id = caller.outcome_file_id;
+  if (file_id == 0) {
+    const auto inode = resolve_inode(term.state, caller.credentials, request.location());
+    if (inode) file_id = (*inode)->get_id();
+  }
+  const File* file = term.state.find_file(file_id);
+  if (file == nullptr || !is_report_outstanding(*file, *caller.outcome)) return;
+  stored::Record record;
+  add_loss_report(record, *file, *caller.outcome, /*has_lost_writes=*/false);
+  term.write_record(std::move(record));
+}
+
 }  // namespace
 
 Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
@@ -66,6 +82,7 @@ Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
   if (!caller.outcome) {
     CO_ASSIGN_OR_RETURN(layout_id, co_await open_layout(caller, request));
   } else if (term_.state.find_layout(layout_id) == nullptr) {
+    report_unused_layout(term_, caller, request);
     if (caller.outcome_file_id != 0) {
       pb::Open::Reply reply;
       reply.mutable_attributes()->set_file_id(caller.outcome_file_id);

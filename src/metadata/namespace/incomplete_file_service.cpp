@@ -30,7 +30,9 @@ bool has_name_below(const State& state, FileId file_id, FileId ancestor_id) {
 // Returns false if every reported byte has been truncated or rewritten since.
 bool add_reported_ranges(stored::Record& record, const File& file, const pb::Ticket& ticket,
                          const pb::MarkIncomplete::Request& request) {
-  const ClusterTime last_write_time = std::min(request.last_stamp(), ticket.expiry());
+  // An evicted client writes until it learns of the abort. Those writes must hide no later commit.
+  const ClusterTime last_write_time =
+      std::min({request.last_stamp(), ticket.expiry(), find_abort_time(file, ticket.layout_id())});
   if (last_write_time < file.truncate_time) return false;
   RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
   remove_replaced_ranges(file, last_write_time, ranges);
@@ -39,22 +41,11 @@ bool add_reported_ranges(stored::Record& record, const File& file, const pb::Tic
     spdlog::warn("file {} is incomplete: client {} lost its writes to bytes {}", file.id,
                  ticket.client_id(), ranges.format_ranges());
   }
-  // An evicted client writes until it learns of the abort. Those writes must hide no later commit.
-  const ClusterTime max_stamp =
-      std::min(last_write_time, find_abort_time(file, ticket.layout_id()));
   std::vector<pb::LostWrite> writes = clip_lost_writes(request.lost_writes(), ranges);
-  for (pb::LostWrite& write : writes) write.set_stamp(std::min(write.stamp(), max_stamp));
+  for (pb::LostWrite& write : writes) write.set_stamp(std::min(write.stamp(), last_write_time));
   for (const ByteRange range : file.lost_ranges.get_ranges()) ranges.add_range(range);
   add_lost_range_change(record, file, std::move(ranges), std::move(writes));
   return true;
-}
-
-void add_loss_report(stored::Record& record, const File& file, LayoutId layout_id,
-                     bool has_lost_writes) {
-  stored::LossReport& report = *record.add_mutations()->mutable_report_loss();
-  report.set_file_id(file.id);
-  report.set_layout_id(layout_id);
-  report.set_has_lost_writes(has_lost_writes);
 }
 
 }  // namespace

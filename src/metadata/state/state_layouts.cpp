@@ -82,7 +82,7 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer(),
                                       change.is_abort() && !change.has_saved_writes()});
   set_segments(file, *layout, {});
-  if (layout->may_write) --file.open_transaction_count;
+  if (layout->may_write && --file.open_transaction_count == 0) record_last_close(file);
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
   state_.clients.at(layout->client_id).layout_ids.erase(layout_id);

@@ -18,9 +18,16 @@ void add_replaced_ranges(stored::UnreportedLoss& loss, const RangeSet& added) {
   ranges.encode_ranges(*loss.mutable_replaced_ranges());
 }
 
+// True if the bytes before `end`, and at least the first, have been replaced.
+bool is_replaced(const stored::UnreportedLoss& loss, uint64_t end) {
+  return !loss.replaced_ranges().empty() && loss.replaced_ranges(0).offset() == 0 &&
+         loss.replaced_ranges(0).end() >= end;
+}
+
 // What has replaced the writes of the second has also replaced those of the first.
-void merge_oldest_losses(std::vector<stored::UnreportedLoss>& losses) {
-  if (!losses[0].is_rewritten()) {
+void merge_oldest_losses(File& file) {
+  std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
+  if (!is_replaced(losses[0], file.size)) {
     losses[1].mutable_layout_ids()->MergeFrom(losses[0].layout_ids());
   }
   losses.erase(losses.begin());
@@ -29,13 +36,14 @@ void merge_oldest_losses(std::vector<stored::UnreportedLoss>& losses) {
 }  // namespace
 
 bool has_unreported_loss(const File& file) {
-  return std::ranges::any_of(file.unreported_losses,
-                             [](const auto& loss) { return !loss.layout_ids().empty(); });
+  return std::ranges::any_of(file.unreported_losses, [](const auto& loss) {
+    return !loss.layout_ids().empty() && !is_replaced(loss, kMaxFileSize);
+  });
 }
 
 bool may_be_incomplete(const File& file) {
-  return std::ranges::any_of(file.unreported_losses, [](const auto& loss) {
-    return !loss.layout_ids().empty() && !loss.is_rewritten();
+  return std::ranges::any_of(file.unreported_losses, [&](const auto& loss) {
+    return !loss.layout_ids().empty() && !is_replaced(loss, file.size);
   });
 }
 
@@ -62,13 +70,21 @@ void remove_replaced_ranges(const File& file, ClusterTime time, RangeSet& ranges
   }
 }
 
+void add_loss_report(stored::Record& record, const File& file, LayoutId layout_id,
+                     bool has_lost_writes) {
+  stored::LossReport& report = *record.add_mutations()->mutable_report_loss();
+  report.set_file_id(file.id);
+  report.set_layout_id(layout_id);
+  report.set_has_lost_writes(has_lost_writes);
+}
+
 void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint64_t next_id) {
   std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
   // The aborts of one job share an entry.
   if (losses.empty() || !losses.back().replaced_ranges().empty() ||
       *file.layout_ids.rbegin() >= losses.back().first_later_layout_id()) {
     losses.emplace_back();
-    if (losses.size() > kMaxLossCount) merge_oldest_losses(losses);
+    if (losses.size() > kMaxLossCount) merge_oldest_losses(file);
   }
   losses.back().add_layout_ids(layout_id);
   losses.back().set_abort_time(time);
@@ -78,8 +94,12 @@ void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint6
 
 void record_loss_report(File& file, const stored::LossReport& report) {
   ++file.change_count;
-  if (report.layout_id() == 0) file.unreported_losses.clear();
   for (stored::UnreportedLoss& loss : file.unreported_losses) {
+    if (report.layout_id() == 0) {
+      // Their reports may still arrive, and then need the time of the abort.
+      loss.mutable_reported_layout_ids()->MergeFrom(loss.layout_ids());
+      loss.clear_layout_ids();
+    }
     const auto position = std::ranges::find(*loss.mutable_layout_ids(), report.layout_id());
     if (position == loss.mutable_layout_ids()->end()) continue;
     loss.mutable_layout_ids()->erase(position);
@@ -90,23 +110,28 @@ void record_loss_report(File& file, const stored::LossReport& report) {
   });
 }
 
+void record_last_close(File& file) {
+  for (stored::UnreportedLoss& loss : file.unreported_losses) loss.clear_run_checksum();
+}
+
 void record_rewrite(File& file, const stored::Commit& commit) {
   const RangeSet rewritten = RangeSet::decode_ranges(commit.rewritten_ranges());
   if (rewritten.is_empty()) return;
   const ByteRange content{0, file.size};
+  const uint64_t content_checksum = compute_range_checksum(content);
   for (stored::UnreportedLoss& loss : file.unreported_losses) {
     if (commit.layout_id() < loss.first_later_layout_id()) continue;
     RangeSet ranges = rewritten;
     loss.set_range_checksum(loss.range_checksum() + commit.range_checksum());
-    if (loss.range_checksum() == compute_range_checksum(content)) ranges.add_range(content);
+    loss.set_run_checksum(loss.run_checksum() + commit.range_checksum());
+    if (loss.range_checksum() == content_checksum || loss.run_checksum() == content_checksum) {
+      ranges.add_range(content);
+    }
     add_replaced_ranges(loss, ranges);
-    const ByteRange first = decode_range(loss.replaced_ranges(0));
-    if (first.offset == 0 && first.end >= content.end) loss.set_is_rewritten(true);
   }
 }
 
 void record_truncated_tail(File& file, uint64_t size) {
-  if (size == 0) file.unreported_losses.clear();
   for (stored::UnreportedLoss& loss : file.unreported_losses) {
     add_replaced_ranges(loss, RangeSet({{size, kMaxFileSize}}));
   }

@@ -6,7 +6,7 @@
 
 namespace leasefs::metadata {
 
-// True if the report of an aborted writer is outstanding.
+// True if the report of an aborted writer is outstanding, and no truncate to 0 has followed.
 bool has_unreported_loss(const File& file);
 // True if, in addition, the file has not been rewritten since that abort.
 bool may_be_incomplete(const File& file);
@@ -15,11 +15,16 @@ bool is_report_outstanding(const File& file, LayoutId layout_id);
 ClusterTime find_abort_time(const File& file, LayoutId layout_id);
 // Removes from `ranges` the bytes that are known to have been truncated or rewritten after `time`.
 void remove_replaced_ranges(const File& file, ClusterTime time, RangeSet& ranges);
+// Adds a stored::LossReport.
+void add_loss_report(stored::Record& record, const File& file, LayoutId layout_id,
+                     bool has_lost_writes);
 
 // The remaining functions are for the RecordApplier.
 // Layouts with at least `next_id` are opened after `time`.
 void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint64_t next_id);
 void record_loss_report(File& file, const stored::LossReport& report);
+// Call it when the last writable handle of the file has ended.
+void record_last_close(File& file);
 // Call it after the size has changed.
 void record_rewrite(File& file, const stored::Commit& commit);
 void record_truncated_tail(File& file, uint64_t size);

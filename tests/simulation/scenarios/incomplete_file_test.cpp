@@ -143,6 +143,79 @@ TEST_F(IncompleteFileScenario, WriterFromBeforeTheAbortEndsNoUnreportedLoss) {
   EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
 }
 
+TEST_F(IncompleteFileScenario, HoleAfterARewrittenPrefixMayBeLost) {
+  add_expired_writer({{4, "LOST"}});
+  commit_writes({{0, "head"}});
+  commit_writes({{8, "tail"}});
+  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+}
+
+TEST_F(IncompleteFileScenario, InterleavedRewriteCountsAfterAPartialOne) {
+  add_expired_writer({{0, "LOST"}});
+  commit_writes({{4, "part"}});
+  const std::array writers{&add_client(), &add_client()};
+  for (uint64_t offset = 0; offset < 8000; offset += 4) {
+    ASSERT_THAT(run_task(writers[offset / 4 % 2]->write_text(offset, "kept")), is_ok());
+  }
+  for (Client* writer : writers) ASSERT_THAT(run_task(writer->file->close_file()), is_ok());
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+}
+
+TEST_F(IncompleteFileScenario, TruncateCompletesAShorterRewrite) {
+  commit_writes({{0, "oldsoldsolds"}});
+  add_expired_writer({{0, "LOST"}});
+  commit_writes({{0, "news"}});
+  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  ASSERT_THAT(run_task(add_client().file->truncate_file(4, /*grow_only=*/false)), is_ok());
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+}
+
+TEST_F(IncompleteFileScenario, LostWriteHidesACommitFromDuringItsTransaction) {
+  Client& other = add_client();
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(8, "LOST")), is_ok());
+  ASSERT_THAT(run_task(other.write_text(0, "olds")), is_ok());
+  ASSERT_THAT(run_task(other.file->close_file()), is_ok());
+  ASSERT_THAT(run_task(writer.write_text(0, "LOST")), is_ok());
+  set_blocked_from_metadata_servers(writer.machine, true);
+  simulator.run_for(kLease + 2s);
+  expect_failed_close(writer);
+  EXPECT_THAT(read_text(*open_reader(), 0, 4), fails_with(ErrorCode::kDataLost));
+}
+
+TEST_F(IncompleteFileScenario, EvictedWriterDoesNotMarkTheNextCheckpoint) {
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, "LOST")), is_ok());
+  set_blocked_from_metadata_servers(writer.machine, true);
+  pb::Evict::Request eviction;
+  eviction.set_client_id(writer.machine.get_session()->get_client_id());
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::Evict>(eviction)), is_ok());
+  Client& rewriter = connect_client();
+  ASSERT_THAT(run_task(open_file(rewriter, pb::IOMODE_WRITE, /*truncates=*/true)), is_ok());
+  ASSERT_THAT(run_task(rewriter.write_text(0, "news")), is_ok());
+  ASSERT_THAT(run_task(rewriter.file->close_file()), is_ok());
+  pb::MarkIncomplete::Request report;  // Of a write that the client accepts only now.
+  report.set_ticket(writer.file->get_file().get_ticket());
+  report.set_last_stamp(INT64_MAX);
+  *report.add_lost_ranges() = encode_range({0, 4});
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::MarkIncomplete>(report)), is_ok());
+  EXPECT_EQ(get_lost_ranges(), "");
+}
+
+TEST_F(IncompleteFileScenario, UnansweredOpenLeavesNoUnreportedLoss) {
+  commit_writes({{0, "data"}});
+  Client& writer = connect_client();
+  hold_frames<pb::Open>(writer, FrameKind::kReply);
+  auto open = start_task(open_file(writer));
+  set_blocked_from_metadata_servers(writer.machine, true);
+  stop_holding_frames();
+  simulator.run_for(2 * kLease);
+  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  set_blocked_from_metadata_servers(writer.machine, false);
+  ASSERT_THAT(run_task(std::move(open)), is_ok());
+  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+}
+
 TEST_F(IncompleteFileScenario, UnreportedLossEndsWithTheLastReport) {
   Client& second_writer = add_client();
   Client& first_writer = add_client();

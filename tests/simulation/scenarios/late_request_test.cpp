@@ -131,6 +131,29 @@ TEST_F(LateRequestScenario, RenameOfADirectorySparesTheFilesInIt) {
   expect_no_effect<pb::Rename>(make_rename("/run", "/previous_run"), "/run/other");
 }
 
+TEST_F(LateRequestScenario, RemovalSparesAFileWhoseAncestorWasRenamed) {
+  Client& remover = connect_client();
+  client::Session& session = *connect_client().machine.get_session();
+  pb::MakeNode::Request creation;
+  *creation.mutable_location() = client::make_location("/run/step");
+  creation.set_mode(S_IFDIR | 0755);
+  const FileId step_id = run_task(session.call(creation)).value().attributes().file_id();
+  save_file("/run/step/state", "saved");
+  simulator.run_for(1s);
+  pb::Remove::Request request;
+  *request.mutable_location() = client::make_location("state");
+  request.mutable_location()->set_base_id(step_id);
+  hold_frames<pb::Remove>(remover, FrameKind::kRequest);
+  Task<Status> task = send_request(*remover.machine.get_session(), request);
+  task.set_precondition(&caller_);
+  auto removal = start_task(std::move(task));
+  caller_.is_killed = true;
+  ASSERT_THAT(run_task(session.call(make_rename("/run", "/saved"))), is_ok());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(removal)), fails_with(ErrorCode::kInterrupted));
+  EXPECT_EQ(get_size("/saved/step/state"), 5);
+}
+
 TEST_F(LateRequestScenario, CallerThatStillWaitsRepeatsItsRequest) {
   EXPECT_THAT(delay_request<pb::Remove>(make_removal(), "/run/state", false), is_ok());
   EXPECT_EQ(caller_.attempt_count, 2);
