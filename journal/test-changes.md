@@ -1,0 +1,74 @@
+# Review of changed tests
+
+## Changes from `8280f62` to `932f1fa`
+
+Reviewed by an independent reviewer, a model, which wrote none of these changes. It read every changed line of the tests that existed at `8280f62`, every later
+change to a newer test, and every new test. `spec` did not change. It built nothing and ran three single tests, which the rows mention. The other verdicts
+come from reading, so they do not show that each new test fails without its fix.
+The two runs of slow paths used a build of `fc65b8a` that may have included uncommitted changes to the data server, for restores. The etcd test used an earlier build.
+
+### Loosened
+
+| Change | What it now misses | Smallest edit |
+| --- | --- | --- |
+| `HolderBehindSlowLinksKeepsItsWrites`: links of 1,536 KiB/s in place of 256, and 256 stripes in place of 64 (`f882d9f`) | By [its journal entry](bug-recall-revokes-delayed-holder.md), the first version still failed with the fix. No test shows that open defect: first grants that queue more than a lease of data. The known issues omit it | Keep 256 KiB/s and 64 stripes as a second case that expects the failure, and list it |
+| `HolderKeepsItsWritesWhileADrainCopiesThem`: 160 MiB at 8 MiB/s in place of 64 MiB at 2 MiB/s (`f882d9f`) | The copy takes 20 s in place of 32, so a holder that is revoked after two to three leases passes. No reason is recorded | Restore both values |
+| `test_client_that_reaches_three_of_eight_servers_saves_a_file`: the sole writer's `operation_timeout` is 120 s in place of 15 s (`414cfa9`) | 120 s is the default, but the original case still failed in a run, because the file moves only after 30 s. It has no test, and the known issue names only shared and large files | Add `(False, "15s")` as a strict expected failure, and list it |
+| `test_uplink_slower_than_one_batch_per_lease_saves_a_file`: 1,200 kbit/s and a lease of 4 s, in place of 600 kbit/s and the default (`5037fd7`) | A batch takes 1.4 times `operation_timeout` in place of 2.8, and the longer pauses of the default lease are gone. It hides no failure: the original passed in one run, in 67 s. The read at the end is new | Restore the rate and the lease, and keep the read |
+| `file_history.py`: in the upgrade from 0.1.0, `SEEK_DATA` on a writable handle need not see other machines' uncommitted writes (`d3c96e9`) | Right for mounts of 0.1.0, which have no handler for `lseek`. But the current mounts are exempt too, so nothing checks that rule for them on servers of 0.1.0. Committed and local writes are still required. No test of the checker covers the exemption | Exempt only the `instance_id` of mounts that were started with the old build |
+| Simulator: the operator also wipes a single disk (`4a0e189`) | The reason is the loss of both copies of the identity, but the condition is any unopened disk that has ever had two flipped bits, in any file. A single disk used to need a start that failed with `kCorrupt`. A server that never resumes such a disk after a transient error now passes | Wipe only if the flips hit the identity file |
+| `test_exit_during_a_long_outage_ends_before_the_commit` loses its case with status 0 (`86633b2`) | The specified behaviour has changed: such an exit waits for its commit or mark. But the new test pauses only the data servers, so nothing checks the documented bound without a metadata server, twice `operation_timeout` | Add a case that also pauses `mds`, and checks the mark after it resumes |
+
+### New tests that check less than their names say
+
+| Test | Fault | Smallest edit |
+| --- | --- | --- |
+| `test_backup_is_current_although_one_member_applies_no_entries` | **Cannot fail for its bug.** In a run, the damaged member rejoined at its start, before the first backup. Its journal entry says so. The comparison of the heads has no test | Start the damaged member as plain `etcd`, without that check, and assert that its head is old |
+| `HolderKeepsItsWritesWhileHalfOfTheServersAreSilent` | By its journal entry it passes without the fix. Nothing requires that the commit was delayed | Delay the commit beyond a lease, and use `expect_commit_after_lease` |
+| `test_large_read_returns_one_commit`, `test_write_that_returns_keeps_its_space_against_other_programs`, `test_client_reads_a_commit_from_during_its_pause`, `test_write_after_a_clock_stop_and_a_failover_wins_or_fails` | **No assertion can fail them.** They are expected failures for races, and not strict | Repeat each race until it shows, and make them strict |
+| All expected failures with `raises=AssertionError` | `wait_until` raises the same type, so a broken setup counts as the known bug | Raise a separate type from the final check |
+| `damage_journal_head` | If its pattern matches nothing, both of its tests pass on an intact member. It matched in the run | Assert a match |
+| `test_call_at_a_resource_limit_returns_an_error` | It passes if no limit causes an error | Require status 10 at least once |
+
+The other new tests without an `assert` fail through an exception or a timeout.
+
+### Changes of specified behaviour
+
+| Change | Behaviour |
+| --- | --- |
+| `test_expired_mount_fails_its_handles_and_continues`, `ReadsStopAtLostBytesAndKeepCommittedOnes`: a read at the end gives an error | [A lost tail](bug-lost-tail.md) is no end of file. The committed bytes are still checked |
+| The same scenario reads `he` in place of `head`. `test_incomplete_file_is_reported_and_never_reads_as_zeros` loses two ranges in place of one that spans committed bytes | [A lost overwrite](bug-lost-overwrite.md) hides the older bytes. `LostWriteHidesOnlyOlderBytes` checks that newer bytes in a lost range stay readable |
+| `test_stores_beside_a_failed_descriptor_fail_visibly` rewrites the file | The same. The rewrite precedes the first page fault, so it cannot cause the expected errors |
+| `LostChunkTest`: both sources are corrupt, where one was unreadable | [A read error is no evidence of a loss](bug-drain-of-unreadable-source.md). The old faults are in `NewReplicaStaysIncompleteWhileASourceGivesReadErrors` |
+| `MissingSegmentIsNeverAHole`: a halved segment loses half of its bytes and one chunk | [A load keeps the stored part](bug-short-segment.md). The length is still exact |
+| Two tests of invalid compressed blocks write to the store directly | [A server refuses such a WRITE](bug-invalid-compressed-block.md), which a new test checks. The assertions are the same |
+| `TruncateRecallsWritersBeyondTheNewSizeOnce` expects a second truncate record | [A raised size leaves a record](bug-restore-undoes-growth.md). The counts of recalls are the same |
+| The snapshot test refuses version 4 in place of 3 | Version 3 now exists |
+| `test_file_waits_for_servers_that_start_after_the_repair_delay` makes a call before its timed `open` | [Clients wait for the key policies](bug-restore-undoes-key-revocation.md) after a restore. The timeout and the assertions are the same |
+
+### As strict or stricter
+
+| Change | Verdict |
+| --- | --- |
+| The upgrade test runs by default, from both releases, and only that from 0.1.0 has the old rules | Stricter. It was skipped by default, and always had the old rules. A checkout without the history still skips it |
+| `test_previous_release_gets_only_original_bytes` runs by default, against 0.1.0 | Stricter |
+| Histories: `sizes` workload, `RWF_APPEND`, a truncating `open` | Additions. The other workloads make the same calls as before |
+| Simulator: small disks stay full until calls have returned and files are read, and are full during removals | Stricter. All earlier checks still run, and the change draws no random number before the faults end |
+| Simulator: `kUncached` opens only an existing file; `step_wall_clock` | As strict. The two earlier modes behave as before |
+| `test_daemon_exits_while_an_unlock_writes_back_a_mapping` also kills the watchdog | Stricter. The three old cases remain |
+| `SpaceTest`, `ClusterFixture`, `FakeMetadataServer`, `submit_aio_writes`, `lose_write`, the MPI fault injector | As strict. New parameters, whose defaults keep the old behaviour |
+| `MemberTest` calls `read_log_summary` | As strict. The same values and bounds |
+| `test_size_that_a_truncate_has_raised_survives_a_restore` passes | Stricter. The original case remains, three are new, and the bytes are checked |
+| `test_hidden_append_skips_a_hole` passes for traced callers | Stricter. The io_uring case remains, on Linux 6.12 or later, and an unidentified caller is an expected failure |
+| `test_seek_beside_a_rename_returns_after_a_reclaim` no longer accepts `EINTR` | Stricter |
+| `test_file_at_70_percent_of_the_capacity_can_be_rewritten` is a strict expected failure | Stricter |
+| `test_read_of_over_half_a_lease_succeeds_under_continuous_commits` was removed, and returned with 96 MiB and writes to both stripes | As strict. It is still a strict expected failure, with a longer read |
+| `test_delayed_truncate_spares_the_next_job` writes without `fstat` | As strict. That call would wait for the blocked mount. The fault and the assertion are the same |
+| `test_commit_that_no_replica_has_saved_is_an_error` also follows an earlier restore | Stricter |
+| `SegmentLimitScenario` lowers the limit to 64 segments | As strict. The client and the server read that limit, and the layout is still one below it |
+| `CommitWaitsForOnlyOneIsolatedTargetOfADrain` has 8 stripes | Stricter, with the same limit of 30 s |
+| `RewriteTest` delays the reply that finds the hole | Stricter. By its commit, the first version did not reach the truncated stripe |
+| `MirrorsWithDifferentCorruptDescriptorsRecoverTheCommit` scrubs in place of a wait | As strict. Maintenance no longer writes the manifest that the case needs |
+| The tests of short segments sync the seal | As strict. A power loss could discard the seal, and a sealed header is the case that hid the damage |
+| `InterruptedRebuildTest` runs with and without a manifest | Stricter. The capacity is the same, and the copied bytes have a limit |
+| `MirrorRestartScenario`, `DelayedCommitFixture`, and the shared functions of the etcd and `fsck` tests | As strict. Moved code, with the same values and assertions |
