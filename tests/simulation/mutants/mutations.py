@@ -149,7 +149,8 @@ MUTATIONS = {
         [
             Edit(
                 "src/metadata/status_service.cpp",
-                "reply.set_degraded_stripe_count(count_degraded_stripes(term_.state, is_reliable));",
+                "reply.set_degraded_stripe_count("
+                "count_degraded_stripes(term_.state, is_reliable));",
                 """static std::tuple<uint64_t, LocalTime, uint64_t> cache;
                 auto& [term, expiry, count] = cache;
                 if (term != term_.number || term_.runtime.get_time() >= expiry) {
