@@ -432,6 +432,42 @@ def test_size_that_a_truncate_has_raised_survives_a_restore(start_cluster):
     files.verify_files()
 
 
+def test_growth_after_a_restore_survives_later_restores(start_cluster):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 4 * MIB, stripe_count=2)
+    for size_before_backup, size_after_backup in [(4, 5), (6, 6), (7, 8)]:
+        truncate_file(files, "/file", size_before_backup * MIB)
+        backup_path = take_backup(cluster)
+        truncate_file(files, "/file", size_after_backup * MIB)
+        shut_down_and_restore(cluster, backup_path)
+        start_in_turn(cluster, ["ds0", "ds1"])
+        files.verify_files()
+
+
+def test_growth_does_not_hide_the_truncate_that_removed_lost_ranges(start_cluster):
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", MIB, stripe_count=1)
+    files.write_range("/file", 2 * MIB, MIB)
+    writer = cluster.start_client()
+    writer.open_file("/file", "w").write(MIB, generate_bytes(MIB))
+    writer.process.kill()
+    wait_until(lambda: count_records(cluster, "/file") == 3, "the stripe has the abort record")
+    shut_down_and_restore(cluster, take_backup(cluster))
+    start_in_turn(cluster, ["ds0", "ds1"])
+    files.write_range("/file", 0, 1)
+    expect_lost_bytes(cluster.start_client(), "/file", MIB)
+    backup_path = take_backup(cluster)
+    for size in (0, 4 * MIB):
+        truncate_file(files, "/file", size)
+    files.write_range("/file", 0, MIB)
+    shut_down_and_restore(cluster, backup_path)
+
+    start_in_turn(cluster, ["ds0", "ds1"])
+    files.verify_files()
+
+
 def test_file_that_was_undeleted_after_the_backup_stays_in_the_trash(start_cluster):
     cluster = start_cluster(data_servers=2, **OPTIONS)
     retention_seconds = 10

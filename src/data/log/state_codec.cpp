@@ -229,6 +229,8 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_min_epoch(summary.min_epoch);
   message.set_truncate_size(summary.truncate_size);
   message.set_truncated_stripe_count(summary.truncated_stripe_count);
+  message.set_growth_size(summary.growth_size);
+  message.set_growth_generation(summary.growth_generation);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -248,7 +250,9 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   RecordSummary summary{.version = message.version(),
                         .min_epoch = message.min_epoch(),
                         .truncate_size = message.truncate_size(),
-                        .truncated_stripe_count = message.truncated_stripe_count()};
+                        .truncated_stripe_count = message.truncated_stripe_count(),
+                        .growth_size = message.growth_size(),
+                        .growth_generation = message.growth_generation()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

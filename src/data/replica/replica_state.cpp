@@ -105,10 +105,15 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
   } else {
     changes.emplace_back(Truncation{record.first_operand});
-    summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
-    summary_.truncate_size = record.first_operand;
-    // A record with epoch 0 stems from a growth.
-    if (record.second_operand > 0) summary_.truncated_stripe_count = record.batch_count;
+    if (record.second_operand == 0) {
+      summary_.growth_size = record.first_operand;
+      summary_.growth_generation = record.batch_count;
+    } else {
+      summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
+      summary_.truncate_size = record.first_operand;
+      summary_.truncated_stripe_count = record.batch_count;
+      summary_.growth_size = 0;
+    }
   }
   ++summary_.version;
   return true;

@@ -54,6 +54,9 @@ struct RecordSummary {
   // Also of the last truncate; see pb::LastTruncate.
   uint64_t truncate_size = 0;
   uint32_t truncated_stripe_count = 0;
+  // See pb::LastGrowth.
+  uint64_t growth_size = 0;
+  uint32_t growth_generation = 0;
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

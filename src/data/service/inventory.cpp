@@ -22,6 +22,8 @@ void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
   entry.mutable_truncate()->set_epoch(summary.min_epoch);
   entry.mutable_truncate()->set_size(summary.truncate_size);
   entry.mutable_truncate()->set_stripe_count(summary.truncated_stripe_count);
+  entry.mutable_growth()->set_size(summary.growth_size);
+  entry.mutable_growth()->set_generation(summary.growth_generation);
   if (!summary.finished_transactions.empty()) {
     entry.set_last_committed_layout_id(summary.finished_transactions.rbegin()->first);
   }

@@ -49,7 +49,7 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   stored::RestoredStripe restored;
   restored.set_stripe(entry.stripe());
   restored.set_version(entry.version());
-  restored.set_end_offset(std::max(entry.end_offset(), entry.truncate().size()));
+  restored.set_end_offset(std::max(entry.end_offset(), entry.growth().size()));
   restored.set_visible_bytes(entry.visible_bytes());
   if (entry.truncate().epoch() > restoration.epoch()) {
     *restored.mutable_truncate() = entry.truncate();

@@ -9,7 +9,6 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
-constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
 constexpr Duration kRestoreTimeGap = std::chrono::years(2);
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;

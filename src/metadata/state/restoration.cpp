@@ -140,7 +140,8 @@ const stored::Restoration* find_missed_restoration(const File& file,
   }
   const auto found = std::ranges::find_if(file.restorations, [&](const auto& restoration) {
     return layout_id < get_last_skipped_id(restoration) &&
-           entry.truncate().epoch() <= restoration.first_epoch();
+           entry.truncate().epoch() <= restoration.first_epoch() &&
+           entry.growth().generation() < get_generation(restoration.first_epoch());
   });
   return found == file.restorations.end() ? nullptr : &*found;
 }

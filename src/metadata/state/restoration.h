@@ -6,6 +6,13 @@
 
 namespace leasefs::metadata {
 
+// A restore advances every epoch by a multiple of this.
+constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
+// See pb::LastGrowth::generation.
+constexpr uint32_t get_generation(uint64_t epoch) {
+  return static_cast<uint32_t>(epoch / kRestoreEpochGap) + 1;
+}
+
 // Marks `file` as restored and advances its epoch. Ids from `first_id` on follow the restore.
 void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
                        uint64_t epoch_gap);

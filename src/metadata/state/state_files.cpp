@@ -232,11 +232,13 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   // The record of a growth has epoch 0 and changes no byte. It keeps the size for a restore.
   if (is_shrinking || (change.size() > file->size && record_.format_version() > 2)) {
     const uint64_t epoch = is_shrinking ? ++file->placement.epoch : 0;
-    const auto stripe_count = static_cast<uint32_t>(file->stripes.get_entries().size());
+    const uint32_t batch_count = is_shrinking
+                                     ? static_cast<uint32_t>(file->stripes.get_entries().size())
+                                     : get_generation(file->placement.epoch);
     for (const auto& entry : file->stripes.get_entries()) {
       append_record(*file, entry.index,
                     {.kind = pb::RECORD_TRUNCATE,
-                     .batch_count = stripe_count,
+                     .batch_count = batch_count,
                      .first_operand = change.size(),
                      .second_operand = epoch});
     }
