@@ -48,7 +48,8 @@ const pb::KeyPolicy* KeyService::find_policy(const rpc::Channel& channel) const 
 void KeyService::squash_root(const pb::KeyPolicy& policy, Caller& caller) {
   // A client from before the squash can have handles that it has opened as root.
   const ClientId client_id = caller.channel->get_owner_id();
-  if (client_id != 0 && client_id < policy.squash_change_id()) {
+  if (client_id != 0 &&
+      client_id < std::max(policy.squash_change_id(), policy.squash_adoption_id())) {
     directory_leases_.restrict_to_public_files(client_id);
   }
   pb::Credentials& credentials = caller.credentials;
@@ -119,9 +120,10 @@ void KeyService::write_policy(stored::Record record, const pb::KeyPolicy& policy
 void KeyService::adopt_policy(const pb::KeyPolicy& policy) {
   stored::Record record;
   if (term_.state.settings.awaits_key_policies()) return write_policy(std::move(record), policy);
-  // The data server is late, so clients of the key may have connected since the restore.
+  // The data server is late, so clients of the key may have connected since the restore. The change
+  // ids must stay as they are: another late server may know a later change.
   pb::KeyPolicy adopted = policy;
-  if (policy.squashes_root()) adopted.set_squash_change_id(term_.allocate_id(record));
+  if (policy.squashes_root()) adopted.set_squash_adoption_id(term_.allocate_id(record));
   write_policy(std::move(record), adopted);
   scope_.spawn(enforce_adopted_policy(adopted));
 }

@@ -60,6 +60,24 @@ def test_revocation_that_only_a_late_server_knows(start_cluster) -> None:
     cluster.wait_for_status(lambda status: status["client_count"] == 0, "the mount is evicted")
 
 
+def test_latest_squash_change_wins_among_late_servers(start_cluster) -> None:
+    cluster = start_cluster(data_servers=3)
+    backup_path = take_backup(cluster)
+    cluster.kill_nodes("ds0")
+    cluster.run_command("key", "set", "client-1", "--root-squash", "on")
+    cluster.kill_nodes("ds1")
+    cluster.run_command("key", "set", "client-1", "--root-squash", "off")
+    cluster.run_command("key", "revoke", "client-1")
+    restore_backup(cluster, backup_path)
+    cluster.start_node("ds0")
+    assert not list_policies(cluster)
+    cluster.start_node("ds1")
+    wait_until(lambda: list_policies(cluster) == {"client-1": (False, True)}, "ds1 has reported")
+    cluster.start_node("ds2")
+    wait_until(lambda: list_policies(cluster)["client-1"][0], "ds2 has reported")
+    assert list_policies(cluster) == {"client-1": (True, False)}
+
+
 def reopen_until_leased(path: Path) -> None:
     """A file gets a lease once it has not changed for a second."""
     deadline = time.monotonic() + 2
