@@ -151,3 +151,23 @@ def test_drain_without_room_leaves_the_other_disks_writable(start_cluster, reque
         assert shutil.disk_usage(cluster.get_disk_path(node)).free > 20 * MIB
     files.write_range("/new", 0, 4 * MIB)
     files.verify_files()
+
+
+def test_restart_with_a_wide_written_file_causes_no_series_of_failovers(start_cluster):
+    """Each of the server's 2,048 replicas becomes syncing, and then in sync again."""
+    cluster = start_cluster(data_servers=4)
+    data = generate_bytes(8 * MIB)
+    client = cluster.start_client()
+    with client.open_file("/file", "w", striping={"stripe_count": 4096}) as file:
+        file.write(0, data)
+        # A loaded machine can cause a single failover.
+        max_term = cluster.get_status()["term"] + 2
+        for node in ("ds0", "ds1"):
+            cluster.stop_node(node)
+            cluster.start_node(node)
+            status = cluster.wait_for_status(
+                lambda status: status["term"] > max_term or (
+                    get_server_status(status, node)["state"] == "up"
+                    and status["degraded_stripe_count"] == 0), f"{node} is a mirror again")
+            assert status["term"] <= max_term
+    assert client.read_file("/file") == data

@@ -1,5 +1,6 @@
 #include "metadata/placement/replica_tracker.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -53,29 +54,52 @@ ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
   scope_.spawn(trim_records());
 }
 
-void ReplicaTracker::process_report(ServerId server_id, const pb::ReplicaReport& report) {
+void ReplicaTracker::process_reports(
+    ServerId server_id, const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
+  stored::Record record;
+  absl::flat_hash_set<std::pair<FileId, uint32_t>> changed_keys;
+  const auto write_changes = [&] {
+    if (std::exchange(changed_keys, {}).empty()) return;
+    term_.write_record(std::exchange(record, {}));
+    term_.runtime.reach_fault_point("replica_state_changed");
+  };
+  for (const pb::ReplicaReport& report : reports) {
+    const std::pair key(report.file_id(), report.stripe());
+    // A second report of a replica must see the effect of the first.
+    if (changed_keys.contains(key)) write_changes();
+    if (const auto state = process_report(server_id, report)) {
+      add_state_change(record, report.file_id(), report.stripe(), server_id, *state);
+      changed_keys.insert(key);
+    }
+  }
+  write_changes();
+}
+
+std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_id,
+                                                               const pb::ReplicaReport& report) {
   const File* file = term_.state.find_file(report.file_id());
-  if (file == nullptr || report.stripe() >= file->stripes.size()) return;
+  if (file == nullptr || report.stripe() >= file->stripes.size()) return std::nullopt;
   const StripePlacement& stripe = file->placement.stripes[report.stripe()];
   const ReplicaPlacement* replica = find_replica(stripe, server_id);
-  if (replica == nullptr || !replica->is_writable()) return;
+  if (replica == nullptr || !replica->is_writable()) return std::nullopt;
   if (report.durable_version() > file->stripes[report.stripe()].version)
     adopt_version(report, server_id);
   const bool is_complete = !report.is_incomplete() && !report.has_failed();
-  if (is_complete && !files_.contains(file->id)) return;
+  if (is_complete && !files_.contains(file->id)) return std::nullopt;
 
   ReplicaProgress& progress = get_progress(file->id, report.stripe(), server_id);
   progressed_file_ids_.insert(file->id);
-  if (report.report_number() < progress.report_number) return;
+  if (report.report_number() < progress.report_number) return std::nullopt;
   progress.report_number = report.report_number();
   progress.durable_version = report.durable_version();
   progress.has_failed = report.has_failed();
   if (replica->state == pb::REPLICA_IN_SYNC) {
-    if (!is_complete) set_replica_state(report, server_id, pb::REPLICA_SYNCING);
+    if (!is_complete) return pb::REPLICA_SYNCING;
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
-    set_replica_state(report, server_id, pb::REPLICA_IN_SYNC);
+    return pb::REPLICA_IN_SYNC;
   }
+  return std::nullopt;
 }
 
 ReplicaProgress& ReplicaTracker::get_progress(FileId file_id, uint32_t stripe, ServerId server_id) {
@@ -114,14 +138,6 @@ void ReplicaTracker::reset_new_replicas(const Effects::ChangedStripe& change) {
     progress.sync_version.reset();
     progress.durable_version = 0;
   }
-}
-
-void ReplicaTracker::set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
-                                       pb::ReplicaState state) {
-  stored::Record record;
-  add_state_change(record, report.file_id(), report.stripe(), server_id, state);
-  term_.write_record(std::move(record));
-  term_.runtime.reach_fault_point("replica_state_changed");
 }
 
 // A replica is ahead only if the journal has lost records without a restore. It would

@@ -28,7 +28,10 @@ class ReplicaTracker {
 
   explicit ReplicaTracker(Term& term);
 
-  void process_report(ServerId server_id, const pb::ReplicaReport& report);
+  // Journals the changes of replica states in one record, since a record costs a pass over the
+  // stripes of each file that it changes.
+  void process_reports(ServerId server_id,
+                       const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports);
 
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
@@ -40,8 +43,9 @@ class ReplicaTracker {
  private:
   void handle_effects(const Effects& effects);
   void reset_new_replicas(const Effects::ChangedStripe& change);
-  void set_replica_state(const pb::ReplicaReport& report, ServerId server_id,
-                         pb::ReplicaState state);
+  // Returns the state to which the replica must change, if any.
+  std::optional<pb::ReplicaState> process_report(ServerId server_id,
+                                                 const pb::ReplicaReport& report);
   void adopt_version(const pb::ReplicaReport& report, ServerId server_id);
   void trim_file(const File& file);
   Task<> trim_records();

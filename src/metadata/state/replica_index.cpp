@@ -91,14 +91,12 @@ void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
   count_stripe(file, stripe, current, 1);
   const bool was_regular = is_stripe_regular(file, previous);
   if (was_regular != is_stripe_regular(file, current)) {
-    irregular_file_ids_.set_membership(file.id, was_regular || !is_file_regular(file));
+    irregular_file_ids_.set_membership(file.id, was_regular || !is_file_regular(file, stripe));
   }
-  const auto is_used = [&](uint32_t index) { return is_stripe_used(file, index); };
+  const bool is_used = is_stripe_used(file, stripe);
   for (const ReplicaPlacement& replica : current.replicas) {
     servers_[replica.server_id - 1].replicas.file_ids.set_membership(
-        file.id,
-        is_used(stripe) ||
-            std::ranges::any_of(file.placement.stripes.find_stripes(replica.server_id), is_used));
+        file.id, is_used || has_used_stripe(file, replica.server_id, stripe));
   }
 }
 

@@ -17,6 +17,16 @@ bool has_irregular_ring_stripes(const File& file) {
          stripes.get_window().replica_count != file.mirror_count;
 }
 
+// Tests the placements of the explicit stripes in cyclic order, from `first_stripe` on.
+template <typename Predicate>
+bool has_explicit_stripe(const File& file, uint32_t first_stripe, Predicate predicate) {
+  using Entry = SparseArray<StripePlacement>::Entry;
+  const auto entries = file.placement.stripes.get_explicit_stripes();
+  const auto first = std::ranges::lower_bound(entries, first_stripe, {}, &Entry::index);
+  return std::ranges::any_of(first, entries.end(), predicate, &Entry::value) ||
+         std::ranges::any_of(entries.begin(), first, predicate, &Entry::value);
+}
+
 bool are_ring_stripes_suspect(const State& state, const File& file) {
   const auto& ring = file.placement.stripes.get_ring();
   return has_irregular_ring_stripes(file) || (ring && !state.replicas.is_ring_current(*ring));
@@ -72,16 +82,34 @@ bool is_stripe_regular(const File& file, const StripePlacement& stripe) {
          });
 }
 
-bool is_file_regular(const File& file) {
+bool is_file_regular(const File& file, uint32_t first_stripe) {
   return !has_irregular_ring_stripes(file) &&
-         std::ranges::all_of(file.placement.stripes.get_explicit_stripes(), [&](const auto& entry) {
-           return is_stripe_regular(file, entry.value);
+         !has_explicit_stripe(file, first_stripe, [&](const StripePlacement& stripe) {
+           return !is_stripe_regular(file, stripe);
          });
 }
 
 bool is_stripe_used(const File& file, uint32_t stripe) {
   return file.stripes[stripe].version > 0 ||
          !is_stripe_regular(file, file.placement.stripes[stripe]);
+}
+
+bool has_used_stripe(const File& file, ServerId server_id, uint32_t first_stripe) {
+  const StripeMap& placements = file.placement.stripes;
+  if (has_irregular_ring_stripes(file)) {
+    return std::ranges::any_of(placements.find_stripes(server_id),
+                               [&](uint32_t stripe) { return is_stripe_used(file, stripe); });
+  }
+  const auto has_replica = [&](const StripePlacement& stripe) {
+    return std::ranges::count(stripe.replicas, server_id, &ReplicaPlacement::server_id) > 0;
+  };
+  const auto has_irregular_replica = [&](const StripePlacement& stripe) {
+    return has_replica(stripe) && !is_stripe_regular(file, stripe);
+  };
+  return has_explicit_stripe(file, first_stripe, has_irregular_replica) ||
+         std::ranges::any_of(file.stripes.get_entries(), [&](const auto& entry) {
+           return entry.value.version > 0 && has_replica(placements[entry.index]);
+         });
 }
 
 StripeList list_used_stripes(const File& file) {

@@ -24,10 +24,13 @@ StripeContent get_stripe_content(const File& file, uint32_t stripe);
 
 // True if the stripe consists of mirror_count replicas in sync.
 bool is_stripe_regular(const File& file, const StripePlacement& stripe);
-// True if every stripe is regular.
-bool is_file_regular(const File& file);
+// True if every stripe is regular. The search starts at `first_stripe`, so that a caller that
+// changes the stripes in ascending order does not visit all earlier ones each time.
+bool is_file_regular(const File& file, uint32_t first_stripe = 0);
 // A stripe is *used* if it has a version above 0, or is not regular.
 bool is_stripe_used(const File& file, uint32_t stripe);
+// True if a used stripe has a replica on `server_id`. `first_stripe` is as for is_file_regular().
+bool has_used_stripe(const File& file, ServerId server_id, uint32_t first_stripe);
 StripeList list_used_stripes(const File& file);
 // True if writers may have left batches on stripes that are not used.
 bool may_have_uncommitted_batches(const File& file);
