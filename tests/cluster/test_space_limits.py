@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import subprocess
+import time
 
 import pytest
 
@@ -47,6 +48,25 @@ def test_write_that_returns_has_its_inodes(start_cluster, request, keeps_files_o
         lambda status: all(server["used_bytes"] == 0 and not server["problem"]
                            for server in status["data_servers"]), "the inodes are free")
     client.write_file("/after", data)
+
+
+def test_reopened_sparse_file_keeps_only_the_room_for_its_data(start_cluster) -> None:
+    """Overwrites raise the metadata server's estimate of the file beyond the servers' capacity."""
+    cluster = start_cluster(metadata_servers=1, data_servers=4, capacity="64MiB")
+    client = cluster.start_client()
+    data = generate_bytes(8 * MIB)
+    # Each server uses over half of its space, so that is no useful bound of a replica's size.
+    for index in range(9):
+        client.write_file(f"/dense{index}", data)
+    with client.open_file("/sparse", "w", striping={"stripe_count": 4, "stripe_unit": MIB}) as file:
+        file.truncate(8192 * MIB)
+        for _ in range(70):
+            file.write(0, data[:4 * MIB])
+            file.sync()
+    time.sleep(2)  # Heartbeats stop repeating the sizes of the replicas.
+    with client.open_file("/sparse", "w") as file:
+        cluster.start_client().write_file("/other", data)
+        file.write(0, data[:4096])
 
 
 def test_capacity_bounds_preallocation(start_cluster) -> None:

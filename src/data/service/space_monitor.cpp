@@ -20,6 +20,13 @@ constexpr Duration kSizeReportDuration = 1s;
 // A disk that does not answer in this time is about to count as stalled.
 constexpr Duration kSampleTimeout = 2s;
 
+void encode_replica_size(const Replica& replica, pb::SpaceReport& report) {
+  pb::ReplicaSize& size = *report.add_resized_replicas();
+  size.set_file_id(replica.get_key().file_id);
+  size.set_stripe(replica.get_key().stripe);
+  size.set_stored_bytes(replica.get_copy_bytes());
+}
+
 // A new metadata server can estimate only the committed bytes.
 void encode_resized_replicas(DiskContext& disk, LocalTime term_change_time,
                              pb::SpaceReport& report) {
@@ -30,10 +37,15 @@ void encode_resized_replicas(DiskContext& disk, LocalTime term_change_time,
     const bool is_unknown = term_change_time >= min_time && replica->get_store() &&
                             !replica->get_store()->get_state().get_uncommitted_batches().empty();
     if (!is_unknown && replica->get_last_change_time() < min_time) continue;
-    pb::ReplicaSize& size = *report.add_resized_replicas();
-    size.set_file_id(key.file_id);
-    size.set_stripe(key.stripe);
-    size.set_stored_bytes(replica->get_copy_bytes());
+    encode_replica_size(*replica, report);
+  }
+}
+
+void encode_file_replicas(const ReplicaTable& replicas, FileId file_id, pb::SpaceReport& report) {
+  for (ReplicaPointer replica = replicas.find_next_replica({file_id, 0});
+       replica && replica->get_key().file_id == file_id;
+       replica = replicas.find_next_replica({file_id, replica->get_key().stripe + 1})) {
+    if (replica->has_log()) encode_replica_size(*replica, report);
   }
 }
 
@@ -80,6 +92,9 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
     has_one_file_system &= disk->get_storage().get_disk_space().file_system_id ==
                            first.get_disk_space().file_system_id;
     encode_resized_replicas(disk->get_context(), term_change_time_, report);
+    for (const FileId file_id : unsized_file_ids_) {
+      encode_file_replicas(disk->get_replicas(), file_id, report);
+    }
   }
   encode_free_inodes(disks, report);
   if (has_one_file_system &&
@@ -113,6 +128,7 @@ void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
   if (!std::ranges::includes(granted_file_ids_, reply.granted_file_ids())) {
     server_.heartbeat_urgent.notify_all();
   }
+  unsized_file_ids_.assign(reply.unsized_file_ids().begin(), reply.unsized_file_ids().end());
   granted_file_ids_.assign(reply.granted_file_ids().begin(), reply.granted_file_ids().end());
   for (const DiskPointer& disk : router_.list_disks()) {
     disk->get_storage().set_granted_bytes(reply.granted_bytes());

@@ -10,6 +10,8 @@ namespace {
 
 // Smaller replicas are not tracked; a copy of one fits into a data server's reserve.
 constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
+// About this many replicas are asked for their sizes in one heartbeat.
+constexpr size_t kMaxRequestedSizeCount = 4096;
 // For the records and the file system's own blocks that a copy adds.
 constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // For the replica, its growth, and the space that the target then keeps for a replacement.
@@ -158,21 +160,45 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
   for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
 }
 
-// Heartbeats report only the replicas that change, and a file may be opened to append to it.
+// Heartbeats report only the replicas that change, and a file may be opened to append to it. The
+// estimate for a sparse file can be far off, so it holds only until the servers report the sizes.
 void SpaceLedger::presume_replica_sizes(const File& file, FileSpace& space) {
+  if (file.size < kMinTrackedReplicaBytes) return;
   for (const auto& entry : file.stripes.get_entries()) {
-    const uint64_t byte_count = estimate_replica_bytes(file, entry.index);
-    if (byte_count < kMinTrackedReplicaBytes) continue;
-    space.stored_bytes[entry.index] = byte_count;
+    const uint64_t estimated_bytes = estimate_replica_bytes(file, entry.index);
     for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
       if (replica.state != pb::REPLICA_IN_SYNC) continue;
       ServerEntry& server = servers_[replica.server_id];
+      auto& requests = server.size_requests;
+      if (requests.empty() || requests.back().file_id != file.id || requests.back().reply_time) {
+        requests.push_back({.file_id = file.id});
+      }
+      const uint64_t byte_count = std::min(estimated_bytes, server.used_bytes);
+      if (byte_count < kMinTrackedReplicaBytes) continue;
+      space.stored_bytes[entry.index] = byte_count;
       server.replica_bytes.try_emplace({file.id, entry.index}, byte_count);
       // The next heartbeat adds the server's share of the other replicas.
       if (space.target_count > 0) {
         server.replacement_bytes = std::max(server.replacement_bytes, byte_count);
       }
     }
+  }
+}
+
+void SpaceLedger::request_replica_sizes(ServerId server_id, pb::Heartbeat::Reply& reply) {
+  auto& requests = get_entry(server_id).size_requests;
+  std::erase_if(requests,
+                [this](const SizeRequest& request) { return !files_.contains(request.file_id); });
+  size_t replica_count = 0;
+  for (SizeRequest& request : requests) {
+    if (!request.reply_time) {
+      if (replica_count >= kMaxRequestedSizeCount) break;
+      request.reply_time = reply.space_time();
+    }
+    reply.add_unsized_file_ids(request.file_id);
+    const auto& counts = files_.at(request.file_id).replica_counts;
+    const auto found = std::ranges::lower_bound(counts, server_id, {}, &ReplicaCount::server_id);
+    if (found != counts.end() && found->server_id == server_id) replica_count += found->count;
   }
 }
 
@@ -183,6 +209,7 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   server.report_time = now;
   record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
+  server.used_bytes = request.used_bytes();
   server.free_inode_count = request.space().has_free_inode_count()
                                 ? std::min(request.space().free_inode_count(), kMaxInodeCount)
                                 : kMaxInodeCount;
@@ -203,6 +230,10 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   }
   for (const pb::ReplicaSize& size : request.space().resized_replicas()) {
     record_replica_size(server_id, size);
+  }
+  while (!server.size_requests.empty() &&
+         server.size_requests.front().reply_time.value_or(INT64_MAX) <= sample_time) {
+    server.size_requests.pop_front();
   }
   update_replica_charges(server_id);
 }
@@ -317,6 +348,9 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
           subtract_saturating(get_stored_bytes(*file, stripe), byte_count);
       server.copy_bytes += missing_bytes;
       byte_count += missing_bytes;
+    } else {
+      // A server of an earlier release does not correct an estimate.
+      byte_count = std::min(byte_count, server.used_bytes);
     }
     if (file->target_count == 0) continue;
     largest_bytes = std::max(largest_bytes, byte_count);

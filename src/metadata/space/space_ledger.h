@@ -75,7 +75,13 @@ class SpaceLedger {
   // Called for a heartbeat's reply that reports a shortage. The server has applied the changes
   // before `applied_time`.
   void record_reclaim_request(ServerId server_id, ClusterTime applied_time, ClusterTime now);
+  // Adds unsized_file_ids to a heartbeat's `reply`, whose space_time must be set.
+  void request_replica_sizes(ServerId server_id, pb::Heartbeat::Reply& reply);
 
+  // True while the server's `replacement_bytes` may rest on estimates.
+  [[nodiscard]] bool has_unsized_files(ServerId id) const {
+    return id < servers_.size() && !servers_[id].size_requests.empty();
+  }
   [[nodiscard]] bool is_short(ServerId id, ClusterTime now) const {
     return now < get_server(id).shortage_end_time;
   }
@@ -102,6 +108,10 @@ class SpaceLedger {
     ClusterTime reply_time = 0;
     ClusterTime applied_time = 0;
   };
+  struct SizeRequest {
+    FileId file_id = 0;
+    std::optional<ClusterTime> reply_time;  // Of the first heartbeat reply that carried it.
+  };
   struct Release {
     uint64_t byte_count = 0;
     uint64_t replica_count = 0;
@@ -109,6 +119,8 @@ class SpaceLedger {
   struct ServerEntry : ServerSpace {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
+    uint64_t used_bytes = UINT64_MAX;
+    std::deque<SizeRequest> size_requests;
     uint32_t domain_index = 0;
     ClusterTime report_time = 0;
     // From record_reclaim_request(), until a later sample finds nothing to reclaim.

@@ -20,6 +20,9 @@ constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 constexpr Duration kRecallInterval = 100ms;
 // For this long, a write waits for a server with room that is not up.
 constexpr Duration kRestartTimeout = 10s;
+// For this long, a write waits for the sizes of reopened files. Other clients may keep opening
+// more.
+constexpr Duration kSizeReportTimeout = 3s;
 
 Status check_amount(const pb::SpaceAmount& amount, const File& file, uint64_t max_base_bytes = 0) {
   const auto& stripes = amount.stripes();
@@ -162,6 +165,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
   const ClusterTime now = term_.get_time();
   reply.set_space_time(now);
+  ledger_.request_replica_sizes(server_id, reply);
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
   if (request.space().is_unbalanced()) {
     for (const auto& [file_id, file] : ledger_.get_files()) {
@@ -364,6 +368,10 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   if (server.is_reclaiming ||
       server.reclaimed_time < std::max(*wait_start_time, commit_round_.get_end_time())) {
     return fmt::format("data server {} is reclaiming space", name);
+  }
+  if (ledger_.has_unsized_files(server_id) &&
+      term_.get_time() - *wait_start_time < kSizeReportTimeout.count()) {
+    return fmt::format("data server {} has not reported the sizes of its written replicas", name);
   }
   if (move_replicas(layout, server_id, required_bytes)) {
     return fmt::format("the file is moving away from data server {}", name);
