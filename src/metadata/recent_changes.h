@@ -26,6 +26,7 @@ class RecentChanges {
 
   const Term& term_;
   ClusterTime last_change_time_;
+  ClusterTime last_directory_rename_time_;
   std::vector<ClusterTime> change_times_;  // By file id modulo kSlotCount.
 };
 

@@ -131,6 +131,26 @@ TEST_F(LateRequestScenario, RenameOfADirectorySparesTheFilesInIt) {
   expect_no_effect<pb::Rename>(make_rename("/run", "/previous_run"), "/run/other");
 }
 
+TEST_F(LateRequestScenario, TruncateByIdSparesAFileWhoseDirectoryWasRenamed) {
+  Client& truncater = connect_client();
+  client::Session& session = *connect_client().machine.get_session();
+  pb::Stat::Request lookup;
+  *lookup.mutable_location() = client::make_location("/run/state");
+  pb::SetAttributes::Request request;
+  request.mutable_location()->set_base_id(
+      run_task(session.call(lookup)).value().attributes().file_id());
+  request.set_size(0);
+  hold_frames<pb::SetAttributes>(truncater, FrameKind::kRequest);
+  Task<Status> task = send_request(*truncater.machine.get_session(), request);
+  task.set_precondition(&caller_);
+  auto truncate = start_task(std::move(task));
+  caller_.is_killed = true;
+  ASSERT_THAT(run_task(session.call(make_rename("/run", "/saved"))), is_ok());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(truncate)), fails_with(ErrorCode::kInterrupted));
+  EXPECT_EQ(get_size("/saved/state"), 3);
+}
+
 TEST_F(LateRequestScenario, RemovalSparesAFileWhoseAncestorWasRenamed) {
   Client& remover = connect_client();
   client::Session& session = *connect_client().machine.get_session();
