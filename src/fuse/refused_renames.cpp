@@ -28,17 +28,22 @@ Status RefusedRenames::check_open(const Request& request, const pb::Open::Reques
   const FileId file_id = message.location().base_id();
   const Refusal refusal = position->second;
   if (file_id == refusal.source_id) position->second.has_opened_source = !message.write();
+  // A symbolic link may lead to another file system, where the mount can refuse no truncate.
+  const bool starts_copy =
+      refusal.target_id == 0
+          ? file_id == refusal.source_id && !message.write() && !message.truncate()
+          : file_id == refusal.target_id && message.truncate() && refusal.has_opened_source;
+  if (starts_copy && refusal.target_id == 0) refusals_.erase(position);
   lock.unlock();
-  if ((refusal.target_id != 0 && file_id != refusal.target_id) || !message.truncate() ||
-      !refusal.has_opened_source ||
-      !request.get_file_system().open_files.find_inode(refusal.source_id)) {
+  if (!starts_copy || (file_id != refusal.source_id &&
+                       !request.get_file_system().open_files.find_inode(refusal.source_id))) {
     return {};
   }
   ASSIGN_OR_RETURN(const auto source, fetch_attributes(request, make_location(refusal.source_id)));
   if (!source.is_incomplete() && !source.may_be_incomplete()) return {};
   return make_error(ErrorCode::kDataLost,
-                    "file {} is not truncated, because the caller is about to copy file {} over "
-                    "it, whose rename was refused for lost writes",
+                    "file {} is not opened, because the caller is about to copy file {} over the "
+                    "target of a rename that was refused for lost writes",
                     file_id, refusal.source_id);
 }
 

@@ -22,7 +22,8 @@ class RefusedRenames {
   // Call it after `message` has failed with kDataLost.
   void record_refusal(const Request& request, const pb::Rename::Request& message);
   // Fails if `message` would truncate the target of the caller's refused rename, while the caller
-  // has the source open for reading.
+  // has the source open for reading. If the target is a symbolic link, fails the caller's next
+  // read-only open of the source instead.
   Status check_open(const Request& request, const pb::Open::Request& message);
 
  private:

@@ -5,13 +5,14 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from applications.interpreter import execute_line, execute_successfully, start_interpreter
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
-from applications.system_calls import expect_error
+from applications.system_calls import expect_error, open_descriptor
 from applications.test_lost_checkpoints import OLD_CONTENT, interrupt_writer, write_bytes_at
 from applications.test_unchecked_writes import (get_attributes, lose_write,
                                                 wait_for_lost_transaction)
@@ -38,6 +39,18 @@ def test_sendfile_does_not_hide_a_lost_tail(machines: Machines, size: int) -> No
         shutil.copy(root / "new", root / "copy")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the kernel copies from an empty file without a request")
+def test_copy_from_a_writable_descriptor_of_an_empty_incomplete_file_fails(
+        machines: Machines) -> None:
+    root = machines.paths[1]
+    (root / "new").touch()
+    lose_write(machines, "new", 0, "LOST")
+    with (open_descriptor(root / "new", os.O_RDWR) as source,
+          open_descriptor(root / "state", os.O_WRONLY) as target, expect_error(errno.EIO)):
+        os.copy_file_range(source, target, 4096)
+
+
 def test_refused_move_does_not_copy_through_a_symbolic_link(machines: Machines) -> None:
     root = machines.paths[1]
     (root / "latest").symlink_to("state")
@@ -46,6 +59,20 @@ def test_refused_move_does_not_copy_through_a_symbolic_link(machines: Machines) 
     with expect_error(errno.EIO):
         shutil.move(root / "new", root / "latest")
     assert (root / "state").read_bytes() == OLD_CONTENT
+
+
+def test_refused_move_does_not_copy_to_another_file_system(machines: Machines,
+                                                           work_directory: Path) -> None:
+    root = machines.paths[1]
+    (work_directory / "archive").write_bytes(OLD_CONTENT)
+    (root / "latest").symlink_to(work_directory / "archive")
+    with interrupt_writer(machines, signal.SIGKILL):
+        write_bytes_at(root / "new", 4, b"tail")
+    for _ in range(2):
+        with expect_error(errno.EIO):
+            shutil.move(root / "new", root / "latest")
+    assert (work_directory / "archive").read_bytes() == OLD_CONTENT
+    assert (root / "new").read_bytes().endswith(b"tail")
 
 
 @needs_shared_mappings
