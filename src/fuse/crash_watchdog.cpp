@@ -17,7 +17,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/units.h"
 #include "fuse/process_inspection.h"
 #include "fuse/thread_status.h"
 
@@ -29,7 +28,6 @@ constexpr size_t kSlotCount = 1 << 16;      // For the threads that read request
 constexpr int kDaemonCheckIntervalMs = 1000;
 constexpr int kSlotScanIntervalMs = 100;
 constexpr unsigned kRankCheckTimeoutSeconds = 1;
-constexpr size_t kRequestBufferSize = 32 * kMiB;  // Above 256 pages of any size.
 
 struct RequestSlot {
   std::atomic<bool> is_used;

@@ -15,8 +15,11 @@
 #include <cstdint>
 
 #include "common/result.h"
+#include "common/units.h"
 
 namespace leasefs::fuse {
+
+inline constexpr size_t kRequestBufferSize = 32 * kMiB;  // Above 256 pages of any size.
 
 class CrashWatchdog {
  public:

@@ -18,8 +18,6 @@ namespace {
 // How long the RELEASE of a program that has exited may take to arrive.
 constexpr Duration kExitTimeout = 2s;
 constexpr Duration kExitPollInterval = 10ms;
-// The handle of an invalidation, which needs no state; see inode_barrier.h.
-constexpr uint64_t kInvalidationHandle = 0;
 
 pb::Open::Request encode_open(const Request& request, pb::Location location, int flags) {
   pb::Open::Request message;
@@ -191,6 +189,10 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   if (handle.is_writable) {
     const std::optional<SignalState> state = get_signal_state(request.get_thread_id());
     handle.is_flushed = true;
+    handle.is_closed_by_exit =
+        (state == SignalState::kSucceeding || state == SignalState::kFailing) &&
+        handle.opening_process_id != 0 &&
+        is_thread_of_process(request.get_thread_id(), handle.opening_process_id);
     handle.is_unfinished = state == SignalState::kKilled;
     if (state == SignalState::kSucceeding) flush_process_handles(request, handle);
   }

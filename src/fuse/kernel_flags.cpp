@@ -33,7 +33,14 @@ ssize_t write_reply(int descriptor, iovec* vectors, int vector_count, void* /*us
 }
 
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data) {
-  return static_cast<FileSystem*>(user_data)->crash_watchdog.read_request(descriptor, buffer, size);
+  FileSystem& file_system = *static_cast<FileSystem*>(user_data);
+  const ssize_t byte_count = file_system.crash_watchdog.read_request(descriptor, buffer, size);
+  if (byte_count > 0) {
+    file_system.unreleased_handles.record_release(
+        file_system.kernel_session,
+        {static_cast<const char*>(buffer), static_cast<size_t>(byte_count)});
+  }
+  return byte_count;
 }
 
 }  // namespace

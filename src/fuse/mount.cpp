@@ -49,10 +49,8 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
-// Sets `device` to the device number of the mount's files.
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
-                    Duration operation_timeout, const std::function<void()>& on_mounted,
-                    dev_t& device) {
+                    Duration operation_timeout, const std::function<void()>& on_mounted) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
   MountAttachment attachment(options.mount_point);
   fuse_session* session = create_kernel_session(file_system, options);
@@ -80,7 +78,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
-  device = root.device;
+  file_system.unreleased_handles.set_device(root.device);
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();
@@ -92,18 +90,12 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RequestLoop request_loop(session, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
-  return request_loop.run([&] { file_system.crash_watchdog.fail_requests(); });
-}
-
-// False if only the RELEASE of `handle` is missing, which the kernel drops with the connection.
-bool may_have_writer(const FuseHandle& handle, dev_t device) {
-  if (!handle.is_writable) return false;
-  if (!handle.is_flushed) return true;
-  const pid_t opener_id = handle.opening_process_id;
-  const bool may_be_mapped = handle.allows_stores && handle.inode->has_cached_pages;
-  if (opener_id == 0) return may_be_mapped;
-  return !has_process_exited(opener_id) &&
-         (may_be_mapped || ProcessReference(opener_id).may_have_open(device, handle.file_id));
+  Status status = request_loop.run([&] {
+    file_system.unreleased_handles.ignore_releases();
+    file_system.crash_watchdog.fail_requests();
+  });
+  file_system.unreleased_handles.read_queued_releases(session);
+  return status;
 }
 
 Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,
@@ -156,14 +148,12 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point)};
   Status status = select_subdirectory(file_system, options.subdirectory);
-  dev_t device = 0;
-  if (status) {
-    status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted, device);
-  }
+  if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
   // A program that is still writing has not finished its file. A layout that ends with the lease
   // tells the metadata server so.
   for (const auto& handle : file_system.open_files.list_all_handles()) {
-    if (!may_have_writer(*handle, device) || !context.run_task(flush_if_open(*handle))) {
+    if (!file_system.unreleased_handles.may_have_writer(*handle) ||
+        !context.run_task(flush_if_open(*handle))) {
       close_handle(file_system, *handle);
     }
   }

@@ -56,6 +56,9 @@ struct LockOwnerState {
   bool is_marked_closing = false;
 };
 
+// The handle of an invalidation, which needs no state; see inode_barrier.h.
+inline constexpr uint64_t kInvalidationHandle = 0;
+
 // One open file description.
 struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   FileId file_id = 0;
@@ -69,6 +72,9 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
   std::atomic<bool> is_flushed = false;  // A close() has followed its last write.
+  // The latest close() was that of its opener, which has exited by itself.
+  std::atomic<bool> is_closed_by_exit = false;
+  std::atomic<bool> is_released = false;  // Its RELEASE has been read.
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;

@@ -24,6 +24,7 @@
 #include "fuse/request_loop.h"
 #include "fuse/resize_tracker.h"
 #include "fuse/stale_retries.h"
+#include "fuse/unreleased_handles.h"
 
 namespace leasefs::fuse {
 
@@ -54,6 +55,7 @@ struct FileSystem {
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
   RefusedRenames refused_renames;
+  UnreleasedHandles unreleased_handles;
 };
 
 // Keeps a request from taking effect after a signal has ended its call, or after its caller has

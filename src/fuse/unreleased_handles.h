@@ -1,0 +1,42 @@
+// Tells the handles of running programs from closed ones when a mount ends. RELEASE is
+// asynchronous, so the handles of a program that has exited may still be open in the daemon. See
+// journal/bug-queued-release.md.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <optional>
+#include <string_view>
+
+#include "fuse/open_files.h"
+#include "system/files.h"
+
+namespace leasefs::fuse {
+
+class UnreleasedHandles {
+ public:
+  // Call it while the file system is mounted.
+  void set_device(dev_t device);
+  // Call it for each request that is read from /dev/fuse, because libfuse discards those that it
+  // reads after fuse_session_exit(). Thread-safe.
+  void record_release(fuse_session* session, std::string_view message) const;
+  // Call it before requests start to fail, which makes programs close unfinished files.
+  void ignore_releases() { ignores_releases_ = true; }
+  // Call it after the request loop. Other requests stay unanswered until the connection ends, so
+  // that no program closes a file because of their failure.
+  void read_queued_releases(fuse_session* session);
+  // True if a program may have had `handle` open for writing when the mount ended. May block.
+  bool may_have_writer(const FuseHandle& handle);
+
+ private:
+  // False if a file or a mount point still refers to the superblock after a timeout.
+  [[nodiscard]] bool wait_for_superblock_removal() const;
+
+  // The directory in /sys/class/bdi, which exists as long as the superblock.
+  std::optional<system::FileDescriptor> superblock_directory_;
+  std::atomic<bool> ignores_releases_ = false;
+  bool has_connection_ended_ = false;  // The kernel has then dropped its queued requests.
+  std::optional<bool> is_superblock_removed_;
+};
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,84 @@
+"""A mount that ends leaves an unreported loss on the files of running programs, and on no other."""
+
+import ctypes
+import errno
+import os
+
+import pytest
+
+from applications.interpreter import execute_successfully, send_line, start_interpreter
+from applications.machines import Machines
+from applications.marks import needs_shared_mappings
+from applications.system_calls import expect_error
+from support.processes import pause_process
+from support.users import needs_root
+
+LIBC = ctypes.CDLL(None)
+MNT_FORCE, MNT_DETACH = 1, 2
+FILE_COUNT = 600  # Above the mount's max_background.
+STORES = ["os.ftruncate(descriptor, 8192)", "import mmap; mapping = mmap.mmap(descriptor, 0)",
+          "mapping[:4] = b'head'", "os.close(descriptor)"]
+# The child keeps the descriptor until the end of its input, and the opener exits with status 0.
+FORK = "os.fork() == 0 and (sys.stdin.read(), os._exit(0)); os._exit(0)"
+
+
+@pytest.fixture
+def machines(start_cluster) -> Machines:
+    machines = Machines(start_cluster(), 2)
+    (machines.paths[1] / "state").write_bytes(b"old")
+    return machines
+
+
+def stop_mount(machines: Machines, method: str) -> None:
+    """Uses no child process, during whose start the mount would serve its queued requests."""
+    process = machines.mounts[0].process
+    if method == "terminate":
+        process.terminate()
+    else:
+        flags = {"unmount": 0, "force": MNT_FORCE, "detach": MNT_FORCE | MNT_DETACH}[method]
+        if LIBC.umount2(bytes(machines.paths[0]), flags) == 0:
+            machines.paths[0].rmdir()  # It detaches the copies in other mount namespaces.
+    process.wait(60)
+
+
+def expect_refused_rename(machines: Machines) -> None:
+    with expect_error(errno.EIO):
+        os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
+
+
+@pytest.mark.parametrize("method", ["terminate", pytest.param("unmount", marks=needs_root),
+                                    pytest.param("force", marks=needs_root)])
+def test_files_of_an_exited_program_replace_others(machines: Machines, method: str) -> None:
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, f"for index in range({FILE_COUNT}): os.write(os.open("
+                             "f'{sys.argv[1]}{index}', os.O_WRONLY | os.O_CREAT), b'saved')")
+        send_line(writer, "os._exit(0)")
+        assert writer.wait() == 0
+        stop_mount(machines, method)
+    for index in range(FILE_COUNT):
+        os.rename(machines.paths[1] / f"new{index}", machines.paths[1] / "state")
+
+
+@pytest.mark.parametrize("method", ["terminate", pytest.param("force", marks=needs_root),
+                                    pytest.param("detach", marks=needs_root)])
+def test_inherited_descriptor_leaves_an_unreported_loss(machines: Machines, method: str) -> None:
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, "os.write(descriptor, b'head')")
+        send_line(writer, FORK)
+        assert writer.wait() == 0
+        stop_mount(machines, method)
+    expect_refused_rename(machines)
+
+
+@needs_root
+@needs_shared_mappings
+def test_program_that_dies_of_a_forced_unmount_leaves_an_unreported_loss(
+        machines: Machines) -> None:
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, *STORES)
+        with pause_process(machines.mounts[0].process.pid):
+            assert LIBC.umount2(bytes(machines.paths[0]), MNT_FORCE | MNT_DETACH) == 0
+            writer.kill()
+            writer.wait()
+    machines.mounts[0].process.wait(60)
+    expect_refused_rename(machines)
