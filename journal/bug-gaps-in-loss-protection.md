@@ -8,9 +8,9 @@ An independent tester, a model, read the fixes of [unreported losses](bug-unrepo
 | `shutil.copy` copied a file with a lost tail | `sendfile` reads no page beyond the size | The last page fails. If the size is 0, so does a read-only open | `test_sendfile_does_not_hide_a_lost_tail` |
 | `head\0\0\0\0tail` replaced a checkpoint | The head had once covered the file, and that was remembered | Coverage is compared with the present size | `HoleAfterARewrittenPrefixMayBeLost` |
 | A rename succeeded just before lost stores were marked; such a mark hit a rewritten file | The mount reported "nothing lost" before the write-back | With a lost lock and cached pages, that report waits for the close | `test_stores_under_a_lost_lock_stay_unreported_until_their_write_back` |
-| `umount -f` finished a running program's file; SIGTERM suspected closed files | The kind of unmount does not tell which handles are in use, and RELEASE is asynchronous | A handle is finished if a `close` followed its last write, and its opener neither has it open nor may have it mapped | `test_forced_unmount_leaves_an_unreported_loss`, `test_terminated_mount_suspects_no_closed_file` |
-| `shutil.move` overwrote the target of a symbolic link | The refusal remembered the link's id | For a link, every `O_TRUNC` of that thread is refused | `test_refused_move_does_not_copy_through_a_symbolic_link` |
-| A killed `unlink` followed a renamed ancestor | A mount's request starts at the parent | The ancestors count too | `RemovalSparesAFileWhoseAncestorWasRenamed` |
+| `umount -f` finished a running program's file; SIGTERM suspected closed files | The kind of unmount does not tell which handles are in use, and RELEASE is asynchronous | See [the end of a mount](bug-queued-release.md) | `test_forced_unmount_leaves_an_unreported_loss`, `test_terminated_mount_suspects_no_closed_file` |
+| `shutil.move` overwrote the target of a symbolic link | The refusal remembered the link's id | For a link, the thread's next open of the source fails. Refusing `O_TRUNC` missed links to other file systems | `test_refused_move_does_not_copy_through_a_symbolic_link` and the next one |
+| A killed `unlink` followed a renamed ancestor | A mount's request starts at the parent | The ancestors count too. A truncate names only the file, whose ancestors are unknown, so any rename of a directory counts | `RemovalSparesAFileWhoseAncestorWasRenamed`, `TruncateByIdSparesAFileWhoseDirectoryWasRenamed` |
 | A lost overwrite read as a record that was saved during its transaction | All ranges had the lowest stamp | The first 32 writes, and 32 further runs, keep their own | `LostWriteHidesACommitFromDuringItsTransaction` |
 | An evicted writer hid the next checkpoint | A truncate to 0 erased the time of the abort | The record stays, also after `accept-loss`, and no write counts as later than the abort | `EvictedWriterDoesNotMarkTheNextCheckpoint` |
 | Complete rewrites were refused | A final truncate did not count, and one partial run spoiled the checksum for good | Both count; a second checksum starts when the last writer closes | `TruncateCompletesAShorterRewrite`, `InterleavedRewriteCountsAfterAPartialOne` |
@@ -21,8 +21,11 @@ An independent tester, a model, read the fixes of [unreported losses](bug-unrepo
 - Lost stores into a mapping read as the older bytes. The ticket's expiry would serve as their stamp, but a page also differs where another machine has committed, and those saved bytes would become
   unreadable. Expected to fail: `test_lost_store_does_not_read_as_the_older_bytes`.
 - Writers that open after the abort and write only the head look like a restarted job with a smaller file. Refusing them would refuse every restart. Expected to fail: `test_head_from_a_late_writer_is_no_rewrite`.
+- A copy from an `O_RDWR` descriptor of an empty marked file succeeds. The kernel sends no request, and refusing that open would stop a rewrite in place.
+  Expected to fail: `test_copy_from_a_writable_descriptor_of_an_empty_incomplete_file_fails`.
 - Later writes of a long transaction still carry an earlier stamp.
 
 ## Cost
 
 The last page of a file with a lost tail cannot be mapped. A file whose writer has crashed keeps a small record until it is removed. Each transaction of a mount keeps up to 1.5 KiB more.
+A truncate or change of attributes needs a second attempt if any directory is renamed while it is delayed.
