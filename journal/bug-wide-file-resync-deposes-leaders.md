@@ -10,4 +10,7 @@ metadata server got the same reports.
 **Fix.** The state changes of a heartbeat form one record. The index's search starts at the changed stripe, visits only stored stripes, and ends at the first hit.
 The same restart now takes under a second.
 
+**A twin.** With 600 files of 128 stripes, each restart still caused one failover: for each changed file, the ledger recomputed the charges of all replicas on its
+syncing servers. It now does so once for each record, and forgets small replicas that are in sync again. No test has this case; it was checked with the tester's script.
+
 **Test.** `test_restart_with_a_wide_written_file_causes_no_series_of_failovers` in `tests/cluster/test_server_lifecycle.py`.

@@ -68,7 +68,9 @@ const SpaceLedger::ServerSpace& SpaceLedger::get_server(ServerId id) const {
 void SpaceLedger::add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count) {
   FileSpace& space = files_[file.id];
   if (space.grant_count == 0) {
-    adopt_placement(file, space);
+    absl::btree_set<ServerId> copy_target_ids;
+    adopt_placement(file, space, copy_target_ids);
+    update_copy_targets(copy_target_ids);
     presume_replica_sizes(file, space);
   }
   space.grant_count += grant_count;
@@ -119,21 +121,32 @@ void SpaceLedger::discharge_servers(const FileSpace& file, const pb::SpaceAmount
   visit_extra_bytes(file.placement, amount, discharge);
 }
 
-void SpaceLedger::update_placement(const File& file) {
-  FileSpace* space = find_value(files_, file.id);
-  if (space == nullptr || space->placement == file.placement) return;
-  const pb::SpaceAmount amount = get_total_amount(*space);
-  // A server that leaves the placement is about to delete what it has stored under the grants.
-  discharge_servers(*space, amount, 0);
-  adopt_placement(file, *space);
-  charge_servers(*space, amount);
+void SpaceLedger::update_placements(std::span<const File* const> files) {
+  absl::btree_set<ServerId> copy_target_ids;
+  for (const File* file : files) {
+    FileSpace* space = find_value(files_, file->id);
+    if (space == nullptr || space->placement == file->placement) continue;
+    const pb::SpaceAmount amount = get_total_amount(*space);
+    // A server that leaves the placement is about to delete what it has stored under the grants.
+    discharge_servers(*space, amount, 0);
+    adopt_placement(*file, *space, copy_target_ids);
+    charge_servers(*space, amount);
+  }
+  update_copy_targets(copy_target_ids);
 }
 
-void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
+// In a new term, which adds all written files at once, each server's first heartbeat does this.
+void SpaceLedger::update_copy_targets(const absl::btree_set<ServerId>& server_ids) {
+  for (const ServerId server_id : server_ids) {
+    if (servers_[server_id].has_report) update_replica_charges(server_id);
+  }
+}
+
+void SpaceLedger::adopt_placement(const File& file, FileSpace& space,
+                                  absl::btree_set<ServerId>& copy_target_ids) {
   space.placement = file.placement;
   const std::vector<uint32_t> counts = file.placement.stripes.count_writable_replicas();
   if (counts.size() > servers_.size()) servers_.resize(counts.size());
-  absl::btree_set<ServerId> copy_target_ids;
   for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
     for (const ReplicaPlacement& replica : placement.replicas) {
       if (replica.state != pb::REPLICA_SYNCING) continue;
@@ -157,7 +170,6 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space) {
   space.target_count = file.placement.stripes.size() > 1
                            ? count_replacement_targets(domain_indexes, file.mirror_count)
                            : 0;
-  for (const ServerId server_id : copy_target_ids) update_replica_charges(server_id);
 }
 
 // Heartbeats report only the replicas that change, and a file may be opened to append to it. The
@@ -338,7 +350,8 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
     const FileSpace* file = find_file(file_id);
     const auto replica =
         file != nullptr ? find_writable_replica(file->placement, stripe, server_id) : std::nullopt;
-    if (!replica) {
+    if (!replica ||
+        (replica->state == pb::REPLICA_IN_SYNC && entry->second < kMinTrackedReplicaBytes)) {
       entry = server.replica_bytes.erase(entry);
       continue;
     }

@@ -65,7 +65,7 @@ class SpaceLedger {
   void add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count = 1);
   // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
   void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
-  void update_placement(const File& file);
+  void update_placements(std::span<const File* const> files);
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
@@ -134,7 +134,11 @@ class SpaceLedger {
 
   ServerEntry& get_entry(ServerId id);
   [[nodiscard]] ServerSpace divide_file_system(ServerId id) const;
-  void adopt_placement(const File& file, FileSpace& space);
+  // Adds the servers with syncing replicas to `copy_target_ids`, for update_copy_targets().
+  void adopt_placement(const File& file, FileSpace& space,
+                       absl::btree_set<ServerId>& copy_target_ids);
+  // Takes a pass over all tracked replicas of each server.
+  void update_copy_targets(const absl::btree_set<ServerId>& server_ids);
   void presume_replica_sizes(const File& file, FileSpace& space);
   void charge_servers(const FileSpace& file, const pb::SpaceAmount& amount);
   void discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,

@@ -115,11 +115,13 @@ void SpaceService::handle_effects(const Effects& effects) {
     }
   }
   FileId previous_file_id = 0;
+  std::vector<const File*> files;
   for (const Effects::ChangedStripe& change : effects.changed_stripes) {
     if (std::exchange(previous_file_id, change.file_id) == change.file_id) continue;
     open_base_bytes_.clear();
-    if (const File* file = term_.state.find_file(change.file_id)) ledger_.update_placement(*file);
+    if (const File* file = term_.state.find_file(change.file_id)) files.push_back(file);
   }
+  ledger_.update_placements(files);
 }
 
 SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::SpaceAmount amount,
