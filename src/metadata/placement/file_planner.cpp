@@ -84,8 +84,22 @@ ServerAvailability FilePlanner::get_server_availability(ServerId server_id) cons
                                                          : ServerAvailability::kHealthy;
 }
 
+// Replacing a full server first could take the only room for the replica of a failed one.
+bool FilePlanner::is_full_replica_kept(uint32_t stripe, ServerId server_id) const {
+  if (!servers_.get_server(server_id).report.is_full()) return false;
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  const ReplicaPlacement* own = find_replica(placement, server_id);
+  return own != nullptr && own->state == pb::REPLICA_IN_SYNC &&
+         std::ranges::any_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+           return replica.is_writable() && !servers_.get_server(replica.server_id).is_up();
+         });
+}
+
 ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
   const ServerAvailability availability = get_server_availability(server_id);
+  if (availability == ServerAvailability::kUnwritable && is_full_replica_kept(stripe, server_id)) {
+    return ServerAvailability::kHealthy;
+  }
   if (availability != ServerAvailability::kHealthy &&
       availability != ServerAvailability::kLeaving) {
     return availability;
@@ -276,13 +290,17 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
     return fits;
   };
 
-  // The first choice is the target of a rebalance, or a retired replica, which lacks little.
+  // The first choice is the target of a rebalance, a retired replica, which lacks little, or the
+  // spare for a failed mirror.
+  const SpaceLedger::FileSpace* space =
+      is_voluntary || is_for_space ? nullptr : term_.space_ledger.find_file(file_.id);
   for (const bool is_first_choice : {true, false}) {
     Candidate* target =
         select_target(term_.runtime, get_candidates(), [&](const Candidate& candidate) {
           const ReplicaPlacement* replica = find_replica(placement, candidate.server_id);
-          const bool is_preferred =
-              replica != nullptr || (move != nullptr && move->target_id == candidate.server_id);
+          const bool is_preferred = replica != nullptr ||
+                                    (move != nullptr && move->target_id == candidate.server_id) ||
+                                    (space != nullptr && space->has_spare(candidate.server_id));
           if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
           if (replica != nullptr && replica->is_writable()) return false;
           return ((replica != nullptr && !is_for_space) || has_space(candidate)) &&

@@ -80,6 +80,8 @@ class FilePlanner {
   [[nodiscard]] bool needs_source(uint32_t stripe) const;
   // True if the stripe has a replica on a full server, and none that has failed.
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
+  // True for an in-sync replica on a full server, while another writable one is not up.
+  [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   void record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const;
   [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;

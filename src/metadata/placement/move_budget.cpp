@@ -10,9 +10,10 @@ constexpr uint64_t kReservePercent = 10;
 // The capacity would include what other programs store on the same file system.
 uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server) {
   const uint64_t free_bytes = server.report.free_bytes();
+  const SpaceLedger::ServerSpace& space = term.space_ledger.get_server(server.id);
   const uint64_t reserve_bytes =
       std::max((server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
-               term.space_ledger.get_server(server.id).replacement_bytes);
+               space.replacement_bytes + space.spare_bytes);
   return free_bytes - std::min(free_bytes, reserve_bytes);
 }
 

@@ -79,6 +79,7 @@ void SpaceLedger::add_grant(const File& file, const pb::SpaceAmount& amount, siz
     space.extra_bytes[amount.stripes(index)] += amount.extra_bytes(index);
   }
   charge_servers(space, amount);
+  update_spare_charges(space);
 }
 
 void SpaceLedger::remove_grant(FileId file_id, const pb::SpaceAmount& amount,
@@ -89,11 +90,46 @@ void SpaceLedger::remove_grant(FileId file_id, const pb::SpaceAmount& amount,
   for (int index = 0; index < amount.stripes_size(); ++index) {
     space.extra_bytes[amount.stripes(index)] -= amount.extra_bytes(index);
   }
-  if (--space.grant_count > 0) return;
+  if (--space.grant_count > 0) {
+    if (space.placement.stripes.size() > 1) return;
+    const uint64_t byte_count =
+        amount.base_bytes() + (amount.stripes().empty() ? 0 : amount.extra_bytes(0));
+    record_unreported_bytes(file_id, space, std::min(byte_count, max_stored_bytes));
+    update_spare_charges(space);
+    return;
+  }
+  set_spares(file_id, {});
   for (const auto [server_id, count] : space.replica_counts) {
     servers_[server_id].last_release.replica_count += count;
   }
   files_.erase(file_id);
+}
+
+void SpaceLedger::record_unreported_bytes(FileId file_id, FileSpace& space, uint64_t byte_count) {
+  const StripePlacement stripe = space.placement.stripes[0];
+  const auto* replica =
+      std::ranges::find(stripe.replicas, pb::REPLICA_IN_SYNC, &ReplicaPlacement::state);
+  if (byte_count == 0 || replica == stripe.replicas.end()) return;
+  space.unreported_bytes += byte_count;
+  servers_[replica->server_id].size_requests.push_back(
+      {.file_id = file_id, .unreported_bytes = byte_count});
+}
+
+void SpaceLedger::update_spare_charges(FileSpace& space) {
+  if (space.placement.stripes.size() > 1) return;
+  uint64_t byte_count = get_stored_bytes(space, 0) + space.unreported_bytes + space.base_bytes;
+  for (const auto& entry : space.extra_bytes) byte_count += entry.second;
+  byte_count += byte_count / kReplacementBytesPerMarginByte;
+  for (const ServerId id : space.spare_ids)
+    servers_[id].spare_bytes += byte_count - space.spare_bytes;
+  space.spare_bytes = byte_count;
+}
+
+void SpaceLedger::set_spares(FileId file_id, std::vector<ServerId> spare_ids) {
+  FileSpace& space = files_.at(file_id);
+  for (const ServerId id : space.spare_ids) servers_[id].spare_bytes -= space.spare_bytes;
+  space.spare_ids = std::move(spare_ids);
+  for (const ServerId id : space.spare_ids) get_entry(id).spare_bytes += space.spare_bytes;
 }
 
 void SpaceLedger::charge_servers(const FileSpace& file, const pb::SpaceAmount& amount) {
@@ -131,6 +167,8 @@ void SpaceLedger::update_placements(std::span<const File* const> files) {
     discharge_servers(*space, amount, 0);
     adopt_placement(*file, *space, copy_target_ids);
     charge_servers(*space, amount);
+    // A server that has failed does not answer its size requests.
+    record_unreported_bytes(file->id, *space, std::exchange(space->unreported_bytes, 0));
   }
   update_copy_targets(copy_target_ids);
 }
@@ -245,7 +283,13 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   }
   while (!server.size_requests.empty() &&
          server.size_requests.front().reply_time.value_or(INT64_MAX) <= sample_time) {
+    const SizeRequest answered = server.size_requests.front();
     server.size_requests.pop_front();
+    if (FileSpace* file = find_value(files_, answered.file_id)) {
+      file->unreported_bytes =
+          subtract_saturating(file->unreported_bytes, answered.unreported_bytes);
+      update_spare_charges(*file);
+    }
   }
   update_replica_charges(server_id);
 }
@@ -312,12 +356,13 @@ SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
     total.granted_bytes += other.granted_bytes;
     total.unsampled_bytes += other.unsampled_bytes;
     total.charged_replica_count += other.charged_replica_count;
+    total.spare_bytes += other.spare_bytes;
     total.copy_bytes += other.copy_bytes;
     total.replacement_bytes += other.replacement_bytes;
   }
-  for (const auto field :
-       {&ServerSpace::granted_bytes, &ServerSpace::unsampled_bytes, &ServerSpace::copy_bytes,
-        &ServerSpace::replacement_bytes, &ServerSpace::charged_replica_count}) {
+  for (const auto field : {&ServerSpace::granted_bytes, &ServerSpace::unsampled_bytes,
+                           &ServerSpace::copy_bytes, &ServerSpace::replacement_bytes,
+                           &ServerSpace::spare_bytes, &ServerSpace::charged_replica_count}) {
     share.*field = std::max(share.*field, total.*field / count);
   }
   return share;
@@ -330,6 +375,7 @@ void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize&
   if (!replica) return;
   if (replica->state == pb::REPLICA_IN_SYNC) {
     file->stored_bytes[size.stripe()] = size.stored_bytes();
+    update_spare_charges(*file);
   }
   auto& replica_bytes = servers_[server_id].replica_bytes;
   const std::pair key(size.file_id(), size.stripe());
@@ -379,7 +425,8 @@ uint64_t SpaceLedger::ServerSpace::get_inode_limit_bytes() const {
 }
 
 uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
-  const uint64_t byte_count = subtract_saturating(free_bytes, copy_bytes + replacement_bytes);
+  const uint64_t byte_count =
+      subtract_saturating(free_bytes, copy_bytes + replacement_bytes + spare_bytes);
   return std::min(get_usable_bytes(byte_count, target_count), get_inode_limit_bytes());
 }
 

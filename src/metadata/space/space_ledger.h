@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -34,6 +35,7 @@ class SpaceLedger {
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
     uint64_t copy_bytes = 0;         // What the syncing replicas of written files still lack.
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
+    uint64_t spare_bytes = 0;  // Likewise, for the files whose spare it is; see SpareSelector.
     uint64_t free_inode_count = kMaxInodeCount;
     // The replicas of files with grants, and of those whose grants have ended since the sample.
     uint64_t charged_replica_count = 0;
@@ -59,6 +61,14 @@ class SpaceLedger {
     uint64_t base_bytes = 0;  // This and extra_bytes are the sums of the grants.
     absl::btree_map<uint32_t, uint64_t> extra_bytes;
     absl::flat_hash_map<uint32_t, uint64_t> stored_bytes;  // By stripe, of an in-sync replica.
+    // These three are for a file with one stripe.
+    std::vector<ServerId> spare_ids;
+    uint64_t spare_bytes = 0;       // What each spare keeps: the replica's size and the grants.
+    uint64_t unreported_bytes = 0;  // Stored, and possibly not yet part of stored_bytes.
+
+    [[nodiscard]] bool has_spare(ServerId id) const {
+      return std::ranges::count(spare_ids, id) > 0;
+    }
   };
 
   // Adds `amount`, whose stripes must exist, to the charges for `file`.
@@ -66,6 +76,7 @@ class SpaceLedger {
   // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
   void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
   void update_placements(std::span<const File* const> files);
+  void set_spares(FileId file_id, std::vector<ServerId> spare_ids);
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
@@ -111,6 +122,7 @@ class SpaceLedger {
   struct SizeRequest {
     FileId file_id = 0;
     std::optional<ClusterTime> reply_time;  // Of the first heartbeat reply that carried it.
+    uint64_t unreported_bytes = 0;          // The part of the file's that the answer covers.
   };
   struct Release {
     uint64_t byte_count = 0;
@@ -140,6 +152,8 @@ class SpaceLedger {
   // Takes a pass over all tracked replicas of each server.
   void update_copy_targets(const absl::btree_set<ServerId>& server_ids);
   void presume_replica_sizes(const File& file, FileSpace& space);
+  void record_unreported_bytes(FileId file_id, FileSpace& space, uint64_t byte_count);
+  void update_spare_charges(FileSpace& space);
   void charge_servers(const FileSpace& file, const pb::SpaceAmount& amount);
   void discharge_servers(const FileSpace& file, const pb::SpaceAmount& amount,
                          uint64_t max_stored_bytes);

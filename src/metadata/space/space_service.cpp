@@ -60,15 +60,20 @@ pb::SpaceAmount make_base_amount(uint64_t base_bytes) {
   return amount;
 }
 
-absl::btree_map<ServerId, uint64_t> sum_by_server(const Placement& placement,
+absl::btree_map<ServerId, uint64_t> sum_by_server(const SpaceLedger::FileSpace& file,
                                                   const pb::SpaceAmount& amount) {
   absl::btree_map<ServerId, uint64_t> sums;
-  visit_extra_bytes(placement, amount, [&](ServerId id, uint64_t bytes) { sums[id] += bytes; });
+  visit_extra_bytes(file.placement, amount,
+                    [&](ServerId id, uint64_t bytes) { sums[id] += bytes; });
+  for (const ServerId id : file.spare_ids) {
+    for (const uint64_t bytes : amount.extra_bytes()) sums[id] += bytes;
+  }
   return sums;
 }
 
-bool has_replicas(const SpaceLedger::FileSpace& file, ServerId server_id) {
-  return std::ranges::binary_search(file.replica_counts, server_id, {},
+bool is_charged_to(const SpaceLedger::FileSpace& file, ServerId server_id) {
+  return file.has_spare(server_id) ||
+         std::ranges::binary_search(file.replica_counts, server_id, {},
                                     &SpaceLedger::ReplicaCount::server_id);
 }
 
@@ -122,6 +127,9 @@ void SpaceService::handle_effects(const Effects& effects) {
     if (const File* file = term_.state.find_file(change.file_id)) files.push_back(file);
   }
   ledger_.update_placements(files);
+  for (const File* file : files) {
+    if (ledger_.find_file(file->id) != nullptr) spares_.select_spares(*file, 0);
+  }
 }
 
 SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::SpaceAmount amount,
@@ -162,6 +170,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
   const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
   open_base_bytes_.clear();
+  spares_.review_spares();
   // Another program or server may have taken space since it was granted.
   const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
   if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
@@ -171,7 +180,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
   if (request.space().is_unbalanced()) {
     for (const auto& [file_id, file] : ledger_.get_files()) {
-      if (has_replicas(file, server_id)) reply.add_granted_file_ids(file_id);
+      if (is_charged_to(file, server_id)) reply.add_granted_file_ids(file_id);
     }
     std::ranges::sort(*reply.mutable_granted_file_ids());
   }
@@ -187,6 +196,7 @@ void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Reque
   // A repeated OPEN finds the grant of its first execution.
   if (!grants_.contains(layout->id)) {
     set_grant(*layout, {}, 0);
+    spares_.select_spares(term_.state.files.at(layout->file_id), 0);
     set_grant(*layout, make_base_amount(choose_open_base_bytes(layout->file_id)), 0).is_complete =
         true;
   }
@@ -240,7 +250,9 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
 
   pb::GetSpace::Reply reply;
   if (!grant->is_complete) {
-    const auto required_bytes = sum_by_server(file.placement, request.required());
+    spares_.select_spares(
+        file, request.required().stripes().empty() ? 0 : request.required().extra_bytes(0));
+    const auto required_bytes = sum_by_server(*ledger_.find_file(file.id), request.required());
     for (const auto [server_id, byte_count] : required_bytes) {
       if (byte_count <= get_available_bytes(server_id, file.id)) continue;
       ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
@@ -273,6 +285,7 @@ SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId
   share.free_bytes = free_bytes;
   share.copy_bytes = static_cast<uint64_t>(share.copy_bytes * fraction);
   share.replacement_bytes = static_cast<uint64_t>(share.replacement_bytes * fraction);
+  share.spare_bytes = static_cast<uint64_t>(share.spare_bytes * fraction);
   return share;
 }
 
@@ -289,7 +302,9 @@ uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) con
   const uint64_t share_count = get_share_count();
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
   const ClusterTime now = term_.get_time();
-  for (const auto [server_id, count] : file.replica_counts) {
+  std::vector<SpaceLedger::ReplicaCount> counts = file.replica_counts;
+  for (const ServerId spare_id : file.spare_ids) counts.push_back({spare_id, 1});
+  for (const auto [server_id, count] : counts) {
     const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
     if (now < server.recall_end_time) return 0;
     const uint64_t byte_count = subtract_saturating(
@@ -321,8 +336,7 @@ uint64_t SpaceService::get_share_count() const {
 pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
                                                   const pb::SpaceAmount& desired) const {
   double fraction = 1;
-  for (const auto [server_id, byte_count] :
-       sum_by_server(ledger_.find_file(file_id)->placement, desired)) {
+  for (const auto [server_id, byte_count] : sum_by_server(*ledger_.find_file(file_id), desired)) {
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
     const uint64_t max_bytes =
         get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
@@ -402,7 +416,7 @@ void SpaceService::recall_grants(ServerId server_id) {
     if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
       continue;
     }
-    if (server_ids.size() > 1 || has_replicas(*ledger_.find_file(grant.file_id), server_id)) {
+    if (server_ids.size() > 1 || is_charged_to(*ledger_.find_file(grant.file_id), server_id)) {
       layouts.emplace(layout_id, grant.client_id);
     }
   }

@@ -8,6 +8,7 @@
 #include "metadata/sessions.h"
 #include "metadata/space/commit_round.h"
 #include "metadata/space/space_ledger.h"
+#include "metadata/space/spare_selector.h"
 
 namespace leasefs::metadata {
 
@@ -89,6 +90,7 @@ class SpaceService {
   uint64_t remaining_reuse_count_ = 0;
   size_t presumed_count_ = 0;
   ClusterTime next_recall_time_ = 0;
+  SpareSelector spares_{term_, servers_};
   CommitRound commit_round_{term_, sessions_};
 };
 

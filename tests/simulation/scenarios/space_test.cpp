@@ -58,9 +58,11 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
     return machine;
   }
 
-  Writer& open_writer(const std::string& path) {
+  Writer& open_writer(const std::string& path, uint32_t stripe_count = 0) {
     ClientMachine& machine = connect_client();
-    auto file = simulator.run_task(machine.get_session()->open(make_open_request(path, true)));
+    pb::Open::Request request = make_open_request(path, true);
+    if (stripe_count > 0) request.mutable_striping()->set_stripe_count(stripe_count);
+    auto file = simulator.run_task(machine.get_session()->open(request));
     if (!file) throw std::runtime_error(file.error().message);
     return writers_.emplace_back(Writer{machine, path, std::move(*file)});
   }
@@ -272,6 +274,39 @@ TEST_P(SpaceTest, ReopenedFileKeepsRoomToReplaceServer) {
   expect_replacement_beside_other_files(writer);
 }
 
+// With seed 7, the surviving mirror is full too, and must not move to the spare first.
+TEST_P(SpaceTest, FileWithOneStripeKeepsRoomOnSpare) {
+  Writer& writer = open_writer("/file", 1);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kDiskBytes / 3), 10s), is_ok());
+  expect_replacement_beside_other_files(writer);
+}
+
+TEST_P(SpaceTest, FileWithOneStripeKeepsRoomOnSpareAfterFailover) {
+  Writer& writer = open_writer("/file", 1);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kDiskBytes / 3), 10s), is_ok());
+  simulator.run_for(3s);
+  fail_over();
+  simulator.run_for(8s);
+  expect_replacement_beside_other_files(writer);
+}
+
+TEST_P(SpaceTest, FilesWithOneStripeFillClusterAndSurviveLossOfServer) {
+  std::vector<Writer*> writers;
+  TaskGroup tasks(cluster.get_operator_node());
+  for (int index = 0; index < 5; ++index) {
+    writers.push_back(&open_writer(fmt::format("/file{}", index), 1));
+  }
+  for (Writer* writer : writers) tasks.spawn_task(fill_cluster(*writer));
+  ASSERT_THAT(simulator.run_task(tasks.finish(), 30s), is_ok());
+  simulator.get_random().draw_element(cluster.get_data_machines())->crash_process();
+  uint64_t total_bytes = 0;
+  for (Writer* writer : writers) {
+    expect_saved(*writer);
+    total_bytes += writer->content.size();
+  }
+  EXPECT_GT(total_bytes, kClusterBytes * 2 / 5);
+}
+
 TEST_P(SpaceTest, IdleFileKeepsRoomToReplaceServerAfterFailover) {
   Writer& writer = open_writer("/file");
   ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 3), 10s), is_ok());
@@ -390,6 +425,12 @@ class TwoRackSpaceTest : public SpaceTest {
  protected:
   TwoRackSpaceTest() : SpaceTest(2) {}
 };
+
+TEST_P(TwoRackSpaceTest, FileWithOneStripeKeepsRoomInEachRack) {
+  Writer& writer = open_writer("/file", 1);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kDiskBytes / 3), 10s), is_ok());
+  expect_replacement_beside_other_files(writer);
+}
 
 TEST_P(TwoRackSpaceTest, FullClusterHasRoomToReplaceServerInItsRack) {
   expect_replacement_on_full_cluster(open_writer("/file"));
