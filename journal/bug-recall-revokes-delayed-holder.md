@@ -8,7 +8,7 @@
 | A drain copies 600 MiB of uncommitted writes, and CONFIRM waits for the copy | The same, after a read or an operator's recall |
 | 64 MiB of partial batches need 20 s on a link of 50 Mbit/s | The same |
 
-A fourth was suspected and never shown: a silent rack counts as up for 15 s. The fix covers it too, but its test also passes without the fix.
+A fourth was suspected and never shown: a silent rack counts as up for 15 s. The fix covers it too. The simulator shows it for a flush, if those servers were busy.
 
 **Cause.** The deadline of a recall or flush moved only while a stripe had too few replicas. The metadata server did not know
 whether the holder was working.
@@ -26,3 +26,4 @@ Using LAYOUTERROR as the signal would have covered only the first form.
 **Tests.** `DelayedCommitScenario` in `tests/simulation/scenarios/delayed_commit_test.cpp`; two of its cases check the bounds.
 The first version of the slow link case had 256 KiB/s, and still failed with the fix: the servers' first grants queued more than a lease of data on their own links,
 and no batch was acknowledged. That is a separate, open defect, in `bug-slow-uplink-livelock.md`.
+`KnownIssueHolderBehindVerySlowLinksLosesItsWrites` asserts that loss.

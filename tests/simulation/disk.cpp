@@ -159,7 +159,11 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 
 void SimulatedDisk::flip_bit(const std::string& name, uint64_t offset, int bit_index) {
   directory_.at(name)->flip_bit(offset, bit_index);
-  ++flipped_bit_count_;
+  flipped_file_names_.push_back(name);
+}
+
+uint64_t SimulatedDisk::count_flipped_bits(std::string_view name) const {
+  return static_cast<uint64_t>(std::ranges::count(flipped_file_names_, name));
 }
 
 std::optional<std::string> SimulatedDisk::flip_random_bit() {

@@ -49,7 +49,9 @@ class SimulatedDisk : public Disk {
   void flip_bit(const std::string& name, uint64_t offset, int bit_index = 0);
   // Flips a bit of a random non-zero byte. Returns the file's name, or nullopt if it finds none.
   std::optional<std::string> flip_random_bit();
-  [[nodiscard]] uint64_t get_flipped_bit_count() const { return flipped_bit_count_; }
+  [[nodiscard]] uint64_t get_flipped_bit_count() const { return flipped_file_names_.size(); }
+  // Counts the flips in all files that have had this name.
+  [[nodiscard]] uint64_t count_flipped_bits(std::string_view name) const;
   [[nodiscard]] uint64_t get_prefetched_bytes() const { return prefetched_bytes_; }
 
   Future<Result<OpenedFile>> open_file(std::string name, OpenMode mode) override;
@@ -94,7 +96,7 @@ class SimulatedDisk : public Disk {
   uint64_t synced_change_count_ = 0;
   std::map<uint64_t, absl::AnyInvocable<void(Outcome)>> operations_;
   uint64_t next_operation_id_ = 0;
-  uint64_t flipped_bit_count_ = 0;
+  std::vector<std::string> flipped_file_names_;  // One for each flip.
   uint64_t prefetched_bytes_ = 0;
   SimulatedTime transfer_end_time_{};
   bool is_hanging_ = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "data/disk/directory.h"
+
 namespace leasefs::simulation {
 namespace {
 
@@ -94,7 +96,8 @@ Task<> DataMachine::replace_corrupt_disks() {
   while (true) {
     co_await sleep_for(get_node(), kDiskReplacementInterval);
     for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
-      if (!disks_.is_open(index) && get_disk(index).get_flipped_bit_count() > 1) {
+      // Only the loss of both copies of the identity may keep a disk closed.
+      if (!disks_.is_open(index) && get_disk(index).count_flipped_bits(data::kIdentityName) > 1) {
         get_disk(index).wipe_files();
       }
     }

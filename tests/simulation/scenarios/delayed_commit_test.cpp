@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kLease = 10s;
 constexpr Duration kOperationTimeout = 120s;
-constexpr uint64_t kSlowBytesPerSecond = 8 * kMiB;
 
 enum class CallbackKind { kRecall, kFlush };
 
@@ -101,8 +100,48 @@ class DelayedCommitScenario : public DelayedCommitFixture,
     return simulator.get_time() - start_time;
   }
 
-  void expect_commit_after_lease() {
-    EXPECT_GT(run_callback(), kLease);
+  // Leaves a partial batch in each stripe, after limiting the link of each data server.
+  void write_behind_slow_links(uint32_t stripe_count, uint64_t bytes_per_second) {
+    for (int index = 0; index < 2; ++index) add_writer(stripe_count);
+    for (const auto& server : cluster.get_data_machines()) {
+      cluster.get_network().set_link_rate(server->get_node(), bytes_per_second);
+    }
+    for (uint64_t stripe = 0; stripe < stripe_count; ++stripe) {
+      write_bytes(stripe * kMiB, 200 * kKiB);
+    }
+  }
+
+  // The reports of one client move the file at once only if the server is idle.
+  const ClientMachine& add_busy_client() {
+    const ClientMachine& other = cluster.add_client([](ClientMachine& machine) -> Task<> {
+      const auto file = co_await machine.get_session()->open(make_open_request("/other", true));
+      const std::string bytes(4 * kMiB, 'x');
+      const std::array pieces{client::WritePiece{0, bytes}};
+      while (co_await (*file)->write(pieces) && co_await (*file)->sync()) {
+        co_await sleep_for(machine.get_node(), 400ms);
+      }
+    });
+    simulator.run_for(2s);
+    return other;
+  }
+
+  void write_to_two_silent_servers() {
+    for (const size_t index : {0, 1}) {
+      cluster.get_network().set_isolated(cluster.get_data_machines()[index]->get_node(), true);
+    }
+    for (uint64_t stripe = 0; stripe < 4; ++stripe) write_bytes(stripe * kMiB, kKiB);
+  }
+
+  void drain_to_slow_disks(uint64_t size, uint64_t bytes_per_second) {
+    for (int index = 0; index < 2; ++index) add_writer(1);
+    for (DataMachine* spare : write_to_one_stripe(size)) {
+      spare->get_disk().get_options().bytes_per_second = bytes_per_second;
+    }
+    drain_first_mirror();
+  }
+
+  void expect_commit_after_lease(int lease_count = 1) {
+    EXPECT_GT(run_callback(), lease_count * kLease);
     EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
   }
 };
@@ -110,16 +149,7 @@ class DelayedCommitScenario : public DelayedCommitFixture,
 TEST_P(DelayedCommitScenario, HolderThatCannotReachOneServerKeepsItsWrites) {
   for (int index = 0; index < 3; ++index) add_writer(4);
   const Node& server = cluster.get_data_machines()[0]->get_node();
-  // The reports of one client move the file at once only if the server is idle.
-  const ClientMachine& other = cluster.add_client([](ClientMachine& machine) -> Task<> {
-    const auto file = co_await machine.get_session()->open(make_open_request("/other", true));
-    const std::string bytes(4 * kMiB, 'x');
-    const std::array pieces{client::WritePiece{0, bytes}};
-    while (co_await (*file)->write(pieces) && co_await (*file)->sync()) {
-      co_await sleep_for(machine.get_node(), 400ms);
-    }
-  });
-  simulator.run_for(2s);
+  const ClientMachine& other = add_busy_client();
   cluster.get_network().set_blocked(get_holder_node(), server, true);
   write_bytes(0, 4 * kMiB);
   run_callback();
@@ -127,33 +157,44 @@ TEST_P(DelayedCommitScenario, HolderThatCannotReachOneServerKeepsItsWrites) {
   EXPECT_FALSE(other.is_idle());
 }
 
-TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileHalfOfTheServersAreSilent) {
+// The holder's reports end this delay after 2 s.
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesIfTheSilentServersWereIdle) {
   for (int index = 0; index < 3; ++index) add_writer(4);
-  for (const size_t index : {0, 1}) {
-    cluster.get_network().set_isolated(cluster.get_data_machines()[index]->get_node(), true);
-  }
-  for (uint64_t stripe = 0; stripe < 4; ++stripe) write_bytes(stripe * kMiB, kKiB);
+  write_to_two_silent_servers();
   run_callback();
   EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
 }
 
-TEST_P(DelayedCommitScenario, HolderBehindSlowLinksKeepsItsWrites) {
-  constexpr uint32_t kStripeCount = 256;
-  for (int index = 0; index < 2; ++index) add_writer(kStripeCount);
-  for (const auto& server : cluster.get_data_machines()) {
-    cluster.get_network().set_link_rate(server->get_node(), 1536 * kKiB);
-  }
-  for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) write_bytes(stripe * kMiB, 200 * kKiB);
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileHalfOfTheServersAreSilent) {
+  for (int index = 0; index < 3; ++index) add_writer(4);
+  add_busy_client();
+  write_to_two_silent_servers();
   expect_commit_after_lease();
 }
 
-TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileADrainCopiesThem) {
-  for (int index = 0; index < 2; ++index) add_writer(1);
-  for (DataMachine* spare : write_to_one_stripe(160 * kMiB)) {
-    spare->get_disk().get_options().bytes_per_second = kSlowBytesPerSecond;
-  }
-  drain_first_mirror();
+TEST_P(DelayedCommitScenario, HolderBehindSlowLinksKeepsItsWrites) {
+  write_behind_slow_links(256, 1536 * kKiB);
   expect_commit_after_lease();
+}
+
+// Asserts the wrong outcome of an open defect: the servers' first grants queue more than a lease of
+// data on their links, so no batch is acknowledged. After a fix, use expect_commit_after_lease().
+TEST_P(DelayedCommitScenario, KnownIssueHolderBehindVerySlowLinksLosesItsWrites) {
+  write_behind_slow_links(64, 256 * kKiB);
+  run_callback();
+  EXPECT_THAT(simulator.run_task(files[0]->close()), fails_with(ErrorCode::kDataLost));
+}
+
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesWhileADrainCopiesThem) {
+  drain_to_slow_disks(288 * kMiB, 8 * kMiB);
+  expect_commit_after_lease(3);
+}
+
+// The target counts as down after 5 s of the copy, which ends the delay.
+TEST_P(DelayedCommitScenario, HolderKeepsItsWritesIfTheTargetOfADrainIsTooSlow) {
+  drain_to_slow_disks(64 * kMiB, 2 * kMiB);
+  run_callback();
+  EXPECT_THAT(simulator.run_task(files[0]->close()), is_ok());
 }
 
 TEST_P(DelayedCommitScenario, HolderThatReachesNoDataServerIsRevokedAfterOneLease) {
