@@ -46,7 +46,8 @@ class Report:
         return "\n".join(lines)
 
 
-def check_history(operations, process_count=1, includes_previous_release=False):
+def check_history(operations, process_count=1, includes_previous_release=False,
+                  previous_mount_ids=()):
     evictions = {}
     operations_by_path = collections.defaultdict(list)
     for operation in operations:
@@ -59,7 +60,7 @@ def check_history(operations, process_count=1, includes_previous_release=False):
                        if operation.kind == "healthy" and operation.is_successful]
     arguments = (operations_by_path.values(), itertools.repeat(evictions),
                  itertools.repeat(healthy_periods),
-                 itertools.repeat(includes_previous_release))
+                 itertools.repeat(includes_previous_release), itertools.repeat(previous_mount_ids))
     if process_count == 1:
         results = list(map(_check_file, *arguments))
     else:
@@ -77,9 +78,11 @@ def list_existing_paths(operations):
     return opened_paths - {operation.path for operation in operations if operation.kind == "unlink"}
 
 
-def _check_file(operations, evictions, healthy_periods, includes_previous_release):
+def _check_file(operations, evictions, healthy_periods, includes_previous_release,
+                previous_mount_ids):
     operations = split_vectored_calls(shorten_stopped_reads(cut_at_unlink(operations)))
-    history = FileHistory(list(operations), evictions, healthy_periods, includes_previous_release)
+    history = FileHistory(list(operations), evictions, healthy_periods, includes_previous_release,
+                          previous_mount_ids)
     return [violation for check_rule in FILE_RULES
             for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
 

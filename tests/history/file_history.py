@@ -31,10 +31,11 @@ class FileHistory:
 
     With `includes_previous_release`, the rules of that release apply: a read-only handle need not
     see later commits, and a truncate that does not shrink need not affect uncommitted writes.
-    The kernel answers SEEK_DATA for its mounts, from the committed size.
+    For the mounts in `previous_mount_ids`, the kernel answers SEEK_DATA from the committed size.
     """
 
-    def __init__(self, operations, evictions, healthy_periods=(), includes_previous_release=False):
+    def __init__(self, operations, evictions, healthy_periods=(), includes_previous_release=False,
+                 previous_mount_ids=()):
         self.operations = operations
         self.writes = {write.id: write for write in self.select("write", "append")}
         self.reads = [read for read in self.select("read") if read.is_successful]
@@ -61,7 +62,7 @@ class FileHistory:
             _assign_age_deadlines(descriptor_operations, healthy_periods)
         self._apply_exclusive_layouts()
         for handle_operations in self.handles.values():
-            _assign_views(handle_operations, includes_previous_release)
+            _assign_views(handle_operations, includes_previous_release, previous_mount_ids)
             _assign_order(handle_operations)
         self.committed_writes = [write for write in self.writes.values()
                                  if write.committed_by < math.inf and write.offset is not None]
@@ -234,7 +235,7 @@ def _assign_order(handle_operations):
             write.ordered_by = write.committed_by if is_ordered_at_commit else write.end
 
 
-def _assign_views(handle_operations, includes_previous_release):
+def _assign_views(handle_operations, includes_previous_release, previous_mount_ids):
     opening = handle_operations[0]
     view_time = mapping_time = opening.start
     for operation in handle_operations:
@@ -248,5 +249,5 @@ def _assign_views(handle_operations, includes_previous_release):
             operation.is_writable = "w" in opening.access
             may_be_stale = includes_previous_release and not operation.is_writable
             operation.view_time = view_time if may_be_stale else operation.start
-            if includes_previous_release and operation.is_hole:
+            if operation.is_hole and operation.instance_id in previous_mount_ids:
                 operation.is_writable = False

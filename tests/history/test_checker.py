@@ -26,6 +26,21 @@ def test_read_only_handle_of_the_previous_release_may_lag_but_not_go_back(is_wro
     assert {rule for rule, _ in report.violations} == ({"monotonic-read"} if is_wrong else set())
 
 
+@pytest.mark.parametrize("instance_id, is_hole, expected_rules", [
+    ("previous", True, set()), ("previous", False, {"writable-read"}),
+    ("current", True, {"writable-read"})])
+def test_only_seek_data_on_a_previous_mount_may_miss_uncommitted_writes(
+        instance_id: str, is_hole: bool, expected_rules: set[str]) -> None:
+    history = HistoryBuilder()
+    writer = history.open("w")
+    history.write(writer)
+    history.read(handle=history.open("rw", instance_id=instance_id), is_hole=is_hole)
+    history.add("close", writer)
+    report = check_history(history.operations, includes_previous_release=True,
+                           previous_mount_ids={"previous"})
+    assert {rule for rule, _ in report.violations} == expected_rules
+
+
 @pytest.mark.parametrize(("scenario", "rule"), SCENARIOS)
 def test_rule_separates_legal_from_wrong_history(scenario, rule):
     legal_history, wrong_history = HistoryBuilder(), HistoryBuilder()

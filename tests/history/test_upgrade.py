@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from history.posix_client import PosixClient
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
@@ -54,6 +55,8 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster, release
         recording.start_recorder(interface)
     recording.start_name_and_overwrite_recorders(INTERFACES[:2])
     recording.wait_for_transfers()
+    previous_mount_ids = {PosixClient(mount.path).instance_id
+                          for _, mount in recording.clients.values() if mount}
     with repeat_in_background(write_checkpoint, previous_binary):
         time.sleep(STEP_DURATION)
         cluster.binary = BINARY
@@ -65,7 +68,8 @@ def test_rolling_upgrade_causes_no_violation_and_no_error(start_cluster, release
             upgrade_servers(cluster)
             time.sleep(STEP_DURATION)
     cluster.run_command("scrub", "--wait")
-    report = recording.finish_history(includes_previous_release=release == FIRST_RELEASE)
+    has_old_rules = release == FIRST_RELEASE
+    report = recording.finish_history(has_old_rules, previous_mount_ids if has_old_rules else ())
     for binary, seed in itertools.product([previous_binary, BINARY], kept_seeds):
         recording.run_checkpoint(binary, f"--seed={seed}", "--verify-only")
     assert not list_application_errors(report), report.format_text()
