@@ -12,5 +12,5 @@ The member itself rejoins at its next start ([bug-etcd-damaged-database](bug-etc
 
 **Test.** `test_backup_is_current_although_one_member_applies_no_entries` in `tests/cluster/test_etcd_members.py`.
 
-That test damages a stopped member, as the tester did, so the check at its start already repairs it. Changing the file under a running
-member had no effect on the newest value in several attempts, so no test reaches the comparison of the heads alone.
+That test starts the damaged member as plain `etcd`, because the check at its start would repair it. Changing the file under a running
+member had no effect on the newest value in several attempts.

@@ -8,4 +8,7 @@ other than 0 does that. A successful exit waits until its writes are committed, 
 Cost: during an outage such a process cannot be killed for `operation_timeout`, or twice that without a metadata server, and Slurm may drain its node. After that it exits with 0 and the mark follows, since
 `exit` ignores the result of `close`.
 
-Test: `test_successful_exit_waits_until_its_lost_writes_are_marked`.
+A commit checks its timeout only between attempts, which take 5 s on a silent data server, so the exit can be later. With `operation_timeout` at 10 s
+and all servers paused, two runs took 25.5 s and 30.1 s.
+
+Tests: `test_successful_exit_waits_until_its_lost_writes_are_marked` and `test_successful_exit_without_a_metadata_server_ends_after_two_timeouts`.

@@ -7,28 +7,30 @@ change to a newer test, and every new test. `spec` did not change. It built noth
 come from reading, so they do not show that each new test fails without its fix.
 The two runs of slow paths used a build of `fc65b8a` that may have included uncommitted changes to the data server, for restores. The etcd test used an earlier build.
 
+Another model then made the edits, and wrote the column "Done".
+
 ### Loosened
 
-| Change | What it now misses | Smallest edit |
-| --- | --- | --- |
-| `HolderBehindSlowLinksKeepsItsWrites`: links of 1,536 KiB/s in place of 256, and 256 stripes in place of 64 (`f882d9f`) | By [its journal entry](bug-recall-revokes-delayed-holder.md), the first version still failed with the fix. No test shows that open defect: first grants that queue more than a lease of data. The known issues omit it | Keep 256 KiB/s and 64 stripes as a second case that expects the failure, and list it |
-| `HolderKeepsItsWritesWhileADrainCopiesThem`: 160 MiB at 8 MiB/s in place of 64 MiB at 2 MiB/s (`f882d9f`) | The copy takes 20 s in place of 32, so a holder that is revoked after two to three leases passes. No reason is recorded | Restore both values |
-| `test_client_that_reaches_three_of_eight_servers_saves_a_file`: the sole writer's `operation_timeout` is 120 s in place of 15 s (`414cfa9`) | 120 s is the default, but the original case still failed in a run, because the file moves only after 30 s. It has no test, and the known issue names only shared and large files | Add `(False, "15s")` as a strict expected failure, and list it |
-| `test_uplink_slower_than_one_batch_per_lease_saves_a_file`: 1,200 kbit/s and a lease of 4 s, in place of 600 kbit/s and the default (`5037fd7`) | A batch takes 1.4 times `operation_timeout` in place of 2.8, and the longer pauses of the default lease are gone. It hides no failure: the original passed in one run, in 67 s. The read at the end is new | Restore the rate and the lease, and keep the read |
-| `file_history.py`: in the upgrade from 0.1.0, `SEEK_DATA` on a writable handle need not see other machines' uncommitted writes (`d3c96e9`) | Right for mounts of 0.1.0, which have no handler for `lseek`. But the current mounts are exempt too, so nothing checks that rule for them on servers of 0.1.0. Committed and local writes are still required. No test of the checker covers the exemption | Exempt only the `instance_id` of mounts that were started with the old build |
-| Simulator: the operator also wipes a single disk (`4a0e189`) | The reason is the loss of both copies of the identity, but the condition is any unopened disk that has ever had two flipped bits, in any file. A single disk used to need a start that failed with `kCorrupt`. A server that never resumes such a disk after a transient error now passes | Wipe only if the flips hit the identity file |
-| `test_exit_during_a_long_outage_ends_before_the_commit` loses its case with status 0 (`86633b2`) | The specified behaviour has changed: such an exit waits for its commit or mark. But the new test pauses only the data servers, so nothing checks the documented bound without a metadata server, twice `operation_timeout` | Add a case that also pauses `mds`, and checks the mark after it resumes |
+| Change | What it now misses | Smallest edit | Done |
+| --- | --- | --- | --- |
+| `HolderBehindSlowLinksKeepsItsWrites`: links of 1,536 KiB/s in place of 256, and 256 stripes in place of 64 (`f882d9f`) | By [its journal entry](bug-recall-revokes-delayed-holder.md), the first version still failed with the fix. No test shows that open defect: first grants that queue more than a lease of data. The known issues omit it | Keep 256 KiB/s and 64 stripes as a second case that expects the failure, and list it | `KnownIssueHolderBehindVerySlowLinksLosesItsWrites` has the first values, and asserts the loss. Not fixed |
+| `HolderKeepsItsWritesWhileADrainCopiesThem`: 160 MiB at 8 MiB/s in place of 64 MiB at 2 MiB/s (`f882d9f`) | The copy takes 20 s in place of 32, so a holder that is revoked after two to three leases passes. No reason is recorded | Restore both values | With the first values the writes survive, but the target counts as down after 5 s, which ends the delay. They are now `HolderKeepsItsWritesIfTheTargetOfADrainIsTooSlow`. The test itself copies 288 MiB at 8 MiB/s, and requires more than three leases |
+| `test_client_that_reaches_three_of_eight_servers_saves_a_file`: the sole writer's `operation_timeout` is 120 s in place of 15 s (`414cfa9`) | 120 s is the default, but the original case still failed in a run, because the file moves only after 30 s. It has no test, and the known issue names only shared and large files | Add `(False, "15s")` as a strict expected failure, and list it | Added. Not fixed |
+| `test_uplink_slower_than_one_batch_per_lease_saves_a_file`: 1,200 kbit/s and a lease of 4 s, in place of 600 kbit/s and the default (`5037fd7`) | A batch takes 1.4 times `operation_timeout` in place of 2.8, and the longer pauses of the default lease are gone. It hides no failure: the original passed in one run, in 67 s. The read at the end is new | Restore the rate and the lease, and keep the read | Restored. It passes |
+| `file_history.py`: in the upgrade from 0.1.0, `SEEK_DATA` on a writable handle need not see other machines' uncommitted writes (`d3c96e9`) | Right for mounts of 0.1.0, which have no handler for `lseek`. But the current mounts are exempt too, so nothing checks that rule for them on servers of 0.1.0. Committed and local writes are still required. No test of the checker covers the exemption | Exempt only the `instance_id` of mounts that were started with the old build | As proposed, with `test_only_seek_data_on_a_previous_mount_may_miss_uncommitted_writes` for the checker |
+| Simulator: the operator also wipes a single disk (`4a0e189`) | The reason is the loss of both copies of the identity, but the condition is any unopened disk that has ever had two flipped bits, in any file. A single disk used to need a start that failed with `kCorrupt`. A server that never resumes such a disk after a transient error now passes | Wipe only if the flips hit the identity file | A running server's disk is wiped only after two flips in the identity file. The older rule for a start that fails with `kCorrupt` is unchanged |
+| `test_exit_during_a_long_outage_ends_before_the_commit` loses its case with status 0 (`86633b2`) | The specified behaviour has changed: such an exit waits for its commit or mark. But the new test pauses only the data servers, so nothing checks the documented bound without a metadata server, twice `operation_timeout` | Add a case that also pauses `mds`, and checks the mark after it resumes | `test_successful_exit_without_a_metadata_server_ends_after_two_timeouts`. The exit takes up to 10 s [longer than documented](bug-exit-before-commit.md), so the test requires less than three timeouts of 22 s |
 
 ### New tests that check less than their names say
 
-| Test | Fault | Smallest edit |
-| --- | --- | --- |
-| `test_backup_is_current_although_one_member_applies_no_entries` | **Cannot fail for its bug.** In a run, the damaged member rejoined at its start, before the first backup. Its journal entry says so. The comparison of the heads has no test | Start the damaged member as plain `etcd`, without that check, and assert that its head is old |
-| `HolderKeepsItsWritesWhileHalfOfTheServersAreSilent` | By its journal entry it passes without the fix. Nothing requires that the commit was delayed | Delay the commit beyond a lease, and use `expect_commit_after_lease` |
-| `test_large_read_returns_one_commit`, `test_write_that_returns_keeps_its_space_against_other_programs`, `test_client_reads_a_commit_from_during_its_pause`, `test_write_after_a_clock_stop_and_a_failover_wins_or_fails` | **No assertion can fail them.** They are expected failures for races, and not strict | Repeat each race until it shows, and make them strict |
-| All expected failures with `raises=AssertionError` | `wait_until` raises the same type, so a broken setup counts as the known bug | Raise a separate type from the final check |
-| `damage_journal_head` | If its pattern matches nothing, both of its tests pass on an intact member. It matched in the run | Assert a match |
-| `test_call_at_a_resource_limit_returns_an_error` | It passes if no limit causes an error | Require status 10 at least once |
+| Test | Fault | Smallest edit | Done |
+| --- | --- | --- | --- |
+| `test_backup_is_current_although_one_member_applies_no_entries` | **Cannot fail for its bug.** In a run, the damaged member rejoined at its start, before the first backup. Its journal entry says so. The comparison of the heads has no test | Start the damaged member as plain `etcd`, without that check, and assert that its head is old | As proposed. It fails on `8280f62`, with a backup at index 1 |
+| `HolderKeepsItsWritesWhileHalfOfTheServersAreSilent` | By its journal entry it passes without the fix. Nothing requires that the commit was delayed | Delay the commit beyond a lease, and use `expect_commit_after_lease` | The servers are busy before they go silent, so a flush waits 15 s for the commit, and fails without the progress reports. The recall still passes without them: there the holder's reports are accepted after 5 s. The first version is `HolderKeepsItsWritesIfTheSilentServersWereIdle` |
+| `test_large_read_returns_one_commit`, `test_write_that_returns_keeps_its_space_against_other_programs`, `test_client_reads_a_commit_from_during_its_pause`, `test_write_after_a_clock_stop_and_a_failover_wins_or_fails` | **No assertion can fail them.** They are expected failures for races, and not strict | Repeat each race until it shows, and make them strict | All are strict. The read repeats for 60 s, and the others 20 times. Those three also showed after forced misses in their first attempts |
+| All expected failures with `raises=AssertionError` | `wait_until` raises the same type, so a broken setup counts as the known bug | Raise a separate type from the final check | `wait_until` and `wait_for_status` raise `WaitTimeoutError`. Only `test_member_restarts_while_another_one_is_dead` expects it. A failed `assert` in a setup, as in `run_command`, still counts as the known bug |
+| `damage_journal_head` | If its pattern matches nothing, both of its tests pass on an intact member. It matched in the run | Assert a match | Asserted |
+| `test_call_at_a_resource_limit_returns_an_error` | It passes if no limit causes an error | Require status 10 at least once | Required |
 
 The other new tests without an `assert` fail through an exception or a timeout.
 

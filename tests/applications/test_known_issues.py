@@ -6,6 +6,8 @@ import fcntl
 import mmap
 import os
 import subprocess
+import threading
+import time
 from collections.abc import Callable
 
 import pytest
@@ -19,8 +21,8 @@ from support.cluster import Cluster
 from support.processes import pause_process
 
 
-def expect_failure(reason: str, is_race: bool = False) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=reason)
+def expect_failure(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @expect_failure("no request links a process to a lock that another machine's process holds")
@@ -50,22 +52,29 @@ def test_lock_on_a_directory_excludes_another_machine(cluster: Cluster) -> None:
         os.close(descriptor)
 
 
-@expect_failure("the kernel splits a call after 256 pages", is_race=True)
+@expect_failure("the kernel splits a call after 256 pages")
 def test_large_read_returns_one_commit(cluster: Cluster) -> None:
     path, writer = cluster.mount().path / "file", cluster.start_client()
     size = 8 * MIB
     writer.write_file("/file", bytes(size))
+    is_finished = threading.Event()
 
     def write_versions() -> None:
-        for version in range(1, 40):
+        version = 0
+        while not is_finished.is_set():
+            version = (version + 1) % 256
             with writer.open_file("/file", "w") as handle:
                 handle.write_pieces([(0, bytes([version])), (size - 1, bytes([version]))])
 
     with concurrent.futures.ThreadPoolExecutor() as executor, open_descriptor(path) as descriptor:
         versions = executor.submit(write_versions)
-        while not versions.done():
-            content = os.pread(descriptor, size, 0)
-            assert content[0] == content[-1]
+        deadline = time.monotonic() + 60  # The race usually shows in the first reads.
+        try:
+            while not versions.done() and time.monotonic() < deadline:
+                content = os.pread(descriptor, size, 0)
+                assert content[0] == content[-1]
+        finally:
+            is_finished.set()
         versions.result()
 
 

@@ -15,7 +15,8 @@ from applications.interpreter import (execute_successfully, read_result, send_li
                                       start_interpreter)
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
-from support.processes import kill_processes, pause_process, read_process_status, wait_until
+from support.processes import (WaitTimeoutError, kill_processes, pause_process, read_process_status,
+                               wait_until)
 
 # Writes "abc" to one open file description, through three interfaces.
 MIXED_WRITES = ["os.write(descriptor, b'a')", "os.write(os.dup(descriptor), b'b')",
@@ -76,7 +77,7 @@ def test_daemon_exits_while_an_unlock_writes_back_a_mapping(cluster, signal_numb
             mount.process.send_signal(signal_number)
         try:
             wait_until(lambda: mount.process.poll() is not None, "the daemon exits", timeout=60)
-        except AssertionError:
+        except WaitTimeoutError:
             subprocess.run(["umount", "--force", mount.path])
             raise
         # A stopped daemon may still complete the call.
@@ -104,7 +105,7 @@ def test_crash_ends_an_mmap_that_waits_for_a_write_back(cluster, is_rank):
             mount.process.kill()
         try:
             wait_until(lambda: interpreter.poll() is not None, "the caller exits", timeout=20)
-        except AssertionError:
+        except WaitTimeoutError:
             subprocess.run(["umount", "--force", mount.path])
             raise
     assert interpreter.returncode == (-signal.SIGKILL if is_rank else 0)

@@ -226,19 +226,39 @@ def test_normal_exit_waits_for_the_commit(cluster):
     assert other_path.read_bytes() == b"data"
 
 
+def save_open_files(interpreter: subprocess.Popen) -> None:
+    """Leaves the descriptors of /file0 to /file19 in the interpreter's variable `numbers`."""
+    execute_successfully(
+        interpreter, "numbers = [os.open(f'{sys.argv[1]}{index}', os.O_WRONLY | os.O_CREAT) "
+        "for index in range(20)]", "for number in numbers: os.write(number, b'saved')",
+        "for number in numbers: os.fsync(number)")
+
+
 def test_successful_exit_waits_until_its_lost_writes_are_marked(cluster):
     """One operation_timeout applies to all files of the process."""
     path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="6s")).path
     with start_interpreter(path / "file") as interpreter:
-        execute_successfully(
-            interpreter, "numbers = [os.open(f'{sys.argv[1]}{index}', os.O_WRONLY | os.O_CREAT) "
-            "for index in range(20)]", "for number in numbers: os.write(number, b'saved')",
-            "for number in numbers: os.fsync(number)")
+        save_open_files(interpreter)
         with pause_servers(cluster, "ds"):
             send_line(interpreter, "[os.write(number, b'lost') for number in numbers]; os._exit(0)")
             assert interpreter.wait(60) == 0
             for index in range(20):
                 assert cluster.run_json_command("stat", f"/file{index}")["is_incomplete"]
+
+
+def test_successful_exit_without_a_metadata_server_ends_after_two_timeouts(cluster):
+    """A commit checks its timeout between attempts of 5 s, which adds up to 10 s to the two."""
+    path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="22s")).path
+    with start_interpreter(path / "file") as interpreter:
+        save_open_files(interpreter)
+        with pause_servers(cluster, "ds"):
+            execute_successfully(interpreter, "for number in numbers: os.write(number, b'lost')")
+            with pause_servers(cluster, "mds"):
+                send_line(interpreter, "os._exit(0)")
+                assert interpreter.wait(3 * 22 - 1) == 0
+            for name in (f"/file{index}" for index in range(20)):
+                wait_until(lambda: cluster.run_json_command("stat", name)["is_incomplete"],
+                           f"{name} is marked")
 
 
 def test_failing_exit_during_a_long_outage_ends_before_the_commit(cluster):

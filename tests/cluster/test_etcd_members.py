@@ -12,7 +12,7 @@ import pytest
 
 from cluster.workloads import ExpectedFiles
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import WaitTimeoutError, wait_until
 
 # Two members that start together have a leader in a quarter of this time.
 QUORUM_OBSERVATION_SECONDS = 8
@@ -208,8 +208,16 @@ def test_member_with_a_damaged_database_rejoins_at_its_start(cluster):
 def damage_journal_head(cluster: Cluster, node: str) -> None:
     """Each later append then fails its condition on this member."""
     with open(cluster.get_disk_path(node) / "member/snap/db", "r+b") as file:
-        for match in re.finditer(rb"leasefs/head.{6,16}?\x2a\x14(\d{20})", file.read(), re.S):
+        matches = list(re.finditer(rb"leasefs/head.{6,16}?\x2a\x14(\d{20})", file.read(), re.S))
+        assert matches, f"the database of {node} has no value of leasefs/head"
+        for match in matches:
             os.pwrite(file.fileno(), b"%020d" % 1, match.start(1))
+
+
+def read_journal_head(cluster: Cluster, node: str) -> int:
+    endpoint = cluster.list_etcd_endpoints()[cluster.list_nodes("etcd").index(node)]
+    return int(cluster.run_etcdctl("get", "--print-value-only", "leasefs/head",
+                                   endpoints=[endpoint], check=True).stdout)
 
 
 def test_damaged_member_that_has_missed_a_compaction_rejoins(cluster):
@@ -235,12 +243,16 @@ def test_backup_is_current_although_one_member_applies_no_entries(cluster, work_
         return cluster.run_json_command("metadata", "backup", *arguments)["index"]
 
     wait_until(lambda: get_backup_index() > 10, "the journal has entries")
+    wait_until_started(cluster, "etcd0")
+    command = Path(f"/proc/{cluster.get_pid('etcd0')}/cmdline").read_text().split("\0")[:-1]
     cluster.stop_node("etcd0")
     damage_journal_head(cluster, "etcd0")
-    cluster.start_node("etcd0")
-    wait_until_started(cluster, "etcd0")
+    cluster.start_process(command, "plain-etcd")  # `leasefs etcd run` would repair the member.
     cluster.wait_until_etcd_is_healthy()
-    assert min(get_backup_index() for _ in range(5)) > 10
+    assert read_journal_head(cluster, "etcd0") == 1
+    head = read_journal_head(cluster, "etcd1")
+    assert min(get_backup_index() for _ in range(5)) >= head > 10
+    assert read_journal_head(cluster, "etcd0") == 1
 
 
 def move_etcd2(cluster: Cluster) -> None:
@@ -282,7 +294,7 @@ def test_member_moves_after_an_interrupted_rejoin(cluster, work_directory):
     move_etcd2(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
+@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
                    reason="a restarted member cannot tell that its disk was not rolled back")
 def test_member_restarts_while_another_one_is_dead(cluster):
     cluster.kill_nodes("etcd1", "etcd2")

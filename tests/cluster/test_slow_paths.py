@@ -66,9 +66,9 @@ def test_clients_behind_one_slow_uplink_save_their_files(
 
 def test_uplink_slower_than_one_batch_per_lease_saves_a_file(
         start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
-    """One batch takes 7 s. The short lease shortens the client's pauses between transfers."""
-    cluster, data = start_routed_cluster(2, 100 * MIB, lease="4s"), os.urandom(MIB)
-    clients = start_clients_behind_uplink(cluster, 1, "1200kbit", operation_timeout="5s")
+    """One batch takes 14 s."""
+    cluster, data = start_routed_cluster(2, 100 * MIB), os.urandom(MIB)
+    clients = start_clients_behind_uplink(cluster, 1, "600kbit", operation_timeout="5s")
     assert save_files(clients, data) == []
     assert cluster.start_client().read_file("/file0") == data
 
@@ -106,6 +106,9 @@ def test_recall_does_not_revoke_clients_that_pause_after_congestion(
 
 @pytest.mark.parametrize("is_shared, operation_timeout", [
     (False, "120s"),
+    pytest.param(False, "15s", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="the reports of a client that cannot reach most servers move a file after 30 s")),
     pytest.param(True, "15s", marks=pytest.mark.xfail(
         strict=True, raises=AssertionError,
         reason="the reports of a client that cannot reach most servers move no shared file"))])

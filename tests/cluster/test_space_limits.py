@@ -81,22 +81,27 @@ def test_capacity_bounds_preallocation(start_cluster) -> None:
 
 
 @needs_root
-@pytest.mark.xfail(strict=False, raises=AssertionError,
+@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="granted space is not reserved in the data server's file system")
 def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster, request) -> None:
-    """A race: the client sends the batch by itself after 0.5 s, perhaps before the disk is full."""
+    """Repeats, because the client sends a batch after 0.5 s, perhaps before the disk is full."""
     cluster = start_cluster(metadata_servers=1, data_servers=2)
     limit_disk_sizes(cluster, 32 * MIB, request.addfinalizer)
-    file = cluster.start_client().open_file("/file", "w")
-    file.write(0, generate_bytes(4096))
-    with open(cluster.get_disk_path("ds0") / "foreign", "wb", buffering=0) as foreign:
-        with contextlib.suppress(OSError):
+    client, foreign_path = cluster.start_client(), cluster.get_disk_path("ds0") / "foreign"
+    for index in range(20):
+        file = client.open_file(f"/file{index}", "w")
+        file.write(0, generate_bytes(4096))
+        with open(foreign_path, "wb", buffering=0) as foreign, contextlib.suppress(OSError):
             while True:
                 foreign.write(bytes(MIB))
-    try:
-        file.close()
-    except ClientError as error:
-        raise AssertionError(f"a write that returned was not saved: {error}") from error
+        try:
+            file.close()
+        except ClientError as error:
+            raise AssertionError(f"a write that returned was not saved: {error}") from error
+        foreign_path.unlink()
+        cluster.wait_for_status(
+            lambda status: not any(server["problem"] for server in status["data_servers"]),
+            "ds0 has space again")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

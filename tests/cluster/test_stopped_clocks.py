@@ -14,8 +14,10 @@ import pytest
 from support.build import REPOSITORY
 from support.client import ClientError
 from support.cluster import Cluster
-from support.processes import pause_process
+from support.processes import kill_processes, pause_process
 from support.protocol import ManualSession, Protocol
+
+RACE_ATTEMPT_COUNT = 20  # The first attempt usually shows the defect.
 
 
 class StoppableClock:
@@ -42,7 +44,7 @@ class StoppableClock:
 
 
 def expect_race(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -70,45 +72,53 @@ def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluste
     raise AssertionError("the write was accepted")
 
 
-@expect_race("a view lease runs on the stopped clock, for up to 0.5 s")
-def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directory):
-    cluster = start_cluster(is_partitionable=True, lease="30s")
-    clock = StoppableClock(work_directory)
+def read_commit_from_during_pause(cluster: Cluster, clock: StoppableClock, name: str) -> bytes:
+    """Returns what the new client `name` reads after its pause, in which b"new" is committed."""
     with clock.apply_to_new_processes(cluster):
-        reader = cluster.start_client("paused")
-    writer = cluster.start_client()
-    writer.write_file("/file", b"old")
-    handle = reader.open_file("/file", "r")
+        reader = cluster.start_client(name)
+    writer, path = cluster.start_client(), f"/{name}"
+    writer.write_file(path, b"old")
+    handle = reader.open_file(path, "r")
     for _ in range(3):
         handle.read(0, 100)
     with contextlib.ExitStack() as partition:
         with clock.pause_with_process(reader.process.pid):
-            partition.enter_context(cluster.partition_from_group("paused", "mds"))
-            writer_handle = writer.open_file("/file", "w")
-            writer_handle.write(3, b"new")
-            writer_handle.close()
+            partition.enter_context(cluster.partition_from_group(name, "mds"))
+            writer.write_file(path, b"new", offset=3)
         with concurrent.futures.ThreadPoolExecutor() as executor:
             content = executor.submit(handle.read, 3, 100)
             concurrent.futures.wait([content], timeout=2)
             partition.close()
-    assert content.result() == b"new"
+    kill_processes([reader.process.pid])  # The next clock replaces the files of this one.
+    return content.result()
+
+
+@expect_race("a view lease runs on the stopped clock, for up to 0.5 s")
+def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directory):
+    cluster = start_cluster(is_partitionable=True, lease="30s")
+    for index in range(RACE_ATTEMPT_COUNT):
+        clock = StoppableClock(work_directory)
+        assert read_commit_from_during_pause(cluster, clock, f"paused{index}") == b"new"
 
 
 @expect_race("nothing relates the clocks of two terms")
 def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
-    lagging, other = cluster.start_client(), cluster.start_client()
-    lagging_handle, other_handle = (client.open_file("/file", "w") for client in (lagging, other))
-    active_server = cluster.get_active_metadata_server()
-    for handle in (lagging_handle, other_handle):
-        handle.write(100, b"ready")
-    cluster.kill_nodes(active_server)
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        future = executor.submit(lagging.run_command, "stop_clock", milliseconds=300)
-        time.sleep(0.2)
-        other_handle.write(0, b"first")
-        future.result()
-    lagging_handle.write(0, b"later")
-    other_handle.close()
-    with contextlib.suppress(ClientError):
-        lagging_handle.close()
-        assert other.read_file("/file")[:5] == b"later"
+    for index in range(RACE_ATTEMPT_COUNT):
+        path, lagging, other = f"/file{index}", cluster.start_client(), cluster.start_client()
+        lagging_handle, other_handle = (client.open_file(path, "w") for client in (lagging, other))
+        active_server = cluster.get_active_metadata_server()
+        for handle in (lagging_handle, other_handle):
+            handle.write(100, b"ready")
+        cluster.kill_nodes(active_server)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(lagging.run_command, "stop_clock", milliseconds=300)
+            time.sleep(0.2)
+            other_handle.write(0, b"first")
+            future.result()
+        lagging_handle.write(0, b"later")
+        other_handle.close()
+        with contextlib.suppress(ClientError):
+            lagging_handle.close()
+            assert other.read_file(path)[:5] == b"later"
+        cluster.start_node(active_server)
+        cluster.wait_until_healthy()

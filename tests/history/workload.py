@@ -13,6 +13,7 @@ import time
 from history import content, rotation
 from history.recorded_file import RecordedFile, is_log_file
 from support.client import make_location
+from support.processes import WaitTimeoutError
 from support.protocol import Protocol
 
 GENERATION_NS = 2 * 10**9
@@ -186,7 +187,7 @@ class LibraryWorkload(Workload):
 
     def _finish_episode(self, file):
         choice = self._random.random()
-        with contextlib.suppress(OSError, AssertionError):
+        with contextlib.suppress(OSError, AssertionError, WaitTimeoutError):
             if choice < 0.02:
                 self._fence_and_replay(file, is_eviction=self._may_evict and choice < 0.005)
             self._replay_expired_ticket()

@@ -16,7 +16,7 @@ from support.build import BINARY
 from support.client import Client
 from support.mount import Mount
 from support.network import Firewall, list_listening_ports
-from support.processes import is_process_running, kill_processes, wait_until
+from support.processes import WaitTimeoutError, is_process_running, kill_processes, wait_until
 
 CRASH_PATTERN = re.compile(
     r"Sanitizer|runtime error:|check failed|terminate called|^panic: |\*\*\* SIG", re.IGNORECASE)
@@ -113,10 +113,10 @@ class Cluster:
     def list_etcd_endpoints(self):
         return self.read_node_config("mds0")["etcd_endpoints"]
 
-    def run_etcdctl(self, *arguments, text=True, **options):
+    def run_etcdctl(self, *arguments, text=True, endpoints=None, **options):
         keys = self.directory / "etcdctl"
         return subprocess.run(
-            ["etcdctl", f"--endpoints={','.join(self.list_etcd_endpoints())}",
+            ["etcdctl", f"--endpoints={','.join(endpoints or self.list_etcd_endpoints())}",
              f"--cacert={keys}/ca.crt", f"--cert={keys}/etcd.crt", f"--key={keys}/etcd.key",
              *arguments], text=text, capture_output=True, **options)
 
@@ -142,8 +142,9 @@ class Cluster:
 
         try:
             return wait_until(get_matching_status, description, timeout)
-        except AssertionError as error:
-            raise AssertionError(f"{error}; last status: {latest.stdout}{latest.stderr}") from None
+        except WaitTimeoutError as error:
+            raise WaitTimeoutError(
+                f"{error}; last status: {latest.stdout}{latest.stderr}") from None
 
     def wait_for_server_state(self, node, state):
         return self.wait_for_status(

@@ -10,12 +10,16 @@ from pathlib import Path
 CORE_COUNT = len(os.sched_getaffinity(0))
 
 
+class WaitTimeoutError(Exception):
+    """Is no AssertionError, so that an expected failure does not accept a timeout of its setup."""
+
+
 def wait_until(get_value, description, timeout=120):
-    """Returns the first true result of get_value(). Fails after `timeout` seconds."""
+    """Returns the first true result of get_value(). Raises after `timeout` seconds."""
     deadline = time.monotonic() + timeout
     while not (value := get_value()):
         if time.monotonic() > deadline:
-            raise AssertionError(f"timeout of {timeout} s while waiting until {description}")
+            raise WaitTimeoutError(f"timeout of {timeout} s while waiting until {description}")
         time.sleep(0.05)
     return value
 

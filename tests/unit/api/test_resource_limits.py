@@ -64,5 +64,5 @@ def test_call_at_a_resource_limit_returns_an_error(cluster, work_directory, limi
                                str(free_count)], timeout=120).returncode
 
     with concurrent.futures.ThreadPoolExecutor(4) as executor:
-        assert set(executor.map(run_program, range(16))) <= {0, 10}
+        assert set(executor.map(run_program, range(16))) - {0} == {10}
     assert run_program(AMPLE_COUNT) == 0
