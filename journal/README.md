@@ -139,7 +139,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 Each entry says who found the bug, how it showed, its cause, the fix with its cost, and the test.
 [deletion-evidence](deletion-evidence.md) lists the places that delete data, [test-changes](test-changes.md) has the review of changed tests, and
-[fix-costs](fix-costs.md) the measured costs. [reproducers/](reproducers) has the testers' reports and scripts.
+[fix-costs](fix-costs.md) the measured costs. `journal/reproducers` in the repository has the testers' reports and scripts.
 
 Open:
 
@@ -150,6 +150,7 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [A node acts on a stopped clock until its next message (open)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 
@@ -190,10 +191,12 @@ Fixed; an entry names any part that remains:
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
 - [fsync succeeded although another descriptor's commit had failed](bug-fsync-of-other-descriptor.md)
+- [Gaps in the first protection against lost checkpoints](bug-gaps-in-loss-protection.md)
 - [`get --json FILE /dev/stdout` appended JSON to the content](bug-get-json-beside-content.md)
 - [`get` replaced its destination before the copy was saved](bug-get-replaces-before-saving.md)
 - [`get FILE /dev/stdout` replaced the job's log](bug-get-replaces-standard-output.md)
 - [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
+- [The record of a growth misled the inventory after a restore](bug-growth-record-misleads-inventory.md)
 - [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
 - [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
 - [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
@@ -208,6 +211,7 @@ Fixed; an entry names any part that remains:
 - [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
+- [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
 - [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
 - [`LINK/` named another tree](bug-link-with-trailing-slash.md)
 - [The listing of a data directory omitted a file on any error](bug-listing-omits-file.md)
@@ -232,6 +236,7 @@ Fixed; an entry names any part that remains:
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
 - [`put` left its temporary file](bug-put-leaves-temporary-file.md)
+- [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
 - [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
@@ -287,6 +292,7 @@ Fixed; an entry names any part that remains:
 - [A checkpoint with lost writes replaced the last good one](bug-unreported-loss.md)
 - [Commands exited with 0 although their output was not written](bug-unwritten-output-exits-with-zero.md)
 - [The watchdog waited for a caller that waited for the dead mount](bug-watchdog-waits-for-caller.md)
+- [A data server's restart with a wide written file deposed one metadata server after another](bug-wide-file-resync-deposes-leaders.md)
 - [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
 - [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
 - [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)

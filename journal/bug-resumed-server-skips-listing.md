@@ -15,16 +15,19 @@ boot id that changes with the disks, and took any disk of the cluster for a rest
 ## Fix
 
 A process that would get a new incarnation without a listing is refused until it is restarted. So is a removed one that
-has applied an update. While the owner of a name is connecting, only its address may take the name.
+has applied an update. While the owner of a name is connecting, only its address or its directories may take the name.
 
 ## What failed
 
 A forced listing is not enough after a restore: the process still has assignments and queued records of the lost history
 in memory.
 
+At first only the address counted. Servers that had been given new addresses were then marked down before they could register, which
+`test_strided_overload_is_sent_once_and_fails_no_server` showed in each run. The directories now keep the boot id with which they joined.
+
 ## Cost
 
-A server that restarts at another address during a failover waits up to four seconds.
+A server whose directories an earlier release created, and that restarts at another address during a failover waits up to four seconds.
 
 ## Test
 

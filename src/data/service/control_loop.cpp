@@ -86,6 +86,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   request.set_failure_domain(options.failure_domain.empty() ? options.name
                                                             : options.failure_domain);
   request.set_boot_id(boot_id_);
+  request.set_first_boot_id(identity.cluster_id() == 0 ? boot_id_ : identity.first_boot_id());
   request.set_cluster_id(identity.cluster_id());
   *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
@@ -127,6 +128,7 @@ Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register
       identity.restore().id() != reply.restore().id()) {
     pb::DiskIdentity changes;
     changes.set_cluster_id(reply.cluster_id());
+    if (identity.cluster_id() == 0) changes.set_first_boot_id(boot_id_);
     *changes.mutable_restore() = reply.restore();
     if (identity.has_unreported_disk()) changes.set_has_unreported_disk(false);
     CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));

@@ -204,6 +204,7 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
   }
   identity_.set_cluster_id(stored.cluster_id());
   if (is_started_) return {};
+  if (identity_.first_boot_id() == 0) identity_.set_first_boot_id(stored.first_boot_id());
   identity_.set_generation(std::max(identity_.generation(), stored.generation()));
   if (stored.completed_scrub_id() > identity_.completed_scrub_id()) {
     identity_.set_completed_scrub_id(stored.completed_scrub_id());

@@ -49,9 +49,11 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
     }
     if (is_same_boot) co_return {};
     if (!server.is_connected()) {
-      // A process at another address must not overtake the owner of the name while that reconnects,
-      // as after a failover. It may be the machine that the owner has replaced.
-      const bool is_restart = request.address() == stored.address();
+      // Another machine must not overtake the owner of the name while that reconnects, as after a
+      // failover. It may be the one that the owner has replaced.
+      const bool is_restart =
+          request.address() == stored.address() ||
+          (request.first_boot_id() != 0 && request.first_boot_id() == stored.first_boot_id());
       if (is_restart || server.health != Health::kConnecting) co_return check_new_owner(request);
       co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
                            request.name(), stored.address());

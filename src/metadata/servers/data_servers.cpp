@@ -152,6 +152,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());
+  stored.set_first_boot_id(request.first_boot_id());
   stored.set_failure_domain(select_failure_domain(request, term_.state));
   stored.set_inventory(select_inventory_state(request, stored, term_.state.settings));
   const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();

@@ -234,11 +234,16 @@ TEST_F(DataServerTest, DiskErrorFailsReplicaUntilDiskWorksAgain) {
   commit_bytes(0, 1000);
   hosts_[0].disk.get_options().error_probability = 1;
   EXPECT_EQ(get_error_code(write_batch(0, batch_)), ErrorCode::kIo);
-  simulator_.run_for(5s);
-  EXPECT_TRUE(get_state(0).report->has_failed());
+  const auto& report = get_state(0).report;
+  const LocalTime end_time = hosts_[0].node.get_time() + 5s;
+  EXPECT_TRUE(simulator_.run_until([&] { return report && report->has_failed(); }, 5s));
+  simulator_.run_for(end_time - hosts_[0].node.get_time());
+  // By now the server has given up its only disk, and reports no replica.
+  EXPECT_FALSE(get_state(0).heartbeat.is_ready());
   hosts_[0].disk.get_options().error_probability = 0;
   simulator_.run_for(6s);
-  EXPECT_FALSE(get_state(0).report->has_failed());
+  EXPECT_TRUE(get_state(0).heartbeat.is_ready());
+  EXPECT_TRUE(report && !report->has_failed());
   commit_bytes(500, 1000);
   trim_records();
   cut_power(0);
