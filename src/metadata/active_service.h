@@ -97,9 +97,9 @@ class ActiveService {
   LayoutService layouts_{term_,           sessions_, servers_, grace_,
                          conflict_queue_, encoder_,  repair_,  directory_leases_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
-  SpaceService space_{term_, sessions_, servers_, updates_, repair_};
-  QuotaGrants quota_grants_{term_, sessions_, space_};
   PendingDeletions pending_deletions_{term_};
+  SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
+  QuotaGrants quota_grants_{term_, sessions_, space_};
   QuotaService quotas_{term_, quota_grants_};
   TrashService trash_{term_, directory_leases_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};

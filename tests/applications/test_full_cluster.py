@@ -5,6 +5,7 @@ import itertools
 import os
 import shutil
 import subprocess
+import threading
 
 import pytest
 
@@ -84,6 +85,22 @@ def test_write_fails_and_earlier_writes_are_saved(start_small_cluster, file_syst
     (reader / "filler0").unlink()
     data = generate_bytes(CLUSTER_SIZE // 4)
     (writer / "after").write_bytes(data)
+    assert_same_bytes((reader / "after").read_bytes(), data, "after")
+
+
+def test_write_waits_for_the_release_of_a_removed_file(start_small_cluster):
+    """The kernel releases a file after close() has returned; the timer stands for that delay."""
+    cluster = start_small_cluster()
+    writer, reader = cluster.mount().path, cluster.mount().path
+    fill_cluster(writer, 2 * MIB)
+    data = generate_bytes(CLUSTER_SIZE // 4)
+    timer = threading.Timer(1.5, os.close, [os.open(reader / "filler0", os.O_RDONLY)])
+    (reader / "filler0").unlink()
+    timer.start()
+    try:
+        (writer / "after").write_bytes(data)
+    finally:
+        timer.join()
     assert_same_bytes((reader / "after").read_bytes(), data, "after")
 
 

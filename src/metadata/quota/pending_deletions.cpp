@@ -1,5 +1,7 @@
 #include "metadata/quota/pending_deletions.h"
 
+#include <algorithm>
+
 namespace leasefs::metadata {
 
 PendingDeletions::PendingDeletions(Term& term) : term_(term) {
@@ -8,31 +10,40 @@ PendingDeletions::PendingDeletions(Term& term) : term_(term) {
 
 void PendingDeletions::handle_effects(const Effects& effects) {
   for (const File& file : effects.deleted_files) {
-    if (deadlines_.erase(file.id) > 0) deleted_.notify_all();
+    if (files_.erase(file.id) > 0) deleted_.notify_all();
   }
   const State& state = term_.state;
-  if (state.usage.get_limits().empty()) return;
   for (const FileId file_id : effects.changed_inode_ids) {
     const Inode* inode = state.find_inode(file_id);
     if (inode != nullptr && inode->is_regular() && inode->link_count == 0 &&
-        !state.trash.has_inode(file_id) &&
-        !state.usage.list_quotas(compute_charge(state, file_id)).empty()) {
-      deadlines_.try_emplace(file_id, term_.runtime.get_time() + kTimeout);
+        !state.trash.has_inode(file_id)) {
+      const PendingFile file{.deadline = term_.runtime.get_time() + kTimeout};
+      files_.try_emplace(file_id, file).first->second.has_quota =
+          !state.usage.list_quotas(compute_charge(state, file_id)).empty();
     }
   }
 }
 
+bool PendingDeletions::has_file_unlinked_before(LocalTime time) const {
+  const LocalTime now = term_.runtime.get_time();
+  return std::ranges::any_of(files_, [&](const auto& entry) {
+    return now < entry.second.deadline && entry.second.deadline <= time + kTimeout;
+  });
+}
+
 Task<bool> PendingDeletions::wait_for_deletions() {
   std::vector<std::pair<FileId, LocalTime>> pending;
-  for (const auto& [file_id, deadline] : deadlines_) {
-    if (deadline > term_.runtime.get_time()) pending.emplace_back(file_id, deadline);
+  for (const auto& [file_id, file] : files_) {
+    if (file.has_quota && file.deadline > term_.runtime.get_time()) {
+      pending.emplace_back(file_id, file.deadline);
+    }
   }
   bool has_deletion = false;
   for (const auto& [file_id, deadline] : pending) {
-    while (deadlines_.contains(file_id) && deadline > term_.runtime.get_time()) {
+    while (files_.contains(file_id) && deadline > term_.runtime.get_time()) {
       co_await deleted_.wait(deadline - term_.runtime.get_time());
     }
-    has_deletion |= !deadlines_.contains(file_id);
+    has_deletion |= !files_.contains(file_id);
   }
   co_return has_deletion;
 }

@@ -1,5 +1,5 @@
-// Lets a request that exceeds a quota wait for files that have just been unlinked. A mount releases
-// a handle only after close() has returned, and keeps a read-only one for reuse.
+// Lets a request that lacks space or exceeds a quota wait for files that have just been unlinked. A
+// mount releases a handle only after close() has returned, and keeps a read-only one for reuse.
 #pragma once
 
 #include "metadata/term.h"
@@ -13,16 +13,21 @@ class PendingDeletions {
 
   explicit PendingDeletions(Term& term);
 
-  // Waits until each file that is pending now has been deleted or has timed out. Returns true if
-  // one has been deleted.
+  // Waits until each file under a quota that is pending now has been deleted or has timed out.
+  // Returns true if one has been deleted.
   Task<bool> wait_for_deletions();
+  [[nodiscard]] bool has_file_unlinked_before(LocalTime time) const;
 
  private:
+  struct PendingFile {
+    LocalTime deadline;
+    bool has_quota = false;
+  };
+
   void handle_effects(const Effects& effects);
 
   Term& term_;
-  absl::btree_map<FileId, LocalTime>
-      deadlines_;  // Of the unlinked files that count toward a quota.
+  absl::btree_map<FileId, PendingFile> files_;
   Condition deleted_{term_.runtime};
 };
 

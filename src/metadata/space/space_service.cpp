@@ -87,12 +87,14 @@ std::optional<uint64_t> find_file_limit(const pb::SpaceReport& report, FileId fi
 }  // namespace
 
 SpaceService::SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
-                           const UpdateStream& updates, Repair& repair)
+                           const UpdateStream& updates, Repair& repair,
+                           const PendingDeletions& pending_deletions)
     : term_(term),
       sessions_(sessions),
       servers_(servers),
       updates_(updates),
       repair_(repair),
+      pending_deletions_(pending_deletions),
       ledger_(term.space_ledger) {
   presume_grants();
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
@@ -364,7 +366,14 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   recall_grants(server_id);
   const SpaceLedger::ServerSpace server = get_file_share(server_id, layout.file_id);
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
-  if (!wait_start_time) wait_start_time = term_.get_time();
+  std::optional<LocalTime>& deletion_wait_time = grants_.at(layout.id).deletion_wait_time;
+  if (!wait_start_time) deletion_wait_time = term_.runtime.get_time();
+  if (deletion_wait_time) {
+    // Only a reclamation that starts after those deletions frees their space.
+    wait_start_time = term_.get_time();
+    if (!pending_deletions_.has_file_unlinked_before(*deletion_wait_time))
+      deletion_wait_time.reset();
+  }
 
   const uint64_t grantable_bytes =
       server.get_grantable_bytes(ledger_.find_file(layout.file_id)->target_count);
@@ -375,6 +384,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   if (!servers_.get_server(server_id).is_up()) {
     return fmt::format("data server {} is not up, and had too little space", name);
   }
+  if (deletion_wait_time) return fmt::format("removed files may hold the space of {}", name);
   if (!commit_round_.is_running() && commit_round_.get_start_time() < server.last_grant_time) {
     start_commit_round();
   }

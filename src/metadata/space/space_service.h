@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "metadata/placement/repair.h"
+#include "metadata/quota/pending_deletions.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
 #include "metadata/space/commit_round.h"
@@ -22,7 +23,8 @@ inline constexpr uint64_t kExpectedLayoutsPerClient = 4;
 class SpaceService {
  public:
   SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
-               const UpdateStream& updates, Repair& repair);
+               const UpdateStream& updates, Repair& repair,
+               const PendingDeletions& pending_deletions);
 
   Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
 
@@ -46,6 +48,8 @@ class SpaceService {
     bool is_presumed = false;                // An upper bound, until the client sends CONNECT.
     uint64_t max_stored_bytes = UINT64_MAX;  // From the closing LAYOUTCOMMIT.
     std::optional<ClusterTime> wait_start_time;
+    // The start of the wait, while files that were unlinked before it still exist.
+    std::optional<LocalTime> deletion_wait_time;
   };
 
   void presume_grants();
@@ -83,6 +87,7 @@ class SpaceService {
   const DataServers& servers_;
   const UpdateStream& updates_;
   Repair& repair_;
+  const PendingDeletions& pending_deletions_;
   SpaceLedger& ledger_;
   absl::node_hash_map<LayoutId, LayoutGrant> grants_;
   // Cleared whenever anything but an OPEN may have taken space.
