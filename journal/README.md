@@ -177,6 +177,7 @@ Fixed; an entry names any part that remains:
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
 - [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
 - [An empty path named the root](bug-empty-path-names-root.md)
+- [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
 - [A file that entered a quota took the room of uncommitted writes](bug-entering-file-ignores-grants.md)
 - [Error messages printed the control characters of names](bug-error-prints-control-characters.md)
 - [An interrupted rejoin blocked the move of an etcd member](bug-etcd-abandoned-learner.md)
@@ -230,6 +231,7 @@ Fixed; an entry names any part that remains:
 - [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
 - [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
+- [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
 - [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
