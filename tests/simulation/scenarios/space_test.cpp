@@ -291,10 +291,10 @@ TEST_P(SpaceTest, FileWithOneStripeKeepsRoomOnSpareAfterFailover) {
 }
 
 TEST_P(SpaceTest, FilesWithOneStripeFillClusterAndSurviveLossOfServer) {
-  std::vector<Writer*> writers;
+  std::vector<Writer*> writers(5);
   TaskGroup tasks(cluster.get_operator_node());
-  for (int index = 0; index < 5; ++index) {
-    writers.push_back(&open_writer(fmt::format("/file{}", index), 1));
+  for (size_t index = 0; index < writers.size(); ++index) {
+    writers[index] = &open_writer(fmt::format("/file{}", index), 1);
   }
   for (Writer* writer : writers) tasks.spawn_task(fill_cluster(*writer));
   ASSERT_THAT(simulator.run_task(tasks.finish(), 30s), is_ok());
