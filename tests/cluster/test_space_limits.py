@@ -119,7 +119,7 @@ def test_file_at_70_percent_of_the_capacity_can_be_rewritten(start_cluster) -> N
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no other server keeps room for the replica of a file with one stripe")
+                   reason="a server with under 5% of the free space of the mirrors is no spare")
 def test_file_with_one_stripe_survives_a_server_failure_on_a_full_cluster(start_cluster) -> None:
     cluster = start_cluster(metadata_servers=1, data_servers=3)
     cluster.reconfigure_node("ds2", capacity="4MiB")
