@@ -143,6 +143,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
+- [Two space scenarios lose returned writes with rare seeds (open)](bug-commit-fails-in-rare-seeds.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)

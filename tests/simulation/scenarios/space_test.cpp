@@ -1,4 +1,6 @@
 // Small disks: a write that returns is committed, and a full cluster fails the write itself.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "common/task_group.h"
@@ -191,6 +193,37 @@ class SpaceTest : public testing::TestWithParam<uint64_t> {
   Cluster cluster;
   size_t request_count = 0;  // Of GETSPACE.
 
+  void fill_unequal_disks() {
+    for (const auto& machine : cluster.get_data_machines()) {
+      machine->get_disk().get_options().capacity_bytes =
+          simulator.get_random().draw_integer(kDiskBytes / 2, 2 * kDiskBytes);
+    }
+    simulator.run_for(1s);
+    fill_concurrently([] {});
+  }
+
+  void lose_server_after_drain() {
+    const auto& servers = cluster.get_data_machines();
+    servers.back()->crash_process();
+    simulator.run_for(20s);
+    Writer& writer = open_writer("/file");
+    ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 9 * kMiB), 10s), is_ok());
+    servers.back()->start_process();
+    simulator.run_for(3s);
+    for (int index = 0; servers.front()->get_disk().get_used_bytes() < 11 * kMiB; ++index) {
+      Writer& filler = open_writer(fmt::format("/filler{}", index));
+      ASSERT_THAT(simulator.run_task(write_bytes(filler, 0, kMiB / 2), 10s), is_ok());
+      ASSERT_THAT(simulator.run_task(filler.file->close(), 10s), is_ok());
+    }
+    pb::SetDraining::Request request;
+    request.set_server_name(servers.back()->get_name());
+    request.set_is_draining(true);
+    ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+    simulator.run_for(20s);
+    servers.front()->crash_process();
+    expect_saved(writer);
+  }
+
  private:
   std::list<Writer> writers_;
 };
@@ -249,12 +282,7 @@ TEST_P(SpaceTest, GrantsSurviveDrain) {
 }
 
 TEST_P(SpaceTest, FilesLeaveServersWithSmallDisks) {
-  for (const auto& machine : cluster.get_data_machines()) {
-    machine->get_disk().get_options().capacity_bytes =
-        simulator.get_random().draw_integer(kDiskBytes / 2, 2 * kDiskBytes);
-  }
-  simulator.run_for(1s);
-  fill_concurrently([] {});
+  fill_unequal_disks();
 }
 
 TEST_P(SpaceTest, FullClusterHasRoomToReplaceServer) {
@@ -317,25 +345,7 @@ TEST_P(SpaceTest, IdleFileKeepsRoomToReplaceServerAfterFailover) {
 }
 
 TEST_P(SpaceTest, DrainLeavesRoomToReplaceServer) {
-  const auto& servers = cluster.get_data_machines();
-  servers.back()->crash_process();
-  simulator.run_for(20s);
-  Writer& writer = open_writer("/file");
-  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 9 * kMiB), 10s), is_ok());
-  servers.back()->start_process();
-  simulator.run_for(3s);
-  for (int index = 0; servers.front()->get_disk().get_used_bytes() < 11 * kMiB; ++index) {
-    Writer& filler = open_writer(fmt::format("/filler{}", index));
-    ASSERT_THAT(simulator.run_task(write_bytes(filler, 0, kMiB / 2), 10s), is_ok());
-    ASSERT_THAT(simulator.run_task(filler.file->close(), 10s), is_ok());
-  }
-  pb::SetDraining::Request request;
-  request.set_server_name(servers.back()->get_name());
-  request.set_is_draining(true);
-  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
-  simulator.run_for(20s);
-  servers.front()->crash_process();
-  expect_saved(writer);
+  lose_server_after_drain();
 }
 
 TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
@@ -454,6 +464,28 @@ TEST_P(CapacityTest, GrantsSurviveRestartOfAllDataServers) {
   fill_concurrently([&] { interrupt_power_of_data_servers(); });
 }
 
+// Expected failures: with these seeds, a commit of writes that had returned fails.
+class KnownSpaceIssueTest : public SpaceTest {};
+class KnownDrainIssueTest : public SpaceTest {};
+
+TEST_P(KnownSpaceIssueTest, CommitFailsWithUnequalDisks) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    fill_unequal_disks();
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("were not saved"));
+}
+
+TEST_P(KnownDrainIssueTest, CommitTimesOutAfterDrain) {
+  EXPECT_THAT(
+      [&] { lose_server_after_drain(); },
+      testing::ThrowsMessage<std::exception>(testing::HasSubstr("in 30 simulated seconds")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownSpaceIssueTest, testing::Values(51));
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownDrainIssueTest, testing::Values(39));
 INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackSpaceTest, testing::Range<uint64_t>(1, 9));
