@@ -90,8 +90,8 @@ Result<EntriesByPath> select_entries(const pb::ListTrash::Reply& listing,
 // Sends the entries in batches, each directory before its entries.
 class TreeRestorer {
  public:
-  TreeRestorer(TrashConnection& trash, std::string target_path)
-      : trash_(trash), target_path_(std::move(target_path)) {}
+  TreeRestorer(TrashConnection& trash, std::string target_path, bool is_target_chosen)
+      : trash_(trash), target_path_(std::move(target_path)), is_target_chosen_(is_target_chosen) {}
 
   Status restore_entry(const pb::TrashEntry& entry, const std::string& path) {
     RETURN_IF_ERROR(provide_directory(get_parent_path(path), entry));
@@ -100,6 +100,10 @@ class TreeRestorer {
     item.set_file_id(entry.attributes().file_id());
     item.set_is_directory(is_directory(entry));
     item.set_target_path(path);
+    // A deleted directory above the target returns to its former path, and is checked as such.
+    if (is_target_chosen_ && path.size() >= target_path_.size()) {
+      item.set_chosen_prefix_length(static_cast<uint32_t>(target_path_.size()));
+    }
     if (is_directory(entry)) known_paths_.insert(path);
     return request_.items_size() < kItemsPerRequest ? Status() : send_items();
   }
@@ -157,6 +161,7 @@ class TreeRestorer {
 
   TrashConnection& trash_;
   std::string target_path_;
+  bool is_target_chosen_;
   std::set<std::string> known_paths_{"/"};  // Directories that need no further action.
   pb::Undelete::Request request_;
   UndeleteReport report_;
@@ -175,7 +180,7 @@ Result<UndeleteReport> undelete_tree(TrashConnection& trash, const UndeleteOptio
                      trash.list_entries(options.target_path, /*excludes_descendants=*/true));
     target_path = target.canonical_path();
   }
-  TreeRestorer restorer(trash, target_path);
+  TreeRestorer restorer(trash, target_path, /*is_target_chosen=*/!options.target_path.empty());
   const size_t prefix_length = join_path(root_path, "").size();
   for (const auto& [path, entry] : entries) {
     RETURN_IF_ERROR(restorer.restore_entry(

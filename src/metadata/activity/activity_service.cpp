@@ -30,7 +30,7 @@ void add_rates(const pb::CallTotals& calls, Duration interval, pb::GetActivity::
 ActivityService::ActivityService(Term& term)
     : term_(term),
       tables_{ActivityTable(term.metrics.client_activity), ActivityTable(term.metrics.job_activity),
-              ActivityTable(term.metrics.user_activity)} {
+              ActivityTable(term.metrics.user_activity), ActivityTable(term.metrics.job_activity)} {
   scope_.spawn(remove_idle_entries());
 }
 
@@ -69,8 +69,9 @@ void ActivityService::add_report(const Caller& caller, const pb::ActivityReport&
         reported.has_user_id() ? make_printable(reported.job().substr(0, kMaxJobNameLength))
                                : ActivityTable::kOverflowName;
     entry.row_names[pb::GROUPING_USER] = user_id;
-    for (size_t grouping = 0; grouping < kGroupingCount; ++grouping) {
-      tables_[grouping].add_calls(entry.row_names[grouping], user_id, reported, now);
+    entry.row_names[kUserJobTableIndex] = user_id + ":" + entry.row_names[pb::GROUPING_JOB];
+    for (size_t index = 0; index < kTableCount; ++index) {
+      tables_[index].add_calls(entry.row_names[index], user_id, reported, now);
     }
   }
 }
@@ -91,10 +92,17 @@ Result<pb::GetActivity::Reply> ActivityService::get_activity(
   };
   pb::GetActivity::Reply reply;
   absl::flat_hash_map<std::string, OutputRow> output_rows;
-  for (const auto& [name, table_row] : tables_[request.grouping()].get_rows()) {
-    if (key_user_id && table_row.user_id != std::to_string(*key_user_id)) continue;
+  const bool is_by_user_job = key_user_id && request.grouping() == pb::GROUPING_JOB;
+  const size_t table_index =
+      is_by_user_job ? kUserJobTableIndex : static_cast<size_t>(request.grouping());
+  for (const auto& [name, table_row] : tables_[table_index].get_rows()) {
+    // The overflow row sums the calls of several users.
+    if (key_user_id && (table_row.user_id != std::to_string(*key_user_id) ||
+                        name == ActivityTable::kOverflowName)) {
+      continue;
+    }
     pb::GetActivity::Row& row = *reply.add_rows();
-    row.set_name(name);
+    row.set_name(is_by_user_job ? name.substr(name.find(':') + 1) : name);
     row.set_user_id(table_row.user_id);
     for (const auto& totals : table_row.totals) row.add_calls()->set_total_bytes(totals.byte_count);
     output_rows[name].row = &row;
@@ -103,7 +111,7 @@ Result<pb::GetActivity::Reply> ActivityService::get_activity(
   for (const auto& [client_id, report] : latest_reports_) {
     if (report.expiry_time <= now) continue;
     for (const Entry& entry : report.entries) {
-      OutputRow* output = find_value(output_rows, entry.row_names[request.grouping()]);
+      OutputRow* output = find_value(output_rows, entry.row_names[table_index]);
       if (output == nullptr) continue;
       if (std::exchange(output->last_client_id, client_id) != client_id) {
         output->row->set_client_count(output->row->client_count() + 1);
@@ -117,7 +125,9 @@ Result<pb::GetActivity::Reply> ActivityService::get_activity(
 }
 
 void ActivityService::update_metrics() {
-  for (ActivityTable& table : tables_) table.update_metrics(term_.runtime.get_time());
+  for (size_t grouping = 0; grouping < kGroupingCount; ++grouping) {
+    tables_[grouping].update_metrics(term_.runtime.get_time());
+  }
 }
 
 Task<> ActivityService::remove_idle_entries() {

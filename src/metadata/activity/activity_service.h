@@ -19,9 +19,13 @@ class ActivityService {
 
  private:
   static constexpr size_t kGroupingCount = pb::ActivityGrouping_ARRAYSIZE;
+  // The table after those of the groupings has a row "USER_ID:JOB" for each user of each job. Only
+  // per-user keys read it, and it has no metrics.
+  static constexpr size_t kUserJobTableIndex = kGroupingCount;
+  static constexpr size_t kTableCount = kGroupingCount + 1;
 
   struct Entry {
-    std::array<std::string, kGroupingCount> row_names;
+    std::array<std::string, kTableCount> row_names;
     google::protobuf::RepeatedPtrField<pb::CallTotals> calls;
   };
   struct LatestReport {
@@ -34,7 +38,7 @@ class ActivityService {
   Task<> remove_idle_entries();
 
   Term& term_;
-  std::array<ActivityTable, kGroupingCount> tables_;
+  std::array<ActivityTable, kTableCount> tables_;
   absl::flat_hash_map<ClientId, LatestReport> latest_reports_;
   TaskScope scope_;
 };

@@ -39,12 +39,17 @@ void RecordApplier::charge_unlinked_file(FileId file_id, FileId directory_id) {
 void RecordApplier::charge_trash_directory(const Inode& inode) {
   const stored::TrashEntry* entry = state_.trash.find_latest_entry(inode.get_id());
   if (entry == nullptr || inode.is_directory() || inode.link_count > 0) return;
+  // A directory may have moved since the deletion, so its present ancestors count only above the
+  // last recorded one, which is the root unless the entry's path was truncated.
+  FileId directory_id = 0;
   for (const stored::TrashAncestor& ancestor : entry->ancestors()) {
     const Inode* directory = state_.find_inode(ancestor.file_id());
     if (directory == nullptr || directory->parent_id == 0) continue;
-    charge_unlinked_file(inode.get_id(), state_.usage.find_quota_directory(ancestor.file_id()));
-    return;
+    directory_id = ancestor.file_id();
+    if (state_.usage.get_limits().contains({pb::QUOTA_KIND_DIRECTORY, directory_id})) break;
   }
+  if (directory_id == 0) return;
+  charge_unlinked_file(inode.get_id(), state_.usage.find_quota_directory(directory_id));
 }
 
 Status RecordApplier::set_unlinked_file_directory(const stored::Entry& entry) {

@@ -81,14 +81,15 @@ void record_ancestors(const State& state, const Inode& directory, stored::TrashE
 }
 
 Status check_ancestor_privacy(const State& state, const pb::Credentials& credentials,
-                              const stored::TrashEntry& entry, const Inode& directory) {
+                              const stored::TrashEntry& entry, const Inode& directory,
+                              size_t chosen_prefix_length) {
   std::string_view path = entry.path();
   const std::string directory_path = state.usage.get_path(directory.get_id()).value_or("");
   std::string_view existing_path = directory_path;
   const Inode* existing = &directory;
   for (int index = 0; existing != nullptr; ++index, existing = find_parent(state, *existing)) {
     path = path.substr(0, path.rfind('/'));
-    if (path.empty()) break;
+    if (path.empty() || existing_path.size() <= chosen_prefix_length) break;
     const std::string_view component = path.substr(path.rfind('/'));  // With its leading slash.
     if (!existing_path.ends_with(component)) break;
     const stored::TrashAncestor former =

@@ -17,10 +17,11 @@ FileId get_original_id(const Directory& directory) {
 void record_ancestors(const State& state, const Inode& directory, stored::TrashEntry& entry);
 
 // Compares the directories from `directory` upward with those above the entry, as far as their
-// names are equal; the others are the caller's choice. Fails with kNotPermitted if one is a
-// different directory, and less private.
+// names are equal and their paths are longer than `chosen_prefix_length`; the others are the
+// caller's choice. Fails with kNotPermitted if one is a different directory, and less private.
 Status check_ancestor_privacy(const State& state, const pb::Credentials& credentials,
-                              const stored::TrashEntry& entry, const Inode& directory);
+                              const stored::TrashEntry& entry, const Inode& directory,
+                              size_t chosen_prefix_length);
 
 // True if a restoration as `path` in `directory` returns a name that was allowed to be under
 // another directory quota than the file's other names.

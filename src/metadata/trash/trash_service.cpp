@@ -252,7 +252,8 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
-  RETURN_IF_ERROR(check_ancestor_privacy(state, credentials, *entry, *target.directory));
+  RETURN_IF_ERROR(check_ancestor_privacy(state, credentials, *entry, *target.directory,
+                                         item.chosen_prefix_length()));
   RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())
                       ? check_link_room(term_, inode, target.directory->get_id())
                       : check_link_quotas(term_, inode, target.directory->get_id()));
