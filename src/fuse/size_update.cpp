@@ -31,6 +31,7 @@ Status check_caller_waits(const Request& request, FileId file_id, LocalTime dead
 // Fails with kInterrupted if the probe may be waiting for the request's own caller.
 Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, InodeLock lock,
                                     LocalTime deadline) {
+  announce_blocking();  // Another thread must serve the probe's requests.
   const InodeBarrier& barrier = request.get_file_system().inode_barrier;
   const LocalTime start_time = Clock::now();
   auto call = barrier.start_probe(file_id);
@@ -127,7 +128,6 @@ Status update_kernel_size(const Request& request, FileId file_id, uint64_t size,
   if (lock == InodeLock::kHeld) kernel_size.end_any_call();
   kernel_size.end_call_of_thread(request.get_thread_id());
   if (kernel_size.get_exact_size() == size) return {};
-  announce_blocking();
   return probe_until_current(request, file_id, *inode, size, lock);
 }
 
