@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "fuse/operations.h"
+#include "fuse/process_inspection.h"
 #include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
 
@@ -206,8 +207,13 @@ Status invalidate_pages(const Request& request, const FuseHandle& handle) {
   announce_blocking();
   FileSystem& file_system = request.get_file_system();
   const LocalTime start_time = std::chrono::steady_clock::now();
-  auto invalidation = file_system.inode_barrier.start_invalidation(handle.file_id);
-  while (!file_system.inode_barrier.is_call_blocked(start_time)) {
+  // An invalidation opens the file, which would break a write lease. Only the sole open file
+  // description can have one, which is then the caller's.
+  std::future<PrivateCallResult> invalidation;
+  if (!is_call_on_leased_file(request.get_thread_id())) {
+    invalidation = file_system.inode_barrier.start_invalidation(handle.file_id);
+  }
+  while (invalidation.valid() && !file_system.inode_barrier.is_call_blocked(start_time)) {
     if (invalidation.wait_for(kExitPollInterval) == std::future_status::ready) {
       if (invalidation.get().error_number == 0) return {};
       break;

@@ -100,6 +100,17 @@ bool has_netcdf_library(pid_t thread_id) {
   return false;
 }
 
+bool is_call_on_leased_file(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || call->number == kNoSystemCall) return false;
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/fdinfo/{1}", thread_id,
+                                 static_cast<int>(call->arguments[0])));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("lock:") && line.find(" LEASE ") != std::string::npos) return true;
+  }
+  return false;
+}
+
 pid_t get_process_id(pid_t thread_id) {
   if (is_thread_of_process(thread_id, thread_id)) return thread_id;
   return static_cast<pid_t>(ThreadStatus::read_thread(thread_id).get_number("Tgid"));

@@ -36,6 +36,10 @@ bool is_mpi_rank(pid_t thread_id);
 // True if the thread's process has loaded the shared netCDF library. May block.
 bool has_netcdf_library(pid_t thread_id);
 
+// True if /proc shows a lease (F_SETLEASE) on the descriptor that is the first argument of the
+// thread's system call.
+bool is_call_on_leased_file(pid_t thread_id);
+
 // Returns 0 if /proc does not show the thread.
 pid_t get_process_id(pid_t thread_id);
 
