@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import subprocess
 
 import pytest
 
@@ -39,6 +40,28 @@ def stop_mount(machines: Machines, method: str) -> None:
         if LIBC.umount2(bytes(machines.paths[0]), flags) == 0:
             machines.paths[0].rmdir()  # It detaches the copies in other mount namespaces.
     process.wait(60)
+
+
+def start_machines_with_long_lease(start_cluster) -> Machines:
+    """The lease outlasts a pause of a mount."""
+    machines = Machines(start_cluster(lease="60s"), 2)
+    (machines.paths[1] / "state").write_bytes(b"old")
+    return machines
+
+
+def detach_mount(machines: Machines, flags: int = 0) -> None:
+    assert LIBC.umount2(bytes(machines.paths[0]), flags | MNT_DETACH) == 0
+    machines.paths[0].rmdir()  # It detaches the copies in other mount namespaces.
+
+
+def try_rename(machines: Machines) -> bool:
+    try:
+        os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False
+    return True
 
 
 def expect_refused_rename(machines: Machines) -> None:
@@ -82,3 +105,40 @@ def test_program_that_dies_of_a_forced_unmount_leaves_an_unreported_loss(
             writer.wait()
     machines.mounts[0].process.wait(60)
     expect_refused_rename(machines)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the superblock also disappears if the program dies of the unmount")
+def test_script_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster) -> None:
+    machines = start_machines_with_long_lease(start_cluster)
+    script = '{ /bin/echo head; echo ready >&2; read line; /bin/echo tail; } > "$1"'
+    with subprocess.Popen(["bash", "-ec", script, "job", machines.paths[0] / "new"], text=True,
+                          stdin=subprocess.PIPE, stderr=subprocess.PIPE) as job:
+        job.stderr.readline()
+        with pause_process(machines.mounts[0].process.pid):
+            detach_mount(machines, MNT_FORCE)
+            job.communicate("\n", timeout=60)
+    machines.mounts[0].process.wait(60)
+    assert not try_rename(machines)
+
+
+@needs_root
+@needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the last munmap ends a detached mount, which drops its RELEASE")
+def test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another(start_cluster) -> None:
+    machines = start_machines_with_long_lease(start_cluster)
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        # Python's mapping would keep a duplicate of the descriptor, whose close needs the daemon.
+        execute_successfully(
+            writer, "import mmap; os.ftruncate(descriptor, 4); size = ctypes.c_size_t(4)",
+            "libc.mmap.restype = ctypes.c_void_p",
+            "address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, "
+            "mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))",
+            "ctypes.memmove(address, b'data', 4)", "os.fsync(descriptor); os.close(descriptor)")
+        detach_mount(machines)
+        with pause_process(machines.mounts[0].process.pid):
+            execute_successfully(writer, "call_libc('munmap', address, size)")
+    machines.mounts[0].process.wait(60)
+    assert try_rename(machines)
