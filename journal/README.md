@@ -144,6 +144,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 Open:
 
 - [Two space scenarios lose returned writes with rare seeds (open)](bug-commit-fails-in-rare-seeds.md)
+- [The end of a detached mount misjudges two kinds of file (open)](bug-detached-mount-end.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
@@ -151,6 +152,7 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [A node acts on a stopped clock until its next message (open)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
@@ -217,6 +219,7 @@ Fixed; an entry names any part that remains:
 - [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
 - [`LINK/` named another tree](bug-link-with-trailing-slash.md)
 - [The listing of a data directory omitted a file on any error](bug-listing-omits-file.md)
+- [A lock broke the file lease of its own caller](bug-lock-breaks-file-lease.md)
 - [A lock outlived its process after an outage](bug-lock-outlives-process.md)
 - [A waiting `flock` returned errno 512](bug-lock-wait-errno-512.md)
 - [A lost lock failed readers that had never locked (open on mounts)](bug-lost-lock-fails-other-readers.md)
@@ -237,6 +240,7 @@ Fixed; an entry names any part that remains:
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
 - [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
+- [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
 - [`put` left its temporary file](bug-put-leaves-temporary-file.md)
 - [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
@@ -253,6 +257,7 @@ Fixed; an entry names any part that remains:
 - [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
 - [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
 - [One unlink was executed twice](bug-request-of-forgotten-client.md)
+- [A resize of a mapped file stalled the whole mount](bug-resize-probe-stall.md)
 - [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
 - [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
@@ -287,10 +292,12 @@ Fixed; an entry names any part that remains:
 - [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
+- [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
 - [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
 - [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
 - [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
 - [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
+- [`undelete --to` refused the chosen directory](bug-undelete-refuses-chosen-target.md)
 - [A server stored replicas below the mount point of its absent disk](bug-unmounted-data-disk.md)
 - [A checkpoint with lost writes replaced the last good one](bug-unreported-loss.md)
 - [Commands exited with 0 although their output was not written](bug-unwritten-output-exits-with-zero.md)

@@ -1,7 +1,6 @@
 """An operator who waits until the tools report full redundancy loses nothing with the next disk."""
 
 import concurrent.futures
-import mmap
 import os
 import subprocess
 from collections.abc import Callable
@@ -57,13 +56,14 @@ def save_file(files: ExpectedFiles, size: int, *options: object) -> list[str]:
 
 def flip_byte(path: Path, pattern: bytes) -> None:
     """Changes the first byte of each occurrence of `pattern`."""
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+    with open(path, "r+b") as file:
+        content = file.read()  # mmap.find() of Python 3.11.2 can read past the end of its mapping.
         offset = content.find(pattern)
         assert offset >= 0
         while offset >= 0:
-            content[offset] ^= 0xFF
-            offset = content.find(pattern, offset)
-        content.flush()
+            os.pwrite(file.fileno(), bytes([content[offset] ^ 0xFF]), offset)
+            offset = content.find(pattern, offset + 1)
+        os.fsync(file.fileno())
 
 
 def corrupt_cached_chunk(server: LoopServer, content: bytes) -> None:
