@@ -14,7 +14,8 @@ struct RestoredView {
   bool has_abort = false;
 };
 
-// No layout has this id. It ends the abort record that a fork adds for the lost history.
+// No layout has this id. It ends the abort record that a fork adds for the lost history, and is the
+// layout id of make_history_record().
 uint64_t get_last_skipped_id(const stored::Restoration& restoration) {
   return restoration.first_id() - 1;
 }
@@ -130,6 +131,12 @@ void record_truncate(File& file, uint64_t size) {
     restoration.set_is_truncated(true);
     if (size == 0) restoration.set_is_emptied(true);
   }
+}
+
+StripeRecord make_history_record(const stored::Restoration& restoration) {
+  return {.kind = pb::RECORD_COMMIT,
+          .first_operand = get_last_skipped_id(restoration),
+          .second_operand = 1};
 }
 
 const stored::Restoration* find_missed_restoration(const File& file,

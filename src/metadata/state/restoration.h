@@ -13,6 +13,10 @@ constexpr uint32_t get_generation(uint64_t epoch) {
   return static_cast<uint32_t>(epoch / kRestoreEpochGap) + 1;
 }
 
+// Returns a commit record without batches, whose layout id shows that a replica follows
+// `restoration`. Data servers of earlier releases keep that id, but not pb::LastGrowth.
+StripeRecord make_history_record(const stored::Restoration& restoration);
+
 // Marks `file` as restored and advances its epoch. Ids from `first_id` on follow the restore.
 void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
                        uint64_t epoch_gap);

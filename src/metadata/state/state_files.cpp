@@ -236,6 +236,9 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
                                      ? static_cast<uint32_t>(file->stripes.get_entries().size())
                                      : get_generation(file->placement.epoch);
     for (const auto& entry : file->stripes.get_entries()) {
+      if (!is_shrinking && !file->restorations.empty()) {
+        append_record(*file, entry.index, make_history_record(file->restorations.back()));
+      }
       append_record(*file, entry.index,
                     {.kind = pb::RECORD_TRUNCATE,
                      .batch_count = batch_count,

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/state/backup.h"
+#include "metadata/state/restoration.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {
@@ -260,6 +261,28 @@ TEST(SnapshotTest, AdoptedReplicaClearsSetIdBitsAndKeepsLostRanges) {
                                       )pb")));
   EXPECT_EQ(state.inodes.at(25).attributes.mode(), S_IFREG | 0755);
   EXPECT_EQ(state.files.at(25).lost_ranges.format_ranges(), "4-40");
+}
+
+TEST(SnapshotTest, ReplicaOfAnEarlierReleaseShowsThatItsGrowthFollowsTheRestore) {
+  const std::string records[] = {serialize_record(kRecordText)};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  const File& file = state.files.at(5);
+  // Data servers of earlier releases keep the layout ids of commits, but nothing of a growth.
+  const auto make_entry = [&] {
+    pb::InventoryEntry entry;
+    for (const StripeRecord& record : file.stripes[0].records) {
+      if (record.kind == pb::RECORD_COMMIT)
+        entry.set_last_committed_layout_id(record.first_operand);
+    }
+    return entry;
+  };
+  EXPECT_NE(find_missed_restoration(file, make_entry()), nullptr);
+  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
+                                        format_version: 3
+                                        mutations { set_size { file_id: 5 size: 500 } }
+                                      )pb")));
+  EXPECT_EQ(find_missed_restoration(file, make_entry()), nullptr);
 }
 
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
