@@ -7,7 +7,10 @@ namespace leasefs::client {
 
 // One batch on its way to one server. Destroying it abandons the call.
 struct BatchSender::Delivery {
-  ServerId server_id = 0;
+  Delivery(ServerId server_id, const Backoff& backoff) : server_id(server_id), backoff(backoff) {}
+
+  ServerId server_id;
+  Backoff backoff;
   std::string ticket;                   // Of the latest transmission.
   uint64_t epoch = 0;                   // Of that ticket.
   std::optional<uint64_t> incarnation;  // Set once acknowledged.
@@ -133,6 +136,14 @@ bool BatchSender::should_compress(const BatchReplication& replication) const {
 bool BatchSender::update_deliveries(BatchReplication& replication) {
   const std::shared_ptr<const Placement> placement = layout_.get_placement();
   const StripePlacement& stripe = placement->stripes[replication.request.stripe()];
+  // A new delivery continues the timeout of a failing one. Otherwise each change of the placement
+  // would restart operation_timeout.
+  const auto failing = std::ranges::find_if(replication.deliveries, [](const Delivery& delivery) {
+    return !delivery.incarnation && delivery.backoff.has_started();
+  });
+  Backoff backoff =
+      failing == replication.deliveries.end() ? layout_.create_backoff() : failing->backoff;
+  backoff.reset_delay();
   replication.deliveries.remove_if([&](const Delivery& delivery) {
     const auto replica =
         std::ranges::find(stripe.replicas, delivery.server_id, &ReplicaPlacement::server_id);
@@ -144,8 +155,7 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
         std::ranges::count(replication.deliveries, replica.server_id, &Delivery::server_id) > 0) {
       continue;
     }
-    Delivery& delivery = replication.deliveries.emplace_back();
-    delivery.server_id = replica.server_id;
+    Delivery& delivery = replication.deliveries.emplace_back(replica.server_id, backoff);
     delivery.scope.spawn(deliver_batch(replication, delivery));
   }
   if (replication.deliveries.empty()) {
@@ -158,7 +168,7 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
 }
 
 Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& delivery) {
-  Backoff backoff = layout_.create_backoff();
+  Backoff& backoff = delivery.backoff;
   const DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
   while (true) {
     const uint64_t write_count = link.get_acknowledged_write_count();
