@@ -10,7 +10,7 @@ constexpr Duration kMinReportInterval = 500ms;
 }  // namespace
 
 void FaultReporter::report_failed_server(ServerId server_id, ServerFault fault) {
-  if (reported_servers_.insert(server_id).second) {
+  if (recent_reports_.emplace(server_id, fault).second) {
     scope_.spawn(report_in_background(server_id, fault));
   }
 }
@@ -19,7 +19,7 @@ Task<> FaultReporter::report_in_background(ServerId server_id, ServerFault fault
   // If the server keeps failing, it is reported again.
   std::ignore = co_await report_server(server_id, fault);
   co_await sleep_for(layout_.get_runtime(), kMinReportInterval);
-  reported_servers_.erase(server_id);
+  recent_reports_.erase({server_id, fault});
 }
 
 Task<Status> FaultReporter::report_server(ServerId server_id, ServerFault fault) {

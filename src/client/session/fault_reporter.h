@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "common/result.h"
 #include "common/task.h"
@@ -17,7 +18,7 @@ class FaultReporter {
  public:
   explicit FaultReporter(Layout& layout) : layout_(layout) {}
 
-  // Sends LAYOUTERROR in the background, unless it has just been sent for `server_id`.
+  // Sends LAYOUTERROR in the background, unless it has just been sent with the same arguments.
   void report_failed_server(ServerId server_id, ServerFault fault);
   // Sends LAYOUTERROR. With kFull, fails with kNoSpace if no other server has room.
   Task<Status> report_server(ServerId server_id, ServerFault fault);
@@ -26,7 +27,8 @@ class FaultReporter {
   Task<> report_in_background(ServerId server_id, ServerFault fault);
 
   Layout& layout_;
-  std::set<ServerId> reported_servers_;
+  // By fault too: a suspicion, which may be ignored, must not suppress the report of a failure.
+  std::set<std::pair<ServerId, ServerFault>> recent_reports_;
   TaskScope scope_;
 };
 
