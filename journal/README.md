@@ -200,6 +200,7 @@ Fixed; an entry names any part that remains:
 - [`get` replaced its destination before the copy was saved](bug-get-replaces-before-saving.md)
 - [`get FILE /dev/stdout` replaced the job's log](bug-get-replaces-standard-output.md)
 - [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
+- [A restore set aside the replicas of a file that grew during a rolling upgrade](bug-growth-in-upgrade-rejects-replicas.md)
 - [The record of a growth misled the inventory after a restore](bug-growth-record-misleads-inventory.md)
 - [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
 - [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
@@ -208,6 +209,7 @@ Fixed; an entry names any part that remains:
 - [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
 - [An invalid compressed block was committed](bug-invalid-compressed-block.md)
 - [A new replica that could not reach its sources failed commits](bug-isolated-copy-target.md)
+- [A sole writer without any data server outlasted its timeout](bug-isolated-writer-never-times-out.md)
 - [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes](bug-last-mapped-page.md)
@@ -291,6 +293,7 @@ Fixed; an entry names any part that remains:
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
 - [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
+- [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
 - [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
 - [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)

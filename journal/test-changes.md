@@ -74,3 +74,13 @@ The other new tests without an `assert` fail through an exception or a timeout.
 | The tests of short segments sync the seal | As strict. A power loss could discard the seal, and a sealed header is the case that hid the damage |
 | `InterruptedRebuildTest` runs with and without a manifest | Stricter. The capacity is the same, and the copied bytes have a limit |
 | `MirrorRestartScenario`, `DelayedCommitFixture`, and the shared functions of the etcd and `fsck` tests | As strict. Moved code, with the same values and assertions |
+
+## Later changes
+
+A second independent reviewer, a model, read the changes up to `6450133`. It found no weaker assertion and three narrower set-ups; see
+`reproducers/trashes/FINDS.md`. These came after both reviews:
+
+| Change | Reason |
+| --- | --- |
+| `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2. It flips the same bytes |
+| `test_write_waits_for_the_release_of_a_removed_file` has a smaller size, and its first size is an expected failure | [An open case](bug-enospc-after-unlink.md) |
