@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""docs/protocol.md: a server without room is no spare if it has under 5% of the mirrors' free space.
+"""docs/protocol.md: a server without room is no spare with under 5% of the mirrors' free space.
 
 Trigger: two empty servers of 2 GiB are added to three nearly full ones of 64 MiB. Then 64 files
 with one stripe are open at once, and each gets 1 MiB.
 Expected: success. Got: ENOSPC, naming an old server. The control closes each file before the next.
 """
-import time
-
 from harness import Library
 from placement_support import IS_CONTROL, check_result, run_reproducer
 from spare_support import get_used_mib, restart_cluster, start_cluster, write_blocks

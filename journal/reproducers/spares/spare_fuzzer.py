@@ -38,7 +38,8 @@ def check_promise():
     library = Library(cluster.config)
     paths = ([f"/narrow/{index}" for index in range(narrow_count)]
              + [f"/wide{index}" for index in range(wide_count)])
-    cluster.put_bytes("/ballast", os.urandom(server_count * 2 << 20), "--stripe-count", server_count * 2)
+    cluster.put_bytes("/ballast", os.urandom(server_count * 2 << 20),
+                      "--stripe-count", server_count * 2)
     handles = [library.open_file(path) for path in paths]
     block_sizes = [generator.choice([65536, 300000, 1 << 20]) for _ in paths]
     executor = concurrent.futures.ThreadPoolExecutor(len(paths))
@@ -65,10 +66,11 @@ def check_promise():
     for path, content, error in zip(paths, contents, errors):
         if error:
             failures.append(f"{path} of {len(content)} bytes: {error}")
-        elif library.read_bytes(library.open_file(path, os.O_RDONLY), len(content) + 1, 0) != content:
+        elif library.read_bytes(library.open_file(path, os.O_RDONLY),
+                                len(content) + 1, 0) != content:
             failures.append(f"{path}: wrong bytes")
     if failures:
-        print(cluster.format_status(), cluster.check_cli("layout", failures[0].split()[0].strip(":")))
+        print(cluster.format_status())
     return not failures, "no failure", f"{len(failures)} failures {failures[:3]}"
 
 

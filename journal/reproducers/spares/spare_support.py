@@ -42,4 +42,5 @@ def list_mirrors(cluster, path):
 
 
 def get_used_mib(cluster):
-    return {name: server["used_bytes"] // MIB for name, server in sorted(cluster.get_servers().items())}
+    return {name: server["used_bytes"] // MIB
+            for name, server in sorted(cluster.get_servers().items())}

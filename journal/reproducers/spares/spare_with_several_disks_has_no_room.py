@@ -32,7 +32,7 @@ def replace_disks(cluster, name, disk_count):
 
 
 def check_promise():
-    cluster = start_cluster([256] * 3, operation_timeout=os.environ.get("OPERATION_TIMEOUT", "120s"))
+    cluster = start_cluster([256] * 3, operation_timeout="120s")
     cluster.stop_cluster()
     for name in cluster.list_nodes("ds"):
         replace_disks(cluster, name, 1 if IS_CONTROL else 4)

@@ -1,0 +1,34 @@
+"""A data server that has moved to another machine with a copy of its directory."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable
+
+import pytest
+
+from support.cluster import Cluster, get_server_status
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="both copies have the same first_boot_id")
+def test_other_copy_of_a_directory_does_not_take_the_name_after_a_failover(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, failure_timeout="10s")
+    address = cluster.read_node_config("ds0")["listen_address"]
+    host = address.split(":")[0]
+    cluster.stop_node("ds0")
+    shutil.copytree(cluster.get_disk_path("ds0"), cluster.directory / "copy")
+    cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    cluster.stop_node("mds0")
+    cluster.pause_node("ds0")  # The owner of the name reconnects last.
+    cluster.start_command("data-server", "--config", cluster.directory / "ds0/config.toml",
+                          "--data-dir", cluster.directory / "copy",
+                          "--listen-address", f"{host}:19731", "--metrics-address", f"{host}:19732")
+    cluster.start_node("mds0")
+    time.sleep(3)
+    os.kill(cluster.get_pid("ds0"), signal.SIGCONT)
+    cluster.wait_until_healthy()
+    assert get_server_status(cluster.get_status(), "ds0")["address"] == address

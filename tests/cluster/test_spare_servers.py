@@ -1,0 +1,96 @@
+"""The room that spare servers keep for written files with one stripe."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from cluster.restores import list_stripe_servers
+from cluster.workloads import MIB
+from support.client import ClientError, File
+from support.cluster import Cluster
+from support.users import needs_root
+
+ONE_STRIPE = {"stripe_count": 1}
+SPACE_REPORT_SECONDS = 3
+
+
+def write_blocks(file: File, block_count: int) -> None:
+    for index in range(block_count):
+        file.write(index * MIB, os.urandom(MIB))
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="the room is spread over the spare's disks, but a replica needs one disk")
+def test_spare_with_several_disks_replaces_a_mirror(
+        start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    for node in cluster.list_nodes("ds"):
+        paths = [str(cluster.directory / node / f"disk{index}") for index in range(4)]
+        for path in paths:
+            os.mkdir(path)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64M,mode=700", "tmpfs", path],
+                           check=True)
+            request.addfinalizer(
+                lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
+        cluster.reconfigure_node(node, data_dir=paths)
+    client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="20s"))
+    file = client.open_file("/file", "w", striping=ONE_STRIPE)
+    write_blocks(file, 40)
+    time.sleep(SPACE_REPORT_SECONDS)
+    for index in range(24):
+        try:
+            client.write_file(f"/filler{index}", os.urandom(8 * MIB))
+        except ClientError:
+            client.remove_file("/filler0")
+            break
+    file.write(40 * MIB, b"tail")
+    time.sleep(SPACE_REPORT_SECONDS)
+    cluster.kill_nodes(list_stripe_servers(cluster, "/file")[0][0])
+    file.close()
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="the spares keep room for all open files, not for those of one server")
+def test_idle_open_files_leave_room_for_other_writers(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=8, metadata_servers=1, capacity="128MiB")
+    client = cluster.start_client()
+    paths = [f"/rank{index}" for index in range(180)]
+    for path in paths:
+        client.write_file(path, os.urandom(2 * MIB), striping=ONE_STRIPE)
+    for path in paths:
+        client.open_file(path, "w")
+    time.sleep(SPACE_REPORT_SECONDS)
+    client.write_file("/other", os.urandom(16 * MIB))
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="a server without room takes over from a spare that is down")
+def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="512MiB")
+    client = cluster.start_client()
+    with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
+        write_blocks(file, 100)
+    for node in ("ds2", "ds3"):
+        cluster.start_node(node)
+    cluster.reconfigure_node("ds3", capacity="64MiB")
+    cluster.stop_node("ds2")
+    client.write_file("/file", b"tail", 100 * MIB)
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="can_replace() compares the free space, not the room, with the demand")
+def test_two_new_servers_relieve_a_full_cluster(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="64MiB")
+    client = cluster.start_client()
+    for index in range(19):
+        client.write_file(f"/filler{index}", os.urandom(4 * MIB))
+    for node in ("ds3", "ds4"):
+        cluster.start_node(node)
+        cluster.reconfigure_node(node, capacity="2GiB")
+    for index in range(64):
+        write_blocks(client.open_file(f"/rank{index}", "w", striping=ONE_STRIPE), 1)
