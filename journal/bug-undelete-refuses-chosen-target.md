@@ -1,17 +1,9 @@
-# `undelete --to` refused the chosen directory
+# `undelete --to` answered "use --to"
 
-**Found by.** An independent tester, a model.
+**Found by** an independent tester, a model. The target's parent was in the trash, below a directory that had been created again with a wider mode. The bug was in no release.
 
-**Symptom.** `undelete /run1/output/file --to /run2/output/file` failed with the advice to use `--to`, if the second
-`output` had a wider mode. 8280f62 restored the file.
+**Cause.** The command restored that parent as if no target had been chosen, so the server compared the directories above it.
 
-**Cause.** The privacy check had moved to the server, which compared all directories of the common path suffix. The
-request did not say that the user had chosen the target.
+**Fix.** The choice covers every directory on the target's path. The parent's other entries stay protected: an `undelete` without `--to` compares all their ancestors. It costs nothing.
 
-**Fix.** Each item has the length of the chosen prefix of its path, where the comparison ends. Directories below the
-target, and deleted ones that return above it, are still compared.
-
-**Cost.** One protocol field, which older servers ignore. The command of 8280f62 does not send it, so a new server can
-still refuse its `--to`.
-
-**Test.** The two `test_undelete_*` tests in tests/applications/test_trash_directories.py.
+**Test.** `tests/applications/test_undelete_targets.py`.

@@ -100,8 +100,7 @@ class TreeRestorer {
     item.set_file_id(entry.attributes().file_id());
     item.set_is_directory(is_directory(entry));
     item.set_target_path(path);
-    // A deleted directory above the target returns to its former path, and is checked as such.
-    if (is_target_chosen_ && path.size() >= target_path_.size()) {
+    if (is_target_chosen_) {
       item.set_chosen_prefix_length(static_cast<uint32_t>(target_path_.size()));
     }
     if (is_directory(entry)) known_paths_.insert(path);
