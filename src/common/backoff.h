@@ -12,7 +12,7 @@ namespace leasefs {
 class Backoff {
  public:
   Backoff(Runtime& runtime, Duration first_delay, Duration max_delay, Duration timeout = kNoTimeout)
-      : runtime_(runtime),
+      : runtime_(&runtime),
         first_delay_(first_delay),
         max_delay_(max_delay),
         timeout_(timeout),
@@ -20,20 +20,20 @@ class Backoff {
 
   // Returns between half of the current delay and all of it, and doubles that delay.
   Duration get_next_delay() {
-    if (!start_time_) start_time_ = runtime_.get_time();
+    if (!start_time_) start_time_ = runtime_->get_time();
     const Duration half = delay_ / 2;
     delay_ = std::min(2 * delay_, max_delay_);
-    return half + Duration(runtime_.generate_random() % half.count());
+    return half + Duration(runtime_->generate_random() % half.count());
   }
   void reset_delay() { delay_ = first_delay_; }
-  void restart_timeout() { start_time_ = runtime_.get_time(); }
+  void restart_timeout() { start_time_ = runtime_->get_time(); }
   [[nodiscard]] bool has_started() const { return start_time_.has_value(); }
   [[nodiscard]] bool has_timed_out() const {
-    return start_time_ && runtime_.get_time() - *start_time_ >= timeout_;
+    return start_time_ && runtime_->get_time() - *start_time_ >= timeout_;
   }
 
  private:
-  Runtime& runtime_;
+  Runtime* runtime_;
   Duration first_delay_;
   Duration max_delay_;
   Duration timeout_;

@@ -5,15 +5,11 @@ import os
 import time
 from collections.abc import Callable
 
-import pytest
-
 from cluster.restores import list_stripe_servers
 from cluster.workloads import MIB
 from support.cluster import Cluster
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="each move of the last resort restarts the timeout of CONFIRM")
 def test_commit_without_data_servers_returns_after_its_timeout(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=16, metadata_servers=1, is_partitionable=True)

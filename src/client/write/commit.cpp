@@ -45,13 +45,13 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
   return proof;
 }
 
-Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeReplica replica) {
+Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeReplica replica,
+                             Backoff& backoff) {
   StripeWrites& writes = transaction.stripes.at(replica.stripe);
   pb::Confirm::Request request;
   request.set_stripe(replica.stripe);
   request.set_transaction(transaction.number);
   request.set_batch_count(writes.sealed_count);
-  Backoff backoff = layout.create_backoff();
   while (true) {
     request.set_ticket(layout.get_ticket());
     const uint64_t epoch = layout.get_epoch();
@@ -59,6 +59,7 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeRep
     if (reply) {
       writes.acknowledgements[replica.server_id] = {reply->incarnation(), epoch,
                                                     writes.sealed_count};
+      backoff = layout.create_backoff();
       co_return Status();
     }
     if (reply.error().code == ErrorCode::kDataLost) co_return tl::unexpected(reply.error());
@@ -67,17 +68,23 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeRep
   }
 }
 
-// Returns early, and abandons its calls, if the placement changes.
+// Returns early, and abandons its calls, if the placement changes. The calls start with
+// `initial_backoff`, which then gets the timeout of a failing one, so that a move does not restart
+// operation_timeout.
 Task<Status> confirm_replicas(Layout& layout, Transaction& transaction,
-                              std::vector<StripeReplica> replicas) {
+                              std::vector<StripeReplica> replicas, Backoff& initial_backoff) {
   const uint64_t epoch = layout.get_epoch();
+  std::vector<Backoff> backoffs(replicas.size(), initial_backoff);
   TaskGroup group(layout.get_runtime());
-  for (const StripeReplica replica : replicas)
-    group.spawn_task(confirm_replica(layout, transaction, replica));
+  for (size_t index = 0; index < replicas.size(); ++index)
+    group.spawn_task(confirm_replica(layout, transaction, replicas[index], backoffs[index]));
   while (layout.get_status() && layout.get_epoch() == epoch) {
     if (!group.is_running() || group.has_failed()) co_return group.get_status();
     co_await group.wait_for_task(kPlacementPollInterval);
   }
+  const auto failing = std::ranges::find_if(backoffs, &Backoff::has_started);
+  initial_backoff = failing == backoffs.end() ? layout.create_backoff() : *failing;
+  initial_backoff.reset_delay();
   co_return layout.get_status();
 }
 
@@ -109,14 +116,16 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close,
                                 std::function<bool()> extends_timeout) {
   Backoff backoff = layout.create_backoff();
+  Backoff confirm_backoff = layout.create_backoff();
   // The calls have their own timeouts, which progress extends, so only the delays count here.
   for (Duration total_delay = 0s; total_delay < layout.get_operation_timeout();) {
     DurabilityProof proof = collect_proof(*layout.get_placement(), transaction);
     if (!proof.unconfirmed.empty()) {
-      CO_RETURN_IF_ERROR(
-          co_await confirm_replicas(layout, transaction, std::move(proof.unconfirmed)));
+      CO_RETURN_IF_ERROR(co_await confirm_replicas(layout, transaction,
+                                                   std::move(proof.unconfirmed), confirm_backoff));
       continue;
     }
+    confirm_backoff = layout.create_backoff();
     const uint64_t epoch = layout.get_epoch();
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await layout.call<pb::LayoutCommit>(
