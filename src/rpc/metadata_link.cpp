@@ -35,9 +35,6 @@ constexpr Duration kMaxReconnectDelay = 1s;
 constexpr Duration kMaxWakeupDelay = 500us;
 constexpr Duration kTightTransitTime = 15us;
 constexpr int kMaxProbesInRow = 3;
-// Readings of one machine's clock on different cores may disagree slightly. Such an error fails no
-// transaction; it is smaller than the ones that a probe's own round trip hides.
-constexpr Duration kClockErrorTolerance = 10us;
 
 }  // namespace
 
@@ -261,9 +258,15 @@ Task<> MetadataLink::run_probe() {
   if (started_probe_number_ < required_probe_number_) request_probe(0ns);
 }
 
-void MetadataLink::add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received) {
+void MetadataLink::add_sample(uint64_t probe_number, uint64_t term, ClusterTime time,
+                              LocalTime sent, LocalTime received) {
   last_sample_time_ = received;
   const Duration error = clock_.add_sample(term, time, sent, received);
+  TermProbes& probes = probes_by_term_[term];
+  probes.answered_probe_number = std::max(probes.answered_probe_number, probe_number);
+  probes.has_fallen_behind |= error < -kClockErrorTolerance;
+  std::erase_if(probes_by_term_,
+                [&](const auto& entry) { return !clock_.get_interval(entry.first, received); });
   if (std::chrono::abs(error) <= kClockErrorTolerance) return;
   ++clock_violation_count_;
   last_clock_error_ = error;
@@ -282,7 +285,7 @@ Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
     const LocalTime received = channel->get_last_arrival_time();
     const LocalTime sent =
         std::min(*departure_time + residence - get_max_drift(residence), received);
-    add_sample(response.reply.term(), response.reply.time(), sent, received);
+    add_sample(probe_number, response.reply.term(), response.reply.time(), sent, received);
     answered_probe_number_ = std::max(answered_probe_number_, probe_number);
     probe_answered_.notify_all();
     client_count_ = response.reply.client_count();

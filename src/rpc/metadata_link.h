@@ -10,6 +10,10 @@
 
 namespace leasefs::rpc {
 
+// Readings of one machine's clock on different cores may disagree slightly. Such an error fails no
+// transaction; it is smaller than the ones that a probe's own round trip hides.
+inline constexpr Duration kClockErrorTolerance = 10us;
+
 // Finds the active server with LOCATE and replaces the channel when it closes, or when the server
 // falls silent and another one holds a later term.
 class MetadataLink {
@@ -21,6 +25,10 @@ class MetadataLink {
     // Runs on each new channel before any other call, once the clock knows `term`; may be empty.
     // On an error the link closes the channel and tries again.
     std::function<Task<Status>(ChannelPointer channel, uint64_t term)> on_connect;
+  };
+  struct TermProbes {
+    uint64_t answered_probe_number = 0;
+    bool has_fallen_behind = false;  // A probe has found the term's clock below the interval.
   };
 
   MetadataLink(Runtime& runtime, Network& network, Options options);
@@ -71,6 +79,10 @@ class MetadataLink {
   // The number of samples that have contradicted the clock's interval, and the error of the last.
   [[nodiscard]] uint64_t get_clock_violation_count() const { return clock_violation_count_; }
   [[nodiscard]] Duration get_last_clock_error() const { return last_clock_error_; }
+  // For each term that get_clock() knows.
+  [[nodiscard]] const std::map<uint64_t, TermProbes>& get_probes_by_term() const {
+    return probes_by_term_;
+  }
   // Closes the channel, so that on_connect runs again on a new one.
   void reconnect();
 
@@ -100,7 +112,8 @@ class MetadataLink {
   Task<> locate_server(std::string address);
   Task<Status> probe_clock(ChannelPointer channel);
   Task<> run_probe();
-  void add_sample(uint64_t term, ClusterTime time, LocalTime sent, LocalTime received);
+  void add_sample(uint64_t probe_number, uint64_t term, ClusterTime time, LocalTime sent,
+                  LocalTime received);
 
   Runtime& runtime_;
   Network& network_;
@@ -120,6 +133,7 @@ class MetadataLink {
   uint64_t started_probe_number_ = 0;
   uint64_t answered_probe_number_ = 0;
   uint64_t required_probe_number_ = 0;
+  std::map<uint64_t, TermProbes> probes_by_term_;
   uint64_t clock_violation_count_ = 0;
   Duration last_clock_error_{};
   std::set<std::string> searched_addresses_;

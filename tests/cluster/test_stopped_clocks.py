@@ -1,4 +1,4 @@
-"""Known issues: a node cannot see a stop of its own clock before it has received a message."""
+"""A node cannot see a stop of its own clock before it has received a message."""
 
 import concurrent.futures
 import contextlib
@@ -101,7 +101,6 @@ def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directo
         assert read_commit_from_during_pause(cluster, clock, f"paused{index}") == b"new"
 
 
-@expect_race("nothing relates the clocks of two terms")
 def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
     for index in range(RACE_ATTEMPT_COUNT):
         path, lagging, other = f"/file{index}", cluster.start_client(), cluster.start_client()

@@ -208,6 +208,12 @@ Task<Status> DataServerLink::connect() {
   co_return Status();
 }
 
+Task<Result<pb::ReadClocks::Reply>> DataServerLink::read_clocks(Duration timeout) {
+  rpc::ChannelPointer& channel = select_channel({});
+  CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::ReadClocks>(channel, {}, timeout));
+  co_return std::move(response.reply);
+}
+
 // For a failed WRITE. Files leave a server whose own link is slow, so the first failures there must
 // not delay the WRITEs to the others. If a repetition fails too, the file has stayed.
 bool DataServerLink::is_exempt_from_throttle(LocalTime write_start_time) {

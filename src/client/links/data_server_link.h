@@ -5,6 +5,7 @@
 #include "client/links/reservation_queue.h"
 #include "client/links/unreserved_allowance.h"
 #include "client/links/write_throttle.h"
+#include "protocol/clock_readings.pb.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
 #include "protocol/types.pb.h"
@@ -70,6 +71,7 @@ class DataServerLink {
 
   // Establishes the write channel, or gives up after a few seconds.
   Task<Status> connect();
+  Task<Result<pb::ReadClocks::Reply>> read_clocks(Duration timeout);
 
   // For the LinkMonitor.
 

@@ -37,6 +37,17 @@ Task<> DataServerPool::connect_to_servers() {
   std::ignore = co_await wait_for_all(runtime_, std::move(tasks));
 }
 
+std::vector<DataServerLink*> DataServerPool::list_links_by_availability() {
+  std::vector<DataServerLink*> links;
+  links.reserve(links_.size());
+  for (auto& [server_id, link] : links_) links.push_back(&link);
+  if (links.empty()) return links;
+  std::ranges::rotate(links, links.begin() + static_cast<ptrdiff_t>(queue_offset_ % links.size()));
+  std::ranges::partition(
+      links, [](const DataServerLink* link) { return link->is_up() && !link->is_failing(); });
+  return links;
+}
+
 void DataServerPool::expedite_writes() {
   throttle_.end_pause();
   for (auto& [server_id, link] : links_) link.expedite_writes();

@@ -25,6 +25,8 @@ class DataServerPool {
   // The reference stays valid as long as the pool.
   DataServerLink& get_link(ServerId server_id);
   Task<> connect_to_servers();
+  // Servers that are up and not failing come first, in an order that differs between pools.
+  std::vector<DataServerLink*> list_links_by_availability();
   // Makes the batches that wait for a reservation urgent.
   void expedite_writes();
   // True if batches wait for a congested path that advances, or for a pause that it has caused.

@@ -23,7 +23,7 @@ Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
       verifier_(runtime.generate_random()),
       link_(runtime, network,
             {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this)}),
-      clock_(runtime, link_),
+      clock_(runtime, link_, pool),
       refresh_permits_(runtime, kMaxIdleRefreshCount) {}
 
 void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const {
@@ -44,6 +44,7 @@ Status Lease::ResendCheck::check_attempt(bool is_resend) {
 
 Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
   clock_.advance_term(term);
+  clock_.verify_ended_terms();
   pb::Connect::Request request;
   request.set_client_id(client_id_);
   request.set_verifier(verifier_);

@@ -32,6 +32,7 @@ std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime ex
     return std::nullopt;
   }
   last_stamp_ = first + static_cast<ClusterTime>(count) - 1;
+  ended_terms_.record_stamp(term);
   verifying_probe_number_ = link_.get_next_probe_number();
   return first;
 }
@@ -44,6 +45,7 @@ std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseBounds
   const ClusterTime last = first + static_cast<ClusterTime>(count) - 1;
   if (latest >= bounds.expiry || last >= bounds.expiry) return std::nullopt;
   last_stamp_ = std::max(last_stamp_, last);
+  ended_terms_.record_stamp(bounds.term);
   verifying_probe_number_ = link_.get_next_probe_number();
   return first;
 }
@@ -85,11 +87,12 @@ uint64_t StampClock::start_verification() {
 Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation_count,
                                        Duration timeout) {
   CO_RETURN_IF_ERROR(co_await link_.wait_for_sample(probe_number, timeout));
+  CO_RETURN_IF_ERROR(co_await ended_terms_.finish_verification(timeout));
   if (get_violation_count() == violation_count) co_return Status();
+  std::string cause = ended_terms_.get_last_failure_cause();
+  if (cause.empty()) cause = describe_clock_error(link_.get_last_clock_error());
   co_return make_error(ErrorCode::kIo,
-                       "their order among other clients' writes is unknown, because the metadata "
-                       "server's clock moved by {:+.6f} s against this machine's",
-                       convert_to_seconds(link_.get_last_clock_error()));
+                       "their order among other clients' writes is unknown, because {}", cause);
 }
 
 void StampClock::account_for_wait(LocalTime now, Duration delay) {

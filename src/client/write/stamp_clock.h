@@ -2,6 +2,7 @@
 // journal/write-ordering.md.
 #pragma once
 
+#include "client/write/ended_term_verifier.h"
 #include "common/decaying_sum.h"
 #include "rpc/metadata_link.h"
 
@@ -28,7 +29,8 @@ struct StampLeaseBounds {
 
 class StampClock {
  public:
-  StampClock(Runtime& runtime, rpc::MetadataLink& link) : runtime_(runtime), link_(link) {}
+  StampClock(Runtime& runtime, rpc::MetadataLink& link, DataServerPool& pool)
+      : runtime_(runtime), link_(link), ended_terms_(runtime, link, pool) {}
 
   // From now on, no stamp is taken from the clock of a term below `term`.
   void advance_term(uint64_t term) { term_ = std::max(term_, term); }
@@ -57,12 +59,18 @@ class StampClock {
   // Counts a large write call, and returns how many the client has lately made per second.
   double count_large_call();
 
-  // Increases with each probe that contradicts the clock. See journal/clock-violations.md.
-  [[nodiscard]] uint64_t get_violation_count() const { return link_.get_clock_violation_count(); }
+  // Increases with each probe that contradicts the clock, and with each ended term whose
+  // verification fails. See journal/clock-violations.md.
+  [[nodiscard]] uint64_t get_violation_count() const {
+    return link_.get_clock_violation_count() + ended_terms_.get_failure_count();
+  }
+  // Runs in the background. Call it early in a new term, because the intervals of old ones widen.
+  void verify_ended_terms() { ended_terms_.start_verification(); }
   // Starts a probe that tests the stamps taken so far, unless one has started since the last stamp.
   // Returns its number for verify_stamps().
   uint64_t start_verification();
-  // Waits for that probe. Fails with kIo if the violation count is no longer `violation_count`.
+  // Waits for that probe and for the verification of ended terms. Fails with kIo if the violation
+  // count is no longer `violation_count`.
   Task<Status> verify_stamps(uint64_t probe_number, uint64_t violation_count, Duration timeout);
 
  private:
@@ -71,6 +79,7 @@ class StampClock {
 
   Runtime& runtime_;
   rpc::MetadataLink& link_;
+  EndedTermVerifier ended_terms_;
   uint64_t term_ = 0;
   ClusterTime last_stamp_ = 0;
   ClusterTime leased_stamp_floor_ = 0;

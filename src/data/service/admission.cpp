@@ -119,6 +119,23 @@ Status Admission::check_ticket(const pb::Ticket& ticket) const {
   return {};
 }
 
+Result<pb::ReadClocks::Reply> Admission::read_clocks() const {
+  if (link_ == nullptr) {
+    return make_error(ErrorCode::kNotReady, "the data server is starting or stopping");
+  }
+  pb::ReadClocks::Reply reply;
+  for (const auto& [term, probes] : link_->get_probes_by_term()) {
+    const auto interval = link_->get_clock().get_interval(term, runtime_.get_time());
+    if (!interval) continue;
+    pb::ReadClocks::Reading& reading = *reply.add_readings();
+    reading.set_term(term);
+    reading.set_earliest(interval->earliest);
+    reading.set_latest(interval->latest);
+    reading.set_has_fallen_behind(probes.has_fallen_behind);
+  }
+  return reply;
+}
+
 void Admission::set_key_revocation(const std::string& key_name, bool is_revoked) {
   if (is_revoked) {
     revoked_key_names_.insert(key_name);

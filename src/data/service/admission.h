@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "protocol/clock_readings.pb.h"
 #include "protocol/limits.h"
 #include "protocol/ticket.h"
 #include "rpc/metadata_link.h"
@@ -46,6 +47,8 @@ class Admission {
   Status renew_ticket(const std::string& old_bytes, const std::string& new_bytes);
   // Checks the fences, the expiry and the server's own time limit: kFenced or kNotReady.
   [[nodiscard]] Status check_ticket(const pb::Ticket& ticket) const;
+  // Fails with kNotReady while the server admits nothing.
+  [[nodiscard]] Result<pb::ReadClocks::Reply> read_clocks() const;
 
   void set_key_revocation(const std::string& key_name, bool is_revoked);
   // For requests without a ticket. Fails with kAccessDenied if the key of `peer` is revoked.

@@ -156,6 +156,7 @@ ClientService::ClientService(SharedContext& server, DiskRouter& router, rpc::Dis
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_renew_ticket);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_finish_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
+  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_read_clocks);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
 }
@@ -353,6 +354,12 @@ ClientService::Outcome<pb::FinishRead> ClientService::handle_finish_read(
 
 ClientService::Outcome<pb::Ping> ClientService::handle_ping(rpc::Call<pb::Ping> /*call*/) {
   co_return pb::Ping::Reply();
+}
+
+ClientService::Outcome<pb::ReadClocks> ClientService::handle_read_clocks(
+    rpc::Call<pb::ReadClocks> /*call*/) {
+  CO_ASSIGN_OR_RETURN(pb::ReadClocks::Reply reply, server_.admission.read_clocks());
+  co_return std::move(reply);
 }
 
 ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica(

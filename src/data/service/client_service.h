@@ -31,6 +31,7 @@ class ClientService {
   Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
   Outcome<pb::FinishRead> handle_finish_read(rpc::Call<pb::FinishRead> call);
   Outcome<pb::Ping> handle_ping(rpc::Call<pb::Ping> call);
+  Outcome<pb::ReadClocks> handle_read_clocks(rpc::Call<pb::ReadClocks> call);
   Outcome<pb::InspectReplica> handle_inspect_replica(rpc::Call<pb::InspectReplica> call);
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
 

@@ -16,6 +16,14 @@ class ClockScenario : public Scenario {
     RETURN_IF_ERROR(run_task(client.write_text(0, std::move(text))));
     return run_task(client.file->sync_file());
   }
+  void kill_active_server() { cluster.find_active_server()->crash_process(); }
+  // Restarts every data server from `first_index` on.
+  void restart_data_servers(size_t first_index) {
+    for (const auto& machine : std::span(cluster.get_data_machines()).subspan(first_index)) {
+      machine->crash_process();
+      machine->start_process();
+    }
+  }
 };
 
 TEST_F(ClockScenario, WriteWithAStampFromALaggingClockFailsItsCommit) {
@@ -87,6 +95,92 @@ TEST_F(ClockScenario, CommittedWritesKeepTheirOrderUnderRandomClockStops) {
   }
   EXPECT_GT(failure_count, 0);
   EXPECT_EQ(read_file(), expected_content);
+}
+
+TEST_F(ClockScenario, LaggingStampFailsAfterAFailoverAlthoughOneDataServerSharesTheClockStop) {
+  Client& lagging = add_client();
+  Client& other = add_client();
+  ASSERT_THAT(write_and_sync(lagging, "ready"), is_ok());
+  ASSERT_THAT(write_and_sync(other, "ready"), is_ok());
+  const DataMachine& local_server = find_first_replica();
+  kill_active_server();
+  local_server.get_node().stop_clock(300ms);
+  stop_clock(lagging.machine);
+  ASSERT_THAT(run_task(other.write_text(0, "first")), is_ok());
+  const Status status = write_and_sync(lagging, "later");
+  ASSERT_THAT(status, fails_with(ErrorCode::kIo));
+  EXPECT_THAT(status.error().message, HasSubstr("clock moved by +0.2"));
+  EXPECT_THAT(run_task(other.file->sync_file()), is_ok());
+  EXPECT_EQ(read_file(), "first");
+
+  ASSERT_THAT(run_task(open_file(lagging)), is_ok());
+  EXPECT_THAT(write_and_sync(lagging, "again"), is_ok());
+  EXPECT_EQ(read_file(), "again");
+}
+
+TEST_F(ClockScenario, StampAheadOfAStoppedServerClockFailsAfterAFailover) {
+  Client& early = add_client();
+  add_client();
+  ASSERT_THAT(write_and_sync(early, "ready"), is_ok());
+  set_blocked_from_metadata_servers(early.machine, true);
+  stop_clock(*cluster.find_active_server());
+  ASSERT_THAT(run_task(early.write_text(0, "first")), is_ok());
+  ASSERT_THAT(write_and_sync(add_client(), "later"), is_ok());
+  simulator.run_for(500ms);
+  fail_over();
+  set_blocked_from_metadata_servers(early.machine, false);
+  const Status status = run_task(early.file->sync_file());
+  EXPECT_EQ(read_file(), "later");
+  ASSERT_THAT(status, fails_with(ErrorCode::kIo));
+  EXPECT_THAT(status.error().message, HasSubstr("clock moved by -0.2"));
+}
+
+// The active metadata server has died, and no probe has verified the stamp of `writer_`.
+class UnverifiedStampScenario : public ClockScenario {
+ protected:
+  void SetUp() override {
+    ClockScenario::SetUp();
+    writer_ = &add_client();
+    add_client();
+    ASSERT_THAT(write_and_sync(*writer_, "ready"), is_ok());
+    kill_active_server();
+    ASSERT_THAT(run_task(writer_->write_text(0, "later")), is_ok());
+  }
+  Status commit_write() { return run_task(writer_->file->sync_file()); }
+
+ private:
+  Client* writer_ = nullptr;
+};
+
+TEST_F(UnverifiedStampScenario, CommitsAfterAClockStopOfADataServer) {
+  stop_clock(*cluster.get_data_machines().front());
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(UnverifiedStampScenario, CommitsIfOneDataServerHasNotRestarted) {
+  restart_data_servers(1);
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(UnverifiedStampScenario, FailsIfEveryDataServerHasRestarted) {
+  restart_data_servers(0);
+  const Status status = commit_write();
+  ASSERT_THAT(status, fails_with(ErrorCode::kIo));
+  EXPECT_THAT(status.error().message, HasSubstr("no data server has the clock"));
+}
+
+TEST_F(ClockScenario, StampOfATermThatNoDataServerHasProbedCommits) {
+  Client& writer = add_client();
+  add_client();
+  ASSERT_THAT(write_and_sync(writer, "ready"), is_ok());
+  const auto& data_machines = cluster.get_data_machines();
+  for (const auto& machine : data_machines) set_blocked_from_metadata_servers(*machine, true);
+  fail_over();
+  simulator.run_for(500ms);
+  ASSERT_THAT(run_task(writer.write_text(0, "later")), is_ok());
+  fail_over();
+  for (const auto& machine : data_machines) set_blocked_from_metadata_servers(*machine, false);
+  EXPECT_THAT(run_task(writer.file->sync_file()), is_ok());
 }
 
 TEST_F(ClockScenario, DataServerRefusesAnExpiredTicketSoonAfterItsClockHasStopped) {

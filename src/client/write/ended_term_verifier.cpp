@@ -1,0 +1,127 @@
+#include "client/write/ended_term_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace leasefs::client {
+namespace {
+
+// Several servers are queried at once, because one on the client's machine shares its clock stop.
+constexpr size_t kServerCountPerQuery = 4;
+constexpr Duration kMaxQueryTimeout = 16s;
+constexpr Duration kRetryDelay = 200ms;
+// For servers that do not answer, from the first answer of one that lacks the term's clock.
+constexpr Duration kPendingServerTimeout = 30s;
+
+}  // namespace
+
+std::string describe_clock_error(Duration clock_error) {
+  return fmt::format("the metadata server's clock moved by {:+.6f} s against this machine's",
+                     convert_to_seconds(clock_error));
+}
+
+void EndedTermVerifier::start_verification() {
+  while (!required_probe_numbers_.empty()) {
+    const auto [term, probe_number] = *required_probe_numbers_.begin();
+    const auto& probes = link_.get_probes_by_term();
+    if (probes.upper_bound(term) == probes.end()) return;
+    required_probe_numbers_.erase(term);
+    if (probes.contains(term) && probes.at(term).answered_probe_number >= probe_number) continue;
+    ++running_count_;
+    scope_.spawn(verify_term(term));
+  }
+}
+
+Task<Status> EndedTermVerifier::finish_verification(Duration timeout) {
+  start_verification();
+  const LocalTime deadline = runtime_.get_time() + timeout;
+  while (running_count_ > 0) {
+    if (!co_await finished_.wait(std::max(deadline - runtime_.get_time(), 0ns))) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "timeout: no data server provides the clock of the previous term");
+    }
+  }
+  co_return Status();
+}
+
+std::string EndedTermVerifier::get_last_failure_cause() const {
+  return link_.get_clock_violation_count() == violation_count_at_failure_ ? last_failure_cause_
+                                                                          : "";
+}
+
+Task<> EndedTermVerifier::verify_term(uint64_t term) {
+  Evidence evidence;
+  std::optional<LocalTime> deadline;
+  for (Duration timeout = DataServerLink::kPingTimeout;;) {
+    const LocalTime start_time = runtime_.get_time();
+    evidence = co_await collect_evidence(term, timeout);
+    if (evidence.is_conclusive) break;
+    const LocalTime now = runtime_.get_time();
+    if (evidence.has_answer) {
+      if (!deadline) deadline = now + kPendingServerTimeout;
+      if (!evidence.is_server_pending || now >= *deadline) break;
+    }
+    if (now - start_time >= timeout) timeout = std::min(2 * timeout, kMaxQueryTimeout);
+    co_await sleep_for(runtime_, kRetryDelay);
+  }
+  if (!evidence.is_conclusive) {
+    record_failure(fmt::format("no data server has the clock of the ended term {}", term));
+  } else if (evidence.clock_error != 0s) {
+    record_failure(describe_clock_error(evidence.clock_error));
+  }
+  --running_count_;
+  finished_.notify_all();
+}
+
+Task<EndedTermVerifier::Evidence> EndedTermVerifier::collect_evidence(uint64_t term,
+                                                                      Duration timeout) {
+  Evidence evidence;
+  const std::vector<DataServerLink*> servers = pool_.list_links_by_availability();
+  for (size_t index = 0; index < servers.size() && !evidence.is_conclusive;) {
+    std::vector<Task<Status>> tasks;
+    for (; index < servers.size() && tasks.size() < kServerCountPerQuery; ++index) {
+      tasks.push_back(query_server(*servers[index], term, timeout, evidence));
+    }
+    std::ignore = co_await wait_for_all(runtime_, std::move(tasks));
+  }
+  co_return evidence;
+}
+
+Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t term,
+                                             Duration timeout, Evidence& evidence) {
+  const LocalTime send_time = runtime_.get_time();
+  const auto reply = co_await server.read_clocks(timeout);
+  if (!reply) {
+    // An earlier version lacks the method, and a failover during an upgrade must lose no writes.
+    evidence.is_conclusive |= has_error(reply, ErrorCode::kNotSupported);
+    evidence.is_server_pending |= server.is_up();
+    co_return Status();
+  }
+  evidence.has_answer = true;
+  // If the server has missed `term`, the interval of an earlier one shows the same clock stop.
+  for (const pb::ReadClocks::Reading& reading : std::views::reverse(reply->readings())) {
+    const auto at_send = link_.get_clock().get_interval(reading.term(), send_time);
+    const auto at_receipt = link_.get_clock().get_interval(reading.term(), runtime_.get_time());
+    if (reading.term() > term || !at_send || !at_receipt) continue;
+    evidence.is_conclusive = true;
+    const Duration lag(reading.earliest() - at_receipt->latest);
+    const Duration lead(at_send->earliest - reading.latest());
+    if (lag > rpc::kClockErrorTolerance) evidence.clock_error = lag;
+    // Without has_fallen_behind, it is the data server's own clock that has stopped.
+    if (lead > rpc::kClockErrorTolerance && reading.has_fallen_behind()) {
+      evidence.clock_error = -lead;
+    }
+    break;
+  }
+  co_return Status();
+}
+
+void EndedTermVerifier::record_failure(std::string cause) {
+  spdlog::warn("the stamps from before a metadata failover cannot be verified: {}", cause);
+  ++failure_count_;
+  last_failure_cause_ = std::move(cause);
+  violation_count_at_failure_ = link_.get_clock_violation_count();
+}
+
+}  // namespace leasefs::client
