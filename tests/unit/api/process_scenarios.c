@@ -1,0 +1,206 @@
+/* Programs that use libleasefs at exit, across fork(), at resource limits and with mapped buffers.
+ * Usage: process_scenarios SCENARIO trigger|control CONFIG_PATH FILE_PATH [EXTRA_PATH]
+ * The exit status is 1 after a failed library call, and 2 after a failed set-up. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <leasefs/leasefs.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { kValueCount = 1 << 17, kHeaderSize = 4096, kChildTimeoutSeconds = 20 };
+
+static bool has_trigger;
+static const char* config_path;
+static const char* file_path;
+static const char* extra_path;
+static leasefs_client* client;
+static leasefs_file* file;
+static double values[kValueCount];
+static double read_values[kValueCount];
+
+static void check_setup(bool condition, const char* step) {
+  if (condition) return;
+  perror(step);
+  _exit(2);
+}
+
+static void check_result(int64_t result, const char* function) {
+  if (result >= 0) return;
+  fprintf(stderr, "%s: %s\n", function, leasefs_get_error_message());
+  _exit(1);
+}
+
+static void open_file(void) {
+  if (client == NULL) check_setup(leasefs_connect(config_path, &client) == 0, "connect");
+  check_setup(leasefs_open(client, file_path, O_RDWR | O_CREAT, 0666, NULL, &file) == 0, "open");
+}
+
+static void write_values(uint64_t offset) {
+  for (int index = 0; index < kValueCount; ++index) values[index] = 273.15 + index * 0.001;
+  check_result(leasefs_pwrite(file, values, sizeof(values), offset), "pwrite");
+}
+
+static void verify_values(void) {
+  check_result(leasefs_pread(file, read_values, sizeof(read_values), 0), "pread");
+  if (memcmp((char*)values, (char*)read_values, sizeof(values)) != 0) _exit(1);
+}
+
+static void close_file(void) {
+  check_result(leasefs_close(file), "close");
+}
+
+static void remove_marker_and_close(void) {
+  check_setup(leasefs_unlink(client, "/missing-marker") == -ENOENT, "unlink");
+  close_file();
+}
+
+static void look_for_restart_file(void) {
+  leasefs_attributes attributes;
+  if (has_trigger) {
+    check_setup(leasefs_stat(client, "/missing-restart", &attributes) == -ENOENT, "stat");
+  }
+}
+
+static void fail_call_at_exit(void) {
+  open_file();
+  look_for_restart_file();
+  write_values(0);
+  atexit(remove_marker_and_close);
+}
+
+static void save_records(void) {
+  enum { kRecordCount = 64, kSizeStep = 2 };
+  char* records[kRecordCount];
+  for (size_t index = 1; index < kRecordCount; ++index) {
+    records[index] = memset(malloc(index * kSizeStep), 'R', index * kSizeStep);
+  }
+  check_setup(leasefs_unlink(client, "/missing-marker") == -ENOENT, "unlink");
+  for (size_t index = 1; index < kRecordCount; ++index) {
+    check_result(leasefs_append(file, records[index], index * kSizeStep, NULL), "append");
+  }
+  close_file();
+}
+
+static void save_records_at_exit(void) {
+  open_file();
+  look_for_restart_file();
+  atexit(save_records);
+}
+
+static void verify_and_close(void) {
+  verify_values();
+  close_file();
+}
+
+static void read_at_exit(void) {
+  open_file();
+  write_values(0);
+  close_file();
+  open_file();
+  verify_values();
+  write_values(sizeof(values));
+  if (has_trigger) {
+    atexit(verify_and_close);
+  } else {
+    verify_and_close();
+  }
+}
+
+static void compress_at_thread_limit(void) {
+  open_file();
+  check_result(leasefs_pwrite(file, "data", 4, 0), "pwrite");
+  check_result(leasefs_fsync(file), "fsync");
+  if (geteuid() == 0) check_setup(setuid(65534) == 0, "setuid"); /* Root has no limit. */
+  if (has_trigger) check_setup(setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1}) == 0, "setrlimit");
+  write_values(0);
+  close_file();
+}
+
+/* Copies the file's header to its end, from a mapping of the file on the mount `extra_path`. */
+static void write_from_mapping(void) {
+  open_file();
+  write_values(0);
+  check_result(leasefs_fsync(file), "fsync");
+  check_setup(chdir(extra_path) == 0, "chdir");
+  const void* header =
+      mmap(NULL, kHeaderSize, PROT_READ, MAP_SHARED, open(file_path + 1, O_RDWR), 0);
+  check_setup(header != MAP_FAILED, "mmap");
+  if (!has_trigger) header = memcpy(read_values, header, kHeaderSize);
+  check_result(leasefs_pwrite(file, header, kHeaderSize, sizeof(values)), "pwrite");
+  close_file();
+}
+
+static void write_at_memory_limit(void) {
+  open_file();
+  write_values(0);
+  check_result(leasefs_fsync(file), "fsync");
+  if (has_trigger) check_setup(setrlimit(RLIMIT_AS, &(struct rlimit){0, 0}) == 0, "setrlimit");
+  for (size_t index = 1; index < 64; ++index) write_values(index * sizeof(values));
+  close_file();
+}
+
+static void handle_message_slowly(void* started, int level, const char* message) {
+  fprintf(stderr, "%d: %s\n", level, message);
+  sem_post(started);
+  usleep(200000);
+}
+
+static void* connect_client(void* path) {
+  leasefs_client* other_client;
+  leasefs_connect(path, &other_client);
+  return NULL;
+}
+
+/* `extra_path` is a configuration that makes the library log, such as one with a stopped server. */
+static void fork_during_log_message(void) {
+  static sem_t started;
+  sem_init(&started, 0, 0);
+  leasefs_set_log_handler(handle_message_slowly, &started, LEASEFS_LOG_DEBUG);
+  if (has_trigger) {
+    pthread_t thread;
+    check_setup(pthread_create(&thread, NULL, connect_client, (void*)extra_path) == 0, "thread");
+    sem_wait(&started);
+  }
+  if (fork() == 0) {
+    alarm(kChildTimeoutSeconds);
+    leasefs_set_log_handler(NULL, NULL, 0);
+    open_file();
+    close_file();
+    _exit(0);
+  }
+  int status = 0;
+  check_setup(wait(&status) > 0, "wait");
+  fprintf(stderr, "the child's wait status is %d\n", status);
+  _exit(status != 0);
+}
+
+int main(int argument_count, char** arguments) {
+  static const struct {
+    const char* name;
+    void (*run)(void);
+  } kScenarios[] = {{"fail_call_at_exit", fail_call_at_exit},
+                    {"read_at_exit", read_at_exit},
+                    {"compress_at_thread_limit", compress_at_thread_limit},
+                    {"write_from_mapping", write_from_mapping},
+{"save_records_at_exit", save_records_at_exit},{"write_at_memory_limit", write_at_memory_limit},{"fork_during_log_message", fork_during_log_message}};
+  check_setup(argument_count >= 5, "arguments");
+  check_setup(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) == 0, "setrlimit");
+  has_trigger = strcmp(arguments[2], "trigger") == 0;
+  config_path = arguments[3];
+  file_path = arguments[4];
+  extra_path = arguments[5];
+  for (size_t index = 0; index < sizeof(kScenarios) / sizeof(*kScenarios); ++index) {
+    if (strcmp(kScenarios[index].name, arguments[1]) != 0) continue;
+    kScenarios[index].run();
+    return 0;
+  }
+  return 2;
+}
