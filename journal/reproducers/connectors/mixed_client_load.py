@@ -115,7 +115,9 @@ def check_promise(stack, directory):
             os.kill(pid, signal.SIGCONT)
         fault_count += 1
         time.sleep(2)
-    assert [worker.wait(200) for worker in workers] == [0] * len(workers)
+    exit_statuses = [worker.wait(200) for worker in workers]
+    if any(exit_statuses):
+        return False, "exit status 0 of each worker", exit_statuses
     history.seek(0)
     events = collections.defaultdict(list)
     for kind, *fields in map(json.loads, history):

@@ -1,7 +1,7 @@
 """Runs one scenario of tests/unit/api/process_scenarios.c, or `reload`. FINDS.md describes each.
 Usage: process_failures.py SCENARIO [--control]
 """
-import os, re, sys
+import os, sys
 
 from client_support import IS_CONTROL, compile_program, run_reproducer, start_cluster
 from harness import BUILD, Library, format_result, run_command
@@ -15,18 +15,15 @@ def check_promise(stack, directory):
     if scenario == "reload":
         result = run_command(sys.executable, "-c", RELOAD, f"{BUILD}/lib/libleasefs.so", 1 if IS_CONTROL else 2, cwd=directory)
         return result.returncode == 0, "exit status 0", format_result(result)
-    cluster = start_cluster(stack, directory, metadata_server_count=2)
+    cluster = start_cluster(stack, directory)
     assert cluster.run_cli("mkdir", "--compression", "always", "/directory").returncode == 0
     if scenario == "write_from_mapping":
         cluster.mount_directory(extra_path)
     if scenario == "fork_during_log_message":
-        cluster.kill_node("mds1")
-        address = re.search(r"listen_address = (.*)", open(f"{cluster.directory}/mds1/config.toml").read())[1]
-        with open(extra_path, "w") as file:
-            file.write(f'key_file = "{cluster.directory}/client.key"\nmetadata_servers = [{address}]\n')
+        extra_path = cluster.binary
     result = run_command(compile_program(directory, open(SOURCE_PATH).read()), scenario, "control" if IS_CONTROL else "trigger",
-                         cluster.config, "/directory/file", extra_path)
-    assert result.returncode != 2, format_result(result)
+                         cluster.config, "/directory/file", extra_path, timeout=60)
+    assert result.returncode not in (2, 124), format_result(result)
     library = Library(cluster.config)
     if scenario == "save_records_at_exit" and result.returncode == 0:
         data = library.read_bytes(library.open_file("/directory/file", os.O_RDONLY), 1 << 16, 0)

@@ -3,8 +3,8 @@
  * The exit status is 1 after a failed library call, and 2 after a failed set-up. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <inttypes.h>
 #include <leasefs/leasefs.h>
-#include <pthread.h>
 #include <semaphore.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -150,26 +150,26 @@ static void write_at_memory_limit(void) {
 static void handle_message_slowly(void* started, int level, const char* message) {
   fprintf(stderr, "%d: %s\n", level, message);
   sem_post(started);
-  usleep(200000);
+  sleep(1);
 }
 
-static void* connect_client(void* path) {
-  leasefs_client* other_client;
-  leasefs_connect(path, &other_client);
-  return NULL;
-}
-
-/* `extra_path` is a configuration that makes the library log, such as one with a stopped server. */
+/* `extra_path` is the leasefs program, whose eviction makes the library log a warning. */
 static void fork_during_log_message(void) {
   static sem_t started;
   sem_init(&started, 0, 0);
-  leasefs_set_log_handler(handle_message_slowly, &started, LEASEFS_LOG_DEBUG);
+  leasefs_set_log_handler(handle_message_slowly, &started, LEASEFS_LOG_WARNING);
   if (has_trigger) {
-    pthread_t thread;
-    check_setup(pthread_create(&thread, NULL, connect_client, (void*)extra_path) == 0, "thread");
+    check_setup(leasefs_connect(config_path, &client) == 0, "connect");
+    char client_id[24];
+    snprintf(client_id, sizeof(client_id), "%" PRIu64, leasefs_get_client_id(client));
+    if (fork() == 0) {
+      _exit(execl(extra_path, "leasefs", "evict", "--config", config_path, client_id, NULL));
+    }
     sem_wait(&started);
   }
-  if (fork() == 0) {
+  const pid_t child_pid = fork();
+  if (child_pid == 0) {
+    client = NULL;
     alarm(kChildTimeoutSeconds);
     leasefs_set_log_handler(NULL, NULL, 0);
     open_file();
@@ -177,7 +177,7 @@ static void fork_during_log_message(void) {
     _exit(0);
   }
   int status = 0;
-  check_setup(wait(&status) > 0, "wait");
+  check_setup(waitpid(child_pid, &status, 0) > 0, "wait");
   fprintf(stderr, "the child's wait status is %d\n", status);
   _exit(status != 0);
 }
@@ -190,7 +190,9 @@ int main(int argument_count, char** arguments) {
                     {"read_at_exit", read_at_exit},
                     {"compress_at_thread_limit", compress_at_thread_limit},
                     {"write_from_mapping", write_from_mapping},
-{"save_records_at_exit", save_records_at_exit},{"write_at_memory_limit", write_at_memory_limit},{"fork_during_log_message", fork_during_log_message}};
+                    {"save_records_at_exit", save_records_at_exit},
+                    {"write_at_memory_limit", write_at_memory_limit},
+                    {"fork_during_log_message", fork_during_log_message}};
   check_setup(argument_count >= 5, "arguments");
   check_setup(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) == 0, "setrlimit");
   has_trigger = strcmp(arguments[2], "trigger") == 0;

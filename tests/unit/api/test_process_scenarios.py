@@ -1,0 +1,82 @@
+"""Known issues of the library at exit, across fork, at resource limits and with mapped buffers."""
+
+import subprocess
+import sys
+
+import pytest
+
+from applications.marks import needs_shared_mappings
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY, REPOSITORY
+
+LIBRARY_DIRECTORY = LIBRARY_BUILD_DIRECTORY / "lib"
+FILE_PATH = "/compressed/file"
+CALL_FAILED, SETUP_FAILED = 1, 2
+
+
+def expect_failure(reason, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def run_scenario(cluster, work_directory):
+    """Runs a scenario without its trigger, and returns the exit status of a run with it."""
+    program = work_directory / "process_scenarios"
+    subprocess.run(["cc", REPOSITORY / "tests/unit/api/process_scenarios.c", "-o", program,
+                    f"-I{REPOSITORY}/include", f"-L{LIBRARY_DIRECTORY}", "-lleasefs",
+                    f"-Wl,-rpath,{LIBRARY_DIRECTORY}"], check=True)
+    cluster.run_command("mkdir", "--compression", "always", "/compressed")
+
+    def run_program(name, *arguments):
+        subprocess.run([program, name, "control", cluster.config_path, "/compressed/control",
+                        *arguments], timeout=120, check=True)
+        result = subprocess.run([program, name, "trigger", cluster.config_path, FILE_PATH,
+                                 *arguments], timeout=120)
+        if result.returncode == SETUP_FAILED:
+            result.check_returncode()
+        return result.returncode
+
+    return run_program
+
+
+@expect_failure("exit() destroys the thread's error message before it runs the exit handlers")
+def test_failed_call_in_an_exit_handler_returns(run_scenario):
+    assert run_scenario("fail_call_at_exit") == 0
+
+
+@expect_failure("the destroyed error message frees a buffer of the program", strict=False)
+def test_failed_call_in_an_exit_handler_corrupts_no_data(cluster, run_scenario):
+    assert run_scenario("save_records_at_exit") == 0
+    assert set(cluster.start_client().read_file(FILE_PATH)) == set(b"R")
+
+
+@expect_failure("exit() destroys the thread's zstd context before it runs the exit handlers")
+def test_exit_handler_reads_a_compressed_file(run_scenario):
+    assert run_scenario("read_at_exit") == 0
+
+
+@expect_failure("the compression threads start with the first job, where nothing catches errors")
+def test_compression_at_a_thread_limit_does_not_abort(run_scenario):
+    assert run_scenario("compress_at_thread_limit") in (0, CALL_FAILED)
+
+
+@expect_failure("the library handles no failed allocation")
+def test_write_at_a_memory_limit_does_not_abort(run_scenario):
+    assert run_scenario("write_at_memory_limit") in (0, CALL_FAILED)
+
+
+@needs_shared_mappings
+@expect_failure("the page fault waits for a commit, which waits for the faulting call")
+def test_write_from_a_mapping_of_the_same_file_is_saved(cluster, run_scenario):
+    assert run_scenario("write_from_mapping", cluster.mount().path) == 0
+
+
+@expect_failure("the child inherits the locked mutex of the log handler", strict=False)
+def test_child_of_a_fork_during_a_log_message_uses_the_library(run_scenario):
+    assert run_scenario("fork_during_log_message", BINARY) == 0
+
+
+@expect_failure("libprotobuf stays loaded and keeps the library's descriptors")
+def test_library_loads_again_after_dlclose(work_directory):
+    source = "import _ctypes, sys\nfor _ in range(2): _ctypes.dlclose(_ctypes.dlopen(sys.argv[1]))"
+    assert subprocess.run([sys.executable, "-c", source, LIBRARY_DIRECTORY / "libleasefs.so"],
+                          cwd=work_directory).returncode == 0
