@@ -33,5 +33,4 @@ probe hides an error as large as its round trip. An only writer competes with no
 grant, which the reply carries, and a commit after its last stamp, which the metadata server checks. So one process that
 writes its own files survives a live migration, and small files pay for no probe.
 
-Nothing relates the clocks of two terms, so a failover before the next probe leaves stamps unchecked. Failing them would
-turn every failover into lost writes. Data servers know the old term's clock and could be asked; that was not built.
+No probe can verify the stamps of an ended term, so the data servers do: [bug-stopped-clocks.md](bug-stopped-clocks.md).

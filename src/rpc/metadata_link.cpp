@@ -267,7 +267,10 @@ void MetadataLink::add_sample(uint64_t probe_number, uint64_t term, ClusterTime 
   probes.has_fallen_behind |= error < -kClockErrorTolerance;
   std::erase_if(probes_by_term_,
                 [&](const auto& entry) { return !clock_.get_interval(entry.first, received); });
-  if (std::chrono::abs(error) <= kClockErrorTolerance) return;
+  if (std::chrono::abs(error) > kClockErrorTolerance) record_clock_violation(error);
+}
+
+void MetadataLink::record_clock_violation(Duration error) {
   ++clock_violation_count_;
   last_clock_error_ = error;
   spdlog::warn(

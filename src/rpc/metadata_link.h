@@ -79,6 +79,8 @@ class MetadataLink {
   // The number of samples that have contradicted the clock's interval, and the error of the last.
   [[nodiscard]] uint64_t get_clock_violation_count() const { return clock_violation_count_; }
   [[nodiscard]] Duration get_last_clock_error() const { return last_clock_error_; }
+  // For a contradiction that a probe or the caller has found.
+  void record_clock_violation(Duration error);
   // For each term that get_clock() knows.
   [[nodiscard]] const std::map<uint64_t, TermProbes>& get_probes_by_term() const {
     return probes_by_term_;

@@ -101,23 +101,34 @@ def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directo
         assert read_commit_from_during_pause(cluster, clock, f"paused{index}") == b"new"
 
 
-def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
+def check_order_after_clock_stop_and_failover(cluster: Cluster, restarted_nodes: list[str]) -> None:
     for index in range(RACE_ATTEMPT_COUNT):
         path, lagging, other = f"/file{index}", cluster.start_client(), cluster.start_client()
         lagging_handle, other_handle = (client.open_file(path, "w") for client in (lagging, other))
         active_server = cluster.get_active_metadata_server()
         for handle in (lagging_handle, other_handle):
             handle.write(100, b"ready")
-        cluster.kill_nodes(active_server)
+        cluster.kill_nodes(active_server, *restarted_nodes)
         with concurrent.futures.ThreadPoolExecutor() as executor:
             future = executor.submit(lagging.run_command, "stop_clock", milliseconds=300)
             time.sleep(0.2)
             other_handle.write(0, b"first")
             future.result()
         lagging_handle.write(0, b"later")
+        for node in restarted_nodes:
+            cluster.start_node(node)
         other_handle.close()
         with contextlib.suppress(ClientError):
             lagging_handle.close()
             assert other.read_file(path)[:5] == b"later"
         cluster.start_node(active_server)
         cluster.wait_until_healthy()
+
+
+def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
+    check_order_after_clock_stop_and_failover(cluster, restarted_nodes=[])
+
+
+@expect_race("a restarted data server has lost the clock of the previous term")
+def test_write_after_a_clock_stop_and_a_restart_of_all_servers_wins_or_fails(cluster):
+    check_order_after_clock_stop_and_failover(cluster, cluster.list_nodes("ds"))

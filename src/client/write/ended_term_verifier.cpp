@@ -12,14 +12,9 @@ constexpr size_t kServerCountPerQuery = 4;
 constexpr Duration kMaxQueryTimeout = 16s;
 constexpr Duration kRetryDelay = 200ms;
 // For servers that do not answer, from the first answer of one that lacks the term's clock.
-constexpr Duration kPendingServerTimeout = 30s;
+constexpr Duration kPendingServerTimeout = 10s;
 
 }  // namespace
-
-std::string describe_clock_error(Duration clock_error) {
-  return fmt::format("the metadata server's clock moved by {:+.6f} s against this machine's",
-                     convert_to_seconds(clock_error));
-}
 
 void EndedTermVerifier::start_verification() {
   while (!required_probe_numbers_.empty()) {
@@ -45,11 +40,6 @@ Task<Status> EndedTermVerifier::finish_verification(Duration timeout) {
   co_return Status();
 }
 
-std::string EndedTermVerifier::get_last_failure_cause() const {
-  return link_.get_clock_violation_count() == violation_count_at_failure_ ? last_failure_cause_
-                                                                          : "";
-}
-
 Task<> EndedTermVerifier::verify_term(uint64_t term) {
   Evidence evidence;
   std::optional<LocalTime> deadline;
@@ -66,9 +56,9 @@ Task<> EndedTermVerifier::verify_term(uint64_t term) {
     co_await sleep_for(runtime_, kRetryDelay);
   }
   if (!evidence.is_conclusive) {
-    record_failure(fmt::format("no data server has the clock of the ended term {}", term));
+    spdlog::warn("the stamps of term {} stay unverified: no data server has its clock", term);
   } else if (evidence.clock_error != 0s) {
-    record_failure(describe_clock_error(evidence.clock_error));
+    link_.record_clock_violation(evidence.clock_error);
   }
   --running_count_;
   finished_.notify_all();
@@ -93,7 +83,7 @@ Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t te
   const LocalTime send_time = runtime_.get_time();
   const auto reply = co_await server.read_clocks(timeout);
   if (!reply) {
-    // An earlier version lacks the method, and a failover during an upgrade must lose no writes.
+    // An earlier version lacks the method, so a retry would only delay commits.
     evidence.is_conclusive |= has_error(reply, ErrorCode::kNotSupported);
     evidence.is_server_pending |= server.is_up();
     co_return Status();
@@ -115,13 +105,6 @@ Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t te
     break;
   }
   co_return Status();
-}
-
-void EndedTermVerifier::record_failure(std::string cause) {
-  spdlog::warn("the stamps from before a metadata failover cannot be verified: {}", cause);
-  ++failure_count_;
-  last_failure_cause_ = std::move(cause);
-  violation_count_at_failure_ = link_.get_clock_violation_count();
 }
 
 }  // namespace leasefs::client

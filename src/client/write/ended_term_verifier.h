@@ -9,20 +9,17 @@ namespace leasefs::client {
 
 class EndedTermVerifier {
  public:
-  EndedTermVerifier(Runtime& runtime, const rpc::MetadataLink& link, DataServerPool& pool)
+  EndedTermVerifier(Runtime& runtime, rpc::MetadataLink& link, DataServerPool& pool)
       : runtime_(runtime), link_(link), pool_(pool), finished_(runtime) {}
 
   void record_stamp(uint64_t term) {
     required_probe_numbers_[term] = link_.get_next_probe_number();
   }
-  // Starts to verify each ended term that has answered no probe since its last stamp.
+  // Starts to verify each ended term that has answered no probe since its last stamp. A
+  // contradiction counts as a clock violation of the link.
   void start_verification();
   // The same, and waits until no verification is running. Fails after `timeout`.
   Task<Status> finish_verification(Duration timeout);
-  // The number of terms whose verification has failed, and the cause of the last failure.
-  [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
-  // Empty if a probe has found a violation since then.
-  [[nodiscard]] std::string get_last_failure_cause() const;
 
  private:
   struct Evidence {
@@ -36,21 +33,15 @@ class EndedTermVerifier {
   Task<Evidence> collect_evidence(uint64_t term, Duration timeout);
   Task<Status> query_server(DataServerLink& server, uint64_t term, Duration timeout,
                             Evidence& evidence);
-  void record_failure(std::string cause);
 
   Runtime& runtime_;
-  const rpc::MetadataLink& link_;
+  rpc::MetadataLink& link_;
   DataServerPool& pool_;
   // By term, the number of the first probe to start after its last stamp.
   std::map<uint64_t, uint64_t> required_probe_numbers_;
   size_t running_count_ = 0;
-  uint64_t failure_count_ = 0;
-  std::string last_failure_cause_;
-  uint64_t violation_count_at_failure_ = 0;
   Condition finished_;
   TaskScope scope_;
 };
-
-std::string describe_clock_error(Duration clock_error);
 
 }  // namespace leasefs::client

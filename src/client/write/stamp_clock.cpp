@@ -89,10 +89,10 @@ Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation
   CO_RETURN_IF_ERROR(co_await link_.wait_for_sample(probe_number, timeout));
   CO_RETURN_IF_ERROR(co_await ended_terms_.finish_verification(timeout));
   if (get_violation_count() == violation_count) co_return Status();
-  std::string cause = ended_terms_.get_last_failure_cause();
-  if (cause.empty()) cause = describe_clock_error(link_.get_last_clock_error());
   co_return make_error(ErrorCode::kIo,
-                       "their order among other clients' writes is unknown, because {}", cause);
+                       "their order among other clients' writes is unknown, because the metadata "
+                       "server's clock moved by {:+.6f} s against this machine's",
+                       convert_to_seconds(link_.get_last_clock_error()));
 }
 
 void StampClock::account_for_wait(LocalTime now, Duration delay) {

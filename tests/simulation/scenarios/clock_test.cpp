@@ -146,6 +146,7 @@ class UnverifiedStampScenario : public ClockScenario {
     kill_active_server();
     ASSERT_THAT(run_task(writer_->write_text(0, "later")), is_ok());
   }
+  [[nodiscard]] const Machine& get_writer_machine() const { return writer_->machine; }
   Status commit_write() { return run_task(writer_->file->sync_file()); }
 
  private:
@@ -157,16 +158,15 @@ TEST_F(UnverifiedStampScenario, CommitsAfterAClockStopOfADataServer) {
   EXPECT_THAT(commit_write(), is_ok());
 }
 
-TEST_F(UnverifiedStampScenario, CommitsIfOneDataServerHasNotRestarted) {
+TEST_F(UnverifiedStampScenario, FailsAfterAClockStopIfOneDataServerHasNotRestarted) {
   restart_data_servers(1);
-  EXPECT_THAT(commit_write(), is_ok());
+  stop_clock(get_writer_machine());
+  EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
 }
 
-TEST_F(UnverifiedStampScenario, FailsIfEveryDataServerHasRestarted) {
+TEST_F(UnverifiedStampScenario, CommitsAfterARestartOfEveryDataServer) {
   restart_data_servers(0);
-  const Status status = commit_write();
-  ASSERT_THAT(status, fails_with(ErrorCode::kIo));
-  EXPECT_THAT(status.error().message, HasSubstr("no data server has the clock"));
+  EXPECT_THAT(commit_write(), is_ok());
 }
 
 TEST_F(ClockScenario, StampOfATermThatNoDataServerHasProbedCommits) {
