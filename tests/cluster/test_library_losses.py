@@ -69,3 +69,13 @@ def test_file_with_repeated_writes_replaces_another(cluster):
     with contextlib.suppress(ClientError):
         client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state") == b"headtail"
+
+
+@expect_failure("a library client's rename skips its own writers")
+def test_rename_commits_the_writes_of_the_same_client(cluster):
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    writer.open_file("/state.tmp", "w").write(0, b"new")
+    writer.rename_file("/state.tmp", "/state")
+    writer.process.kill()
+    assert cluster.start_client().read_file("/state") == b"new"

@@ -1,11 +1,11 @@
 """Library threads and mounts append, increment a locked counter and rotate a file, with compression, during faults.
 Checks that acknowledged appends are at their offsets, that the log has no gap, that no two acknowledged increments have one value,
-and that no read mixes versions. --control injects no fault. Options: --seconds, --seed.
+and that no read mixes versions. --control injects no fault. Options: --seconds, --seed; --evict also evicts each library client twice a second.
 """
 import array, collections, ctypes, fcntl, json, os, random, signal, struct, subprocess, sys, threading, time
 
 from client_support import IS_CONTROL, get_option, run_reproducer, start_cluster
-from harness import Library
+from harness import BINARY, Library, run_command
 
 COUNTER_SIZE, ZERO = 200_000, ctypes.c_uint64(0)
 
@@ -98,7 +98,7 @@ def check_promise(stack, directory):
         library.close_file(handle)
     mounts = [cluster.mount_directory(f"{directory}/mount{index}") for index in range(2)]
     deadline, history = time.monotonic() + get_option("seconds", 120), open(f"{directory}/history", "a+")
-    workers = [subprocess.Popen([sys.executable, __file__, "worker", target, str(deadline)], stdout=history)
+    workers = [subprocess.Popen([sys.executable, __file__, "worker", target, str(deadline), *sys.argv[1:]], stdout=history)
                for target in [cluster.config] * 3 + [path for path, _ in cluster.mounts] * 2]
     for worker in workers:
         stack.callback(worker.kill)
@@ -148,5 +148,8 @@ if sys.argv[1:2] == ["worker"]:
         arguments = (LibraryClient(sys.argv[2]), float(sys.argv[3]), [None])
         for _ in range(3):
             threading.Thread(target=run_worker, args=arguments).start()
+        while "--evict" in sys.argv and time.monotonic() < arguments[1]:
+            time.sleep(random.random())
+            run_command(BINARY, "evict", "--config", sys.argv[2], arguments[0].library.leasefs_get_client_id(arguments[0].client))
 else:
     run_reproducer(check_promise)
