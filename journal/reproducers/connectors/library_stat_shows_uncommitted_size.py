@@ -1,10 +1,13 @@
-"""Promises: B3 and P3, only a truncate lowers the size; B4 and P4, no other handle sees uncommitted writes.
-Trigger: a handle extends a file without a commit, the client asks for the size by path and through a read-only handle, and is then evicted.
+"""Promises: B3 and P3, only a truncate lowers the size; B4 and P4, no other handle sees uncommitted
+writes.
+Trigger: a handle extends a file without a commit, the client asks for the size by path and through
+a read-only handle, and is then evicted.
 The control commits before it asks.
 Expected: no size that was reported is taken back.
 Got: leasefs_stat and the other handle's leasefs_fstat report 4100 bytes, and then 4.
 """
-import ctypes, os
+import ctypes
+import os
 
 from client_support import IS_CONTROL, run_reproducer, start_cluster
 from harness import Library, format_result

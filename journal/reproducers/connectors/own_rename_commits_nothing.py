@@ -1,5 +1,7 @@
-"""Promise: docs/posix.md, Unreported losses: "A rename first has the file's writers on all machines commit".
-Trigger: a library client writes a file, renames it over the good one while it is open, and is evicted. In the control another client renames it.
+"""Promise: docs/posix.md, Unreported losses: "A rename first has the file's writers on all machines
+commit".
+Trigger: a library client writes a file, renames it over the good one while it is open, and is
+evicted. In the control another client renames it.
 Expected: the old or the new bytes. Got: an empty file.
 """
 import os
@@ -17,7 +19,10 @@ def check_promise(stack, directory):
     writer.write_bytes(writer.open_file("/state.tmp"), b"new", 0)
     renamer = other if IS_CONTROL else writer
     renamer.call_function("rename", renamer.client, b"/state.tmp", b"/state")
-    assert cluster.run_cli("evict", writer.library.leasefs_get_client_id(writer.client)).returncode == 0
+    assert (
+        cluster.run_cli("evict", writer.library.leasefs_get_client_id(writer.client)).returncode
+        == 0
+    )
     data = other.read_bytes(other.open_file("/state", os.O_RDONLY), 100, 0)
     return data in (b"old", b"new"), "the old or the new bytes", data
 
