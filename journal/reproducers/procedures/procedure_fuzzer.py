@@ -1,5 +1,5 @@
 """Runs the procedures of docs/operations.md under load, each with one fault in its middle.
-Usage: procedure_fuzzer.py SEED SECONDS [--upgrade] [--control]
+Usage: procedure_fuzzer.py SEED SECONDS [--upgrade] [--one-mirror] [--control]
 With --upgrade, the cluster and the clients start on LEASEFS_PREVIOUS_BUILD. Each file has one
 writer, which compares all its bytes through a second client after each close."""
 import ctypes
@@ -20,6 +20,7 @@ SEED, DURATION = int(sys.argv[1]), int(sys.argv[2])
 OPTIONS = ("--data-servers", 5, "--metadata-servers", 2, "--move-delay", "1s",
            "--snapshot-entries", 500, "--repair-delay", "3s")
 MAX_SIZE, WRITER_COUNT = 5 * MIB, 6
+MIRROR_COUNT = 1 if "--one-mirror" in sys.argv else 2
 violations, contents = [], {}
 
 
@@ -244,13 +245,13 @@ def check_procedures(cluster):
     for index in range(30):
         contents[f"/f{index}"] = bytearray(cluster.put_file(
             f"/f{index}", os.urandom(1 + index % 7 * MIB // 2), "--stripe-count", 1 + index % 8,
-            "--stripe-unit", "256K", "--mirrors", 3 if index % 5 == 0 else 2))
+            "--stripe-unit", "256K", "--mirrors", 3 if index % 5 == 0 else MIRROR_COUNT))
     operator = Operator(cluster)
     list_all_nodes = cluster.list_nodes
     cluster.list_nodes = lambda prefix: sorted(set(list_all_nodes(prefix)) - operator.removed_names)
     procedures = [operator.replace_server, operator.cancel_drain, operator.service_server,
                   operator.scrub_cluster, operator.replace_member_disk, operator.restart_all_nodes,
-                  *[operator.replace_disk] * 3]
+                  *[operator.replace_disk if MIRROR_COUNT > 1 else operator.replace_server] * 3]
     deadline = time.monotonic() + DURATION
     try:
         if "--upgrade" in sys.argv:
@@ -266,7 +267,8 @@ def check_procedures(cluster):
             operator.run_cli("fsck")
             if violations:
                 break
-            operator.restore_metadata()
+            if MIRROR_COUNT > 1:
+                operator.restore_metadata()
             reader = Library(cluster.config)
             for path in contents:
                 compare_content(reader, path)

@@ -1,0 +1,212 @@
+"""The procedures of docs/operations.md, and the results of the commands that guide them."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster.restores import (list_stripe_servers, restore_backup, stop_data_servers, take_backup,
+                              wait_until_fsck_passes)
+from cluster.workloads import MIB, ExpectedFiles
+from support.build import BINARY
+from support.client import ClientError
+from support.cluster import Cluster, get_server_status
+from support.processes import WaitTimeoutError, wait_until
+from support.releases import get_release_binary
+
+StartCluster = Callable[..., Cluster]
+
+
+def stop_and_restore(cluster: Cluster, backup_path: Path) -> None:
+    wait_until_fsck_passes(cluster)  # Every replica has applied every record.
+    stop_data_servers(cluster)
+    restore_backup(cluster, backup_path)
+
+
+def start_data_servers(cluster: Cluster, *nodes: str) -> None:
+    """Without `nodes`, starts all data servers."""
+    nodes = nodes or cluster.list_nodes("ds")
+    cluster.start_nodes(nodes)
+    for node in nodes:
+        cluster.wait_for_server_state(node, "up")
+
+
+def write_files(cluster: Cluster) -> None:
+    files = ExpectedFiles(cluster)
+    for index in range(6):
+        files.write_range(f"/file{index}", 0, 8 * MIB)
+
+
+def wait_until_copying(cluster: Cluster, node: str) -> None:
+    cluster.wait_for_status(lambda status: get_server_status(status, node)["replica_count"] > 0,
+                            f"{node} is the target of a copy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="fsck ignores the retired replicas that a restore has adopted")
+def test_fsck_tells_a_moved_file_from_a_deleted_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1, is_partitionable=True)
+    for node in ("ds2", "ds3"):
+        cluster.run_command("drain", node)
+    for path in ("/moved", "/deleted"):
+        cluster.run_command("put", "-", path, input="saved")
+    for node in ("ds2", "ds3"):
+        cluster.run_command("undrain", node)
+    backup_path = take_backup(cluster)
+    cluster.run_command("rm", "/deleted")
+    for node in ("ds0", "ds1"):
+        cluster.run_command("drain", node, "--wait")
+    wait_until(lambda: not list(cluster.directory.glob("ds[01]/data/*.log")),
+               "ds0 and ds1 store no replica")
+    stop_and_restore(cluster, backup_path)
+    # The partitions make the copies outlast fsck, as those of large files do.
+    with cluster.partition_from_group("ds0", "ds"), cluster.partition_from_group("ds1", "ds"):
+        start_data_servers(cluster)
+        problems = cluster.run_json_command("fsck", check=False)["problems"]
+    descriptions = {problem["subject"]: problem["description"] for problem in problems}
+    assert descriptions.get("/moved") != descriptions["/deleted"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a restore infers lost writes from an abort only in a file with holes")
+def test_file_of_an_evicted_writer_replaces_no_file_after_a_restore(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    cluster.run_command("put", "-", "/checkpoint", input="complete")
+    file = cluster.start_client().open_file("/next", "w")
+    file.write(0, b"head")
+    file.sync()
+    backup_path = take_backup(cluster)
+    file.write(4, b"tail")
+    [holder] = cluster.run_json_command("layout", "/next")["holders"]
+    cluster.run_command("evict", holder["client_id"])
+    wait_until(lambda: cluster.run_json_command("stat", "/next")["may_be_incomplete"],
+               "/next has an unreported loss", timeout=20)
+    time.sleep(1)  # The abort reaches the replicas.
+    stop_and_restore(cluster, backup_path)
+    start_data_servers(cluster)
+    cluster.run_command("mv", "/next", "/checkpoint", check=False)
+    assert cluster.run_command("get", "/checkpoint", "-").stdout == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the next id of an old snapshot is taken for the first id of its restore")
+def test_restore_keeps_a_file_that_was_open_in_a_snapshot_of_the_previous_release(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, snapshot_entries=200,
+                            binary=get_release_binary("8280f62"))
+
+    def read_manifest() -> str:
+        return cluster.run_etcdctl("get", "--hex", "leasefs/manifest", check=True).stdout
+
+    cluster.run_command("put", "-", "/file", input="saved")
+    stop_and_restore(cluster, take_backup(cluster, "first.backup"))
+    start_data_servers(cluster)
+    client = cluster.start_client()
+    with client.open_file("/file", "w") as file:
+        manifest = read_manifest()
+        while read_manifest() == manifest:
+            client.make_directory(f"/directory{time.monotonic_ns()}")
+        file.write(5, b" again")
+    client.disconnect()
+    cluster.binary = BINARY
+    for node in ["mds0", *cluster.list_nodes("ds")]:
+        cluster.reconfigure_node(node)
+    stop_and_restore(cluster, take_backup(cluster, "second.backup"))
+    start_data_servers(cluster)
+    assert list(cluster.directory.glob("ds*/*/diverged-*.log")) == []
+    assert cluster.run_command("get", "/file", "-").stdout == "saved again"
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="open files beyond kMaxResyncCost stay in sync without their batches")
+def test_disks_are_removed_in_turn_under_wide_open_files(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    for node in cluster.list_nodes("ds"):
+        cluster.reconfigure_node(node, data_dir=["data", "second"])
+    client = cluster.start_client()
+    files = [client.open_file(f"/file{index}", "w", striping={"stripe_count": 4096})
+             for index in range(4)]
+    for file in files:
+        for offset in range(0, 64 * MIB, MIB):
+            file.write(offset, b"x" * MIB)
+    time.sleep(3)  # The client sends its batches, and frees them.
+    for node in cluster.list_nodes("ds"):
+        cluster.reconfigure_node(node, data_dir=["data"])  # Waits until no stripe is degraded.
+    for file in files:
+        file.close()
+
+
+@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
+                   reason="a server in maintenance is named only if no replica is syncing")
+def test_drain_ends_or_names_a_target_in_maintenance(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, repair_delay="1s")
+    write_files(cluster)
+    start_data_servers(cluster, "ds2", "ds3")
+    cluster.run_command("maintenance", "ds3", "--duration=1h")
+    cluster.run_command("drain", "ds0", "--rate=2M")
+    wait_until_copying(cluster, "ds3")
+    cluster.stop_node("ds3")
+
+    def is_drain_finished_or_blocked(status: dict) -> bool:
+        server = get_server_status(status, "ds0")
+        return server["state"] == "drained" or bool(server["problem"])
+
+    cluster.wait_for_status(is_drain_finished_or_blocked, "ds0 is drained or has a problem",
+                            timeout=30)
+
+
+@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
+                   reason="a rebalance finishes once the servers that are up have even usage")
+def test_rebalance_outlasts_a_reboot_of_the_new_server(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1s")
+    write_files(cluster)
+    start_data_servers(cluster, "ds4")
+    command = cluster.start_command("rebalance", "--wait", "--rate=1M")
+    wait_until_copying(cluster, "ds4")
+    cluster.kill_nodes("ds4")
+    cluster.run_command("rebalance", "--rate=0")
+    time.sleep(8)
+    start_data_servers(cluster, "ds4")
+    cluster.wait_for_status(
+        lambda status: command.poll() or get_server_status(status, "ds4")["replica_count"] > 2,
+        "the command has failed, or ds4 has over 2 replicas", timeout=15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a server that is drained in the backup counts as having reported")
+def test_restore_waits_for_servers_that_were_undrained(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"x" * MIB, striping={"stripe_count": 2})
+    early_nodes, late_nodes = list_stripe_servers(cluster, "/file")
+    for node in late_nodes:
+        cluster.run_command("drain", node, "--wait")
+    backup_path = take_backup(cluster)
+    for node in late_nodes:
+        cluster.run_command("undrain", node)
+    client.write_file("/file", b"x" * 2 * MIB, offset=MIB)
+    client.disconnect()
+    stop_and_restore(cluster, backup_path)
+    start_data_servers(cluster, *early_nodes)
+    config_path = cluster.write_client_config(operation_timeout="15s")
+    result = cluster.run_command("get", "--config", config_path, "/file", "-", check=False)
+    zero_count = result.stdout.count("\0")
+    assert zero_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="`drain --wait` takes any problem of the server for an obstacle")
+def test_drain_of_a_server_with_a_failed_disk_waits_for_writers(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, move_delay="10s")
+    cluster.reconfigure_node("ds0", data_dir=["data", "second"])
+    (cluster.directory / "ds0/second/1-0.log").touch()  # Otherwise it counts as a new disk.
+    (cluster.directory / "ds0/second/identity").unlink()
+    cluster.wait_for_status(
+        lambda status: get_server_status(status, "ds0")["problem"] == "one of its disks has failed",
+        "a disk of ds0 has failed", timeout=20)
+    with cluster.start_client().open_file("/file", "w", striping={"stripe_count": 12}) as file:
+        file.write(0, b"record")
+        cluster.run_command("drain", "ds0", "--wait")
