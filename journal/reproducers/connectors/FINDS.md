@@ -14,7 +14,7 @@ Tests: `tests/unit/api/test_process_scenarios.py` for the scenarios of `process_
 
 ## 2. A failing call in an exit handler corrupts the heap (wrong data saved, or a crash; LB1, LB6)
 - One call fails in `main`, such as `leasefs_stat` with `ENOENT`, and another in an `atexit` handler or a static destructor.
-- `process_failures.py save_records_at_exit`: 40 bytes of heap data replace the program's bytes in the file. `close` succeeds, and the exit status is 0.
+- `process_failures.py save_records_at_exit`: 8 to 41 bytes of heap data replace the program's bytes in the file. `close` succeeds, and the exit status is 0.
 - `process_failures.py fail_call_at_exit`: a double free aborts the program before its close.
 - Cause: `exit` destroys the `thread_local std::string` of `src/api/handles.cpp:8` before it runs the handlers.
 - Fix: storage without a C++ destructor, such as a `pthread_key_t`.
