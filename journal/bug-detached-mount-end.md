@@ -1,14 +1,33 @@
-# The end of a detached mount misjudges two kinds of file (open)
+# The end of a detached mount misjudged two kinds of file
 
 Found by an independent tester, a model. An ended connection drops its queued releases, so the daemon [infers](bug-queued-release.md) which files are finished.
 
-| Trigger | Result | Cause |
-| --- | --- | --- |
-| `umount -f -l` during `{ first; second; } > new`. The second command fails, and the shell exits within 2 s | The first half of the file can replace a good one, as in the last release | A `close` has followed the last write, and the superblock disappears, as after a finished job |
-| `umount -l` while a program has a file mapped. It then syncs, unmaps and closes the file without an error | The complete file replaces no other until `accept-loss`. The last release allowed that rename | The last reference ends the connection before the daemon reads its RELEASE. A mapping outlives `close`, so the daemon cannot rule out unsaved stores |
+## A finished file was refused
 
-In both cases the daemon sees the same requests, and the same end of the connection, as in a case that needs the opposite result: a finished job before an unmount,
-and a program with unsaved stores that dies of `umount -f -l`. Relaxing either rule would bring back a bug of the other kind. No fix was tried, for lack of time.
-Stopping the mount with SIGTERM avoids both.
+`umount -l` while a program has a file mapped. It then syncs, closes and unmaps the file without an error. The complete file replaced no other until `accept-loss`;
+commit 8280f62 allowed that rename.
 
-Tests, marked as expected failures: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file` and `test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another`.
+The last reference ended the connection before the daemon had read its RELEASE. A mapping outlives `close`, so the daemon could not rule out unsaved stores.
+
+The daemon now holds a reference to the superblock while it has a writable handle, so only an abort can drop the RELEASE of one. No rule was relaxed. The reference is a descriptor
+from `fspick`, which does not make the mount busy. If the mount is already detached, it is one of the opener's working directory.
+
+| Rejected | Why |
+| --- | --- |
+| An `O_PATH` descriptor of the mount point | `job; umount` would get `EBUSY` until the RELEASE is served |
+| Trust a mapping whose file was synced and closed | Stores can follow, and their program can die of `umount -f -l` |
+
+Cost: five system calls for a writable open while the mount has no other. After `mount --move`, the mount can stay busy until the last RELEASE is served.
+
+Still open: `fspick` needs `CAP_SYS_ADMIN`, so a user's own mount refuses the rename as before. So does a mount whose first writer opens after `umount -l`, through a directory descriptor.
+Expected to fail: `test_mapped_file_of_a_detached_unprivileged_mount_replaces_another`.
+
+Tests: `test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another`, `test_mapped_file_that_is_opened_after_a_lazy_unmount_replaces_another`.
+
+## An unfinished file was accepted
+
+`umount -f -l` during `{ first; second; } > new`. The second command fails, and the shell exits within 2 s. The first half of the file could replace a good one.
+
+A `close` had followed the last write, and the superblock disappeared, as after a finished job.
+
+Still open. Expected to fail: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`.

@@ -33,5 +33,6 @@ An ended connection has dropped its queue. A handle then counts as closed only i
 
 The daemon exits 2 s later after a forced unmount of a busy mount. Finished files can still get an unreported loss if the kernel drops their RELEASE, which takes
 an unmount within milliseconds of an exit, and then only if that unmount is forced and finds the mount busy, or if the file was mapped and its descriptor closed before the exit.
+A [later fix](bug-detached-mount-end.md) changes these rules.
 
 Tests: `applications/test_mount_shutdown.py`.

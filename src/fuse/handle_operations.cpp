@@ -78,6 +78,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
     if (is_mpi_rank(request.get_thread_id())) handle.rank_process_id = handle.opening_process_id;
   }
   file_system.crash_watchdog.add_writer(handle.rank_process_id);
+  file_system.unreleased_handles.add_handle(handle, request.get_thread_id());
   Status status = check_reading_open(request, message, attributes);
   if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
   if (!status) {
@@ -267,6 +268,7 @@ void close_handle(FileSystem& file_system, FuseHandle& handle) {
   }
   file_system.context.release(handle.file);
   file_system.crash_watchdog.remove_writer(handle.rank_process_id);
+  file_system.unreleased_handles.remove_handle(handle);
   file_system.open_files.remove_handle(handle);
 }
 

@@ -78,7 +78,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
-  file_system.unreleased_handles.set_device(root.device);
+  file_system.unreleased_handles.set_mount(options.mount_point, root.device);
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();

@@ -75,6 +75,8 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   // The latest close() was that of its opener, which has exited by itself.
   std::atomic<bool> is_closed_by_exit = false;
   std::atomic<bool> is_released = false;  // Its RELEASE has been read.
+  // Only an abort can end the connection before its RELEASE; see superblock_reference.h.
+  std::atomic<bool> holds_superblock = false;
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;

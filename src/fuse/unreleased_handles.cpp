@@ -42,9 +42,19 @@ void UnreleasedHandles::record_release(fuse_session* session, std::string_view m
   std::ignore = write(fuse_session_fd(session), &reply, sizeof(reply));
 }
 
-void UnreleasedHandles::set_device(dev_t device) {
+void UnreleasedHandles::set_mount(const std::filesystem::path& mount_point, dev_t device) {
+  superblock_reference_.set_mount(mount_point, device);
   const std::string path = fmt::format("/sys/class/bdi/{}:{}", major(device), minor(device));
   superblock_directory_.emplace(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+void UnreleasedHandles::add_handle(FuseHandle& handle, pid_t thread_id) {
+  if (!handle.is_writable) return;
+  handle.holds_superblock = superblock_reference_.add_user(thread_id);
+}
+
+void UnreleasedHandles::remove_handle(const FuseHandle& handle) {
+  if (handle.holds_superblock) superblock_reference_.remove_user();
 }
 
 void UnreleasedHandles::read_queued_releases(fuse_session* session) {
@@ -55,6 +65,7 @@ void UnreleasedHandles::read_queued_releases(fuse_session* session) {
       record_release(session, {buffer.data(), static_cast<size_t>(size)});
     } else if (size == 0 || (errno != EINTR && errno != ENOENT)) {
       has_connection_ended_ = size < 0 && errno == ENODEV;
+      superblock_reference_.drop_reference();
       return;
     }
   }

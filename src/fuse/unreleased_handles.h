@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "fuse/open_files.h"
+#include "fuse/superblock_reference.h"
 #include "system/files.h"
 
 namespace leasefs::fuse {
@@ -16,7 +17,10 @@ namespace leasefs::fuse {
 class UnreleasedHandles {
  public:
   // Call it while the file system is mounted.
-  void set_device(dev_t device);
+  void set_mount(const std::filesystem::path& mount_point, dev_t device);
+  // Call them when `thread_id` opens `handle`, and after its file is closed. Thread-safe.
+  void add_handle(FuseHandle& handle, pid_t thread_id);
+  void remove_handle(const FuseHandle& handle);
   // Call it for each request that is read from /dev/fuse, because libfuse discards those that it
   // reads after fuse_session_exit(). Thread-safe.
   void record_release(fuse_session* session, std::string_view message) const;
@@ -32,6 +36,7 @@ class UnreleasedHandles {
   // False if a file or a mount point still refers to the superblock after a timeout.
   [[nodiscard]] bool wait_for_superblock_removal() const;
 
+  SuperblockReference superblock_reference_;  // Its users are the writable handles.
   // The directory in /sys/class/bdi, which exists as long as the superblock.
   std::optional<system::FileDescriptor> superblock_directory_;
   std::atomic<bool> ignores_releases_ = false;

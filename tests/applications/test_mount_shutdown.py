@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import subprocess
+import sys
 
 import pytest
 
@@ -19,6 +20,18 @@ MNT_FORCE, MNT_DETACH = 1, 2
 FILE_COUNT = 600  # Above the mount's max_background.
 STORES = ["os.ftruncate(descriptor, 8192)", "import mmap; mapping = mmap.mmap(descriptor, 0)",
           "mapping[:4] = b'head'", "os.close(descriptor)"]
+# Python's mapping would keep a duplicate of the descriptor, whose close needs the daemon.
+SYNCED_STORES = [
+    "import mmap; os.ftruncate(descriptor, 4); size = ctypes.c_size_t(4)",
+    "libc.mmap.restype = ctypes.c_void_p",
+    "address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, "
+    "mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))",
+    "ctypes.memmove(address, b'data', 4)", "os.fsync(descriptor); os.close(descriptor)"]
+# A launcher. The daemon's fspick() fails with EPERM, as it does without CAP_SYS_ADMIN.
+UNPRIVILEGED = (sys.executable, "-c",
+                "import os, seccomp, sys; rules = seccomp.SyscallFilter(seccomp.ALLOW); "
+                f"rules.add_rule(seccomp.ERRNO({errno.EPERM}), 'fspick'); rules.load(); "
+                "os.execv(sys.argv[1], sys.argv[1:])")
 # The child keeps the descriptor until the end of its input, and the opener exits with status 0.
 FORK = "os.fork() == 0 and (sys.stdin.read(), os._exit(0)); os._exit(0)"
 
@@ -49,6 +62,13 @@ def start_machines_with_long_lease(start_cluster) -> Machines:
     return machines
 
 
+def start_machines_with_unprivileged_mount(start_cluster) -> Machines:
+    machines = start_machines_with_long_lease(start_cluster)
+    machines.mounts[0] = machines.cluster.mount(launcher=UNPRIVILEGED)
+    machines.paths[0] = machines.mounts[0].path
+    return machines
+
+
 def detach_mount(machines: Machines, flags: int = 0) -> None:
     assert LIBC.umount2(bytes(machines.paths[0]), flags | MNT_DETACH) == 0
     machines.paths[0].rmdir()  # It detaches the copies in other mount namespaces.
@@ -62,6 +82,16 @@ def try_rename(machines: Machines) -> bool:
             raise
         return False
     return True
+
+
+def check_unmap_after_lazy_unmount(machines: Machines) -> None:
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, *SYNCED_STORES)
+        detach_mount(machines)
+        with pause_process(machines.mounts[0].process.pid):
+            execute_successfully(writer, "call_libc('munmap', address, size)")
+    machines.mounts[0].process.wait(60)
+    assert try_rename(machines)
 
 
 def expect_refused_rename(machines: Machines) -> None:
@@ -125,19 +155,27 @@ def test_script_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster)
 
 @needs_root
 @needs_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the last munmap ends a detached mount, which drops its RELEASE")
 def test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another(start_cluster) -> None:
+    check_unmap_after_lazy_unmount(start_machines_with_long_lease(start_cluster))
+
+
+@needs_root
+@needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="without CAP_SYS_ADMIN, the last munmap drops its own RELEASE")
+def test_mapped_file_of_a_detached_unprivileged_mount_replaces_another(start_cluster) -> None:
+    check_unmap_after_lazy_unmount(start_machines_with_unprivileged_mount(start_cluster))
+
+
+@needs_root
+@needs_shared_mappings
+def test_mapped_file_that_is_opened_after_a_lazy_unmount_replaces_another(start_cluster) -> None:
     machines = start_machines_with_long_lease(start_cluster)
-    with start_interpreter(machines.paths[0] / "new") as writer:
-        # Python's mapping would keep a duplicate of the descriptor, whose close needs the daemon.
-        execute_successfully(
-            writer, "import mmap; os.ftruncate(descriptor, 4); size = ctypes.c_size_t(4)",
-            "libc.mmap.restype = ctypes.c_void_p",
-            "address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, "
-            "mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))",
-            "ctypes.memmove(address, b'data', 4)", "os.fsync(descriptor); os.close(descriptor)")
+    with start_interpreter(machines.paths[1] / "unused") as writer:
+        execute_successfully(writer, f"os.chdir('{machines.paths[0]}')")
         detach_mount(machines)
+        execute_successfully(writer, "descriptor = os.open('new', os.O_RDWR | os.O_CREAT)",
+                             "os.chdir('/')", *SYNCED_STORES)
         with pause_process(machines.mounts[0].process.pid):
             execute_successfully(writer, "call_libc('munmap', address, size)")
     machines.mounts[0].process.wait(60)
