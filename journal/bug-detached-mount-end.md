@@ -30,4 +30,21 @@ Tests: `test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another`, 
 
 A `close` had followed the last write, and the superblock disappeared, as after a finished job.
 
-Still open. Expected to fail: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`.
+A handle without a RELEASE now counts as closed only under two more conditions:
+
+- If it holds the superblock, the end was an abort. Its latest `close` must then be the exit of its opener.
+- A writable handle of its opener had a FLUSH or RELEASE in the last 2 s of the connection. An older RELEASE would have been read. This covers a child that has outlived the opener,
+  and a mount without `CAP_SYS_ADMIN`.
+
+| Rejected | Why |
+| --- | --- |
+| The first condition without the superblock | A user's mount would refuse the last file of each job that finishes after `fusermount3 -uz` |
+| Trust no `close` after an abort | `job; umount -f` would refuse hundreds of finished files |
+| Search `/proc` for other descriptors at each `close` | Its time grows with the descriptors of the whole machine |
+
+Cost: a file that a running program closes milliseconds before `umount -f` can get an unreported loss. So can one whose RELEASE is dropped while the daemon stalls for 2 s.
+
+Still open, if the abort comes within 2 s of that close: a child whose opener has exited, and any script on a mount without `CAP_SYS_ADMIN`.
+
+Tests: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`, `test_child_that_dies_of_a_detaching_unmount_replaces_no_file` and
+`test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`. The last two are expected to fail with `idle_seconds` 0.

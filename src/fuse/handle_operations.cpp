@@ -203,6 +203,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
                                handle.has_lost_stores ? report_stores(request, handle) : Status(),
                                release_descriptor_locks(request, handle, info->lock_owner)};
   request.get_file_system().inode_barrier.wait_for_private_directory();
+  request.get_file_system().unreleased_handles.record_close(handle);
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
 }

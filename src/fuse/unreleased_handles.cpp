@@ -18,6 +18,8 @@ namespace {
 // An unmount ends the connection before it removes the superblock.
 constexpr Duration kRemovalTimeout = 2s;
 constexpr Duration kRemovalPollInterval = 10ms;
+// A handle whose RELEASE has not followed a close within this time has another descriptor.
+constexpr Duration kReleaseTimeout = 2s;
 
 struct ReleaseRequest {
   fuse_in_header header;
@@ -51,10 +53,23 @@ void UnreleasedHandles::set_mount(const std::filesystem::path& mount_point, dev_
 void UnreleasedHandles::add_handle(FuseHandle& handle, pid_t thread_id) {
   if (!handle.is_writable) return;
   handle.holds_superblock = superblock_reference_.add_user(thread_id);
+  const MutexLock lock(mutex_);
+  ++openers_[handle.opening_process_id].handle_count;
 }
 
 void UnreleasedHandles::remove_handle(const FuseHandle& handle) {
+  if (!handle.is_writable) return;
+  record_close(handle);
   if (handle.holds_superblock) superblock_reference_.remove_user();
+  const pid_t process_id = handle.opening_process_id;
+  const MutexLock lock(mutex_);
+  if (--openers_[process_id].handle_count == 0) openers_.erase(process_id);
+}
+
+void UnreleasedHandles::record_close(const FuseHandle& handle) {
+  if (!handle.is_writable || connection_end_time_) return;
+  const MutexLock lock(mutex_);
+  openers_[handle.opening_process_id].close_time = std::chrono::steady_clock::now();
 }
 
 void UnreleasedHandles::read_queued_releases(fuse_session* session) {
@@ -64,16 +79,24 @@ void UnreleasedHandles::read_queued_releases(fuse_session* session) {
     if (size > 0) {
       record_release(session, {buffer.data(), static_cast<size_t>(size)});
     } else if (size == 0 || (errno != EINTR && errno != ENOENT)) {
-      has_connection_ended_ = size < 0 && errno == ENODEV;
+      if (size < 0 && errno == ENODEV) connection_end_time_ = std::chrono::steady_clock::now();
       superblock_reference_.drop_reference();
       return;
     }
   }
 }
 
+bool UnreleasedHandles::may_have_dropped_release(const FuseHandle& handle) {
+  if (!connection_end_time_ || !handle.is_flushed) return false;
+  // The connection was aborted, and an opener with another descriptor may have died of that.
+  if (handle.holds_superblock && !handle.is_closed_by_exit) return false;
+  const MutexLock lock(mutex_);
+  return *connection_end_time_ - openers_[handle.opening_process_id].close_time < kReleaseTimeout;
+}
+
 bool UnreleasedHandles::may_have_writer(const FuseHandle& handle) {
   if (!handle.is_writable || handle.is_released) return false;
-  if (!has_connection_ended_ || !handle.is_flushed) return true;
+  if (!may_have_dropped_release(handle)) return true;
   // A mapping outlives close(), and its program may have died of a forced unmount by now.
   if (handle.allows_stores && handle.inode->has_cached_pages && !handle.is_closed_by_exit) {
     return true;

@@ -21,6 +21,8 @@ class UnreleasedHandles {
   // Call them when `thread_id` opens `handle`, and after its file is closed. Thread-safe.
   void add_handle(FuseHandle& handle, pid_t thread_id);
   void remove_handle(const FuseHandle& handle);
+  // Call it before the reply to each FLUSH. Thread-safe.
+  void record_close(const FuseHandle& handle);
   // Call it for each request that is read from /dev/fuse, because libfuse discards those that it
   // reads after fuse_session_exit(). Thread-safe.
   void record_release(fuse_session* session, std::string_view message) const;
@@ -33,6 +35,15 @@ class UnreleasedHandles {
   bool may_have_writer(const FuseHandle& handle);
 
  private:
+  // A process that has opened writable handles.
+  struct Opener {
+    size_t handle_count = 0;
+    // Of their latest FLUSH or RELEASE. An exit sends every FLUSH before the first RELEASE.
+    LocalTime close_time;
+  };
+
+  // True if the latest close of `handle` counts as its last, whose RELEASE the kernel has dropped.
+  bool may_have_dropped_release(const FuseHandle& handle);
   // False if a file or a mount point still refers to the superblock after a timeout.
   [[nodiscard]] bool wait_for_superblock_removal() const;
 
@@ -40,8 +51,11 @@ class UnreleasedHandles {
   // The directory in /sys/class/bdi, which exists as long as the superblock.
   std::optional<system::FileDescriptor> superblock_directory_;
   std::atomic<bool> ignores_releases_ = false;
-  bool has_connection_ended_ = false;  // The kernel has then dropped its queued requests.
+  // Set if the connection has ended. The kernel has then dropped its queued requests.
+  std::optional<LocalTime> connection_end_time_;
   std::optional<bool> is_superblock_removed_;
+  Mutex mutex_;
+  absl::flat_hash_map<pid_t, Opener> openers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::fuse

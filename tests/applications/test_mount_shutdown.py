@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -18,6 +19,11 @@ from support.users import needs_root
 LIBC = ctypes.CDLL(None)
 MNT_FORCE, MNT_DETACH = 1, 2
 FILE_COUNT = 600  # Above the mount's max_background.
+IDLE_SECONDS = 3  # Above the mount's kReleaseTimeout.
+# Not strict, because a slow machine can exceed kReleaseTimeout.
+RECENT_CLOSE = pytest.param(0, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError,
+    reason="a close just before the abort looks like the last one, whose RELEASE was dropped"))
 STORES = ["os.ftruncate(descriptor, 8192)", "import mmap; mapping = mmap.mmap(descriptor, 0)",
           "mapping[:4] = b'head'", "os.close(descriptor)"]
 # Python's mapping would keep a duplicate of the descriptor, whose close needs the daemon.
@@ -94,6 +100,19 @@ def check_unmap_after_lazy_unmount(machines: Machines) -> None:
     assert try_rename(machines)
 
 
+def check_detaching_unmount_of_script(machines: Machines, idle_seconds: int = 0) -> None:
+    script = '{ /bin/echo head; echo ready >&2; read line; /bin/echo tail; } > "$1"'
+    with subprocess.Popen(["bash", "-ec", script, "job", machines.paths[0] / "new"], text=True,
+                          stdin=subprocess.PIPE, stderr=subprocess.PIPE) as job:
+        job.stderr.readline()
+        time.sleep(idle_seconds)
+        with pause_process(machines.mounts[0].process.pid):
+            detach_mount(machines, MNT_FORCE)
+            job.communicate("\n", timeout=60)
+    machines.mounts[0].process.wait(60)
+    assert not try_rename(machines)
+
+
 def expect_refused_rename(machines: Machines) -> None:
     with expect_error(errno.EIO):
         os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
@@ -138,19 +157,46 @@ def test_program_that_dies_of_a_forced_unmount_leaves_an_unreported_loss(
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the superblock also disappears if the program dies of the unmount")
 def test_script_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster) -> None:
+    check_detaching_unmount_of_script(start_machines_with_long_lease(start_cluster))
+
+
+@needs_root
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, RECENT_CLOSE])
+def test_script_that_dies_with_an_unprivileged_mount_replaces_no_file(start_cluster,
+                                                                      idle_seconds: int) -> None:
+    check_detaching_unmount_of_script(start_machines_with_unprivileged_mount(start_cluster),
+                                      idle_seconds)
+
+
+@needs_root
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, RECENT_CLOSE])
+def test_child_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster,
+                                                                 idle_seconds: int) -> None:
     machines = start_machines_with_long_lease(start_cluster)
-    script = '{ /bin/echo head; echo ready >&2; read line; /bin/echo tail; } > "$1"'
-    with subprocess.Popen(["bash", "-ec", script, "job", machines.paths[0] / "new"], text=True,
-                          stdin=subprocess.PIPE, stderr=subprocess.PIPE) as job:
-        job.stderr.readline()
-        with pause_process(machines.mounts[0].process.pid):
-            detach_mount(machines, MNT_FORCE)
-            job.communicate("\n", timeout=60)
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, "os.write(descriptor, b'head')")
+        send_line(writer, FORK)
+        assert writer.wait() == 0
+        time.sleep(idle_seconds)
+        detach_mount(machines, MNT_FORCE)
     machines.mounts[0].process.wait(60)
     assert not try_rename(machines)
+
+
+@needs_root
+@pytest.mark.parametrize("start_machines", [start_machines_with_long_lease,
+                                            start_machines_with_unprivileged_mount])
+def test_file_that_is_closed_after_a_lazy_unmount_replaces_another(start_cluster,
+                                                                   start_machines) -> None:
+    machines = start_machines(start_cluster)
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, "os.write(descriptor, b'saved')")
+        detach_mount(machines)
+        time.sleep(IDLE_SECONDS)
+        execute_successfully(writer, "os.close(descriptor)")
+        machines.mounts[0].process.wait(60)
+    assert try_rename(machines)
 
 
 @needs_root
