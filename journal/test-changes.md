@@ -84,3 +84,6 @@ A second independent reviewer, a model, read the changes up to `6450133`. It fou
 | --- | --- |
 | `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2. It flips the same bytes |
 | `test_write_waits_for_the_release_of_a_removed_file` has a smaller size, and its first size is an expected failure | [An open case](bug-enospc-after-unlink.md) |
+
+The checker's rule `failed-handle` failed one history that the manual allows: a mount's `fsync` reported another descriptor's loss once, and the `close` then succeeded.
+The rule now excuses one failed `fsync` for each other descriptor of that mount and file with an unsaved write. Two new scenarios show that it still fails otherwise.

@@ -99,9 +99,30 @@ def list_calls_after_loss(operations):
                 descriptor_failures.append(call)
 
 
+def list_reports_of_other_losses(history):
+    """Yields the failed syncs that may report the loss of another descriptor on their mount.
+
+    Each other descriptor with an unsaved write explains one failure (docs/posix.md). If a later
+    commit succeeds, the saved-write rule checks that the descriptor has lost no write of its own.
+    """
+    unsaved_writes = [write for write in history.writes.values()
+                      if write.interface == "mount" and not write.is_saved]
+    for descriptor, calls in history.descriptors.items():
+        report_count = 0
+        failed_syncs = [call for call in calls if call.kind == "sync" and call.has_errno(errno.EIO)]
+        for sync in sorted(failed_syncs, key=lambda call: call.return_time):
+            sources = {write.descriptor or write.handle for write in unsaved_writes
+                       if write.instance_id == sync.instance_id and write.start < sync.return_time}
+            if sync.interface == "mount" and report_count < len(sources - {descriptor}):
+                report_count += 1
+                yield sync
+
+
 def check_failed_handles(history):
     """After a write or a sync has failed with EIO, no write or commit of the handle succeeds."""
-    for call, failure in list_calls_after_loss(history.operations):
+    report_ids = {sync.id for sync in list_reports_of_other_losses(history)}
+    operations = [call for call in history.operations if call.id not in report_ids]
+    for call, failure in list_calls_after_loss(operations):
         if call.is_successful:
             yield "failed-handle", f"{call} succeeded after {failure}"
 

@@ -31,6 +31,26 @@ def write_succeeds_after_another_thread_has_lost_writes(history, is_wrong):
     history.write(**second, **({} if is_wrong else {"start": 40}))
 
 
+def fail_sync_beside_a_writer(history, other_instance_id):
+    """Returns a handle whose sync has failed while another descriptor had an unsaved write."""
+    handle = history.open("w", interface="mount", instance_id="first")
+    history.write(history.open("w", interface="mount", instance_id=other_instance_id), offset=8)
+    history.add("sync", handle, error="[Errno 5] lost")
+    return handle
+
+
+@violates("failed-handle")
+def sync_reports_the_loss_of_another_mount(history, is_wrong):
+    history.add("close", fail_sync_beside_a_writer(history, "second" if is_wrong else "first"))
+
+
+@violates("failed-handle")
+def sync_reports_the_loss_of_another_descriptor_twice(history, is_wrong):
+    handle = fail_sync_beside_a_writer(history, "first")
+    history.add("sync", handle, **({"error": "[Errno 5] lost"} if is_wrong else {}))
+    history.add("close", handle)
+
+
 @violates("saved-write")
 def mapping_is_stale_after_a_lock(history, is_wrong):
     old_id = history.save()
