@@ -38,7 +38,7 @@ A mount that is terminated closed the handles of running programs, which looked 
 ## What was not done
 
 Reads do not change. Failing the holes of such a file would block a restart from a synced history file with padding, and failing its
-end would break `cat` of each log after a crash. So `cp` of the file still succeeds. To know that a crashed client had uncommitted writes,
+end would break `cat` of each log after a crash. To know that a crashed client had uncommitted writes,
 the server would need a journaled notice before the first write of each transaction returns.
 
 An interleaved rewrite that writes some bytes twice, and one that leaves holes, are not recognized; their rename is refused.
@@ -51,3 +51,25 @@ After a crash, a file that the client merely had open for writing cannot replace
 has expired sends one request for each writable handle. Until the loss ends, commits to the file carry up to 128 ranges.
 
 Tests: `test_file_of_a_silent_writer_replaces_no_other_file` and the two after it in `applications/test_lost_checkpoints.py`; `IncompleteFileScenario`.
+
+## Copies
+
+`cp` of such a file exited with 0. The copy had zeros for the lost writes and no mark, so it could replace a good checkpoint.
+
+If a file with an unreported loss has holes, the mount now refuses `copy_file_range`, `SEEK_DATA` and `SEEK_HOLE` for it, and `leasefs get` fails. That is the rule by which a restore marks files.
+`cp` then fails, but has already truncated its target.
+
+Refusing the `open` of processes named `cp`, `tar`, `rsync` and so on was built too, and passed its tests. It was dropped: the result of a call would depend on a program's name.
+
+Cost: after a crash, a file whose holes are intended, such as padding, needs `accept-loss` before these copies. Jobs, `cat` and `dd` read it as before.
+
+These copies still succeed:
+
+| Copy | Why |
+| --- | --- |
+| Of a file whose crashed writer had only the tail | It holds exactly the committed bytes, and equals each log after a crash. Expected to fail: `test_copy_of_a_file_whose_crashed_writer_had_the_tail_fails` |
+| By plain reads: `dd`, `tar`, `rsync`, `shutil.copy`, and `cp` to another file system if the holes are small | They equal those of a restarted job. Expected to fail: `test_copy_by_reads_of_a_file_with_a_crashed_writer_fails` |
+| Opened before the lease ends | The file equals a live one |
+| Of a file with more overwritten bytes than bytes of holes | The server has only a [lower bound](holes.md) of the holes |
+
+Tests: `test_copy_of_a_file_with_a_crashed_writer_fails` and the two after it in `applications/test_copy_programs.py`.

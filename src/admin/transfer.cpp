@@ -11,6 +11,7 @@
 #include "admin/local_destination.h"
 #include "admin/permissions.h"
 #include "admin/remote_destination.h"
+#include "protocol/file_usage.h"
 
 namespace leasefs::admin {
 namespace {
@@ -204,6 +205,12 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
     return make_error(ErrorCode::kDataLost,
                       "{} is incomplete, because writes to it were lost; to copy what remains, run "
                       "`leasefs accept-loss` first",
+                      remote_path.text);
+  }
+  if (has_holes_and_unreported_loss(attributes)) {
+    return make_error(ErrorCode::kDataLost,
+                      "the holes in {} may be the lost writes of a crashed client; to copy them as "
+                      "zeros, run `leasefs accept-loss` first",
                       remote_path.text);
   }
   ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, attributes.mode()));

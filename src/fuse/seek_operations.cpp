@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "fuse/operations.h"
+#include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -27,6 +28,7 @@ Status seek_file(const Request& request, fuse_ino_t /*inode*/, off_t offset, int
   if (whence != SEEK_DATA && whence != SEEK_HOLE) {
     return make_error(ErrorCode::kInvalidArgument, "unsupported whence {}", whence);
   }
+  RETURN_IF_ERROR(check_copy_holes(request, get_handle(info)));
   const auto target = whence == SEEK_DATA ? client::SeekTarget::kData : client::SeekTarget::kHole;
   ASSIGN_OR_RETURN(const std::optional<uint64_t> found,
                    find_offset(request, get_handle(info), offset, target));

@@ -93,6 +93,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   FuseHandle& source = get_handle(source_info);
   FuseHandle& target = get_handle(target_info);
   RETURN_IF_ERROR(refresh_stale_view(request, source));
+  RETURN_IF_ERROR(check_copy_holes(request, source));
   length = std::min(length, kMaxCopySize);
   const auto target_start = static_cast<uint64_t>(target_offset);
   RETURN_IF_ERROR(

@@ -3,7 +3,9 @@
 #include <array>
 #include <csignal>
 
+#include "fuse/operations.h"
 #include "fuse/process_inspection.h"
+#include "protocol/file_usage.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -82,6 +84,16 @@ Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t
   const client::ReadPiece piece{attributes.size(), {&byte, 1}};
   RETURN_IF_ERROR(request.run_task(source.file->read({&piece, 1})));
   return {};
+}
+
+Status check_copy_holes(const Request& request, const FuseHandle& source) {
+  if (!get_known_attributes(request, source).may_be_incomplete()) return {};  // As of the open.
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(source.file_id)));
+  if (!has_holes_and_unreported_loss(attributes)) return {};
+  return make_error(ErrorCode::kDataLost,
+                    "file {} is not copied, because its {} bytes of holes may be the lost writes "
+                    "of a crashed client",
+                    source.file_id, attributes.hole_bytes());
 }
 
 }  // namespace leasefs::fuse

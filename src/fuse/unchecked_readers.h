@@ -23,4 +23,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
 // answers the next copy_file_range() or sendfile() itself, with the end of the file.
 Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t end_offset);
 
+// Fails if the file has holes and an unreported loss. Its copy would have the zeros, but no mark.
+Status check_copy_holes(const Request& request, const FuseHandle& source);
+
 }  // namespace leasefs::fuse

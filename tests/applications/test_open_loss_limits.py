@@ -36,9 +36,19 @@ def test_syncfs_commits_the_writes(machines: Machines) -> None:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the metadata server cannot tell a crashed writer from an idle one")
-def test_copy_of_a_file_with_a_crashed_writer_fails(machines: Machines) -> None:
+def test_copy_by_reads_of_a_file_with_a_crashed_writer_fails(machines: Machines) -> None:
     with interrupt_writer(machines, signal.SIGKILL):
         write_bytes_at(machines.paths[1] / "new", 4, b"tail")
+    result = machines.run_command("dd", "if=new", "of=copy", mount_index=1, check=False)
+    assert result.returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the metadata server cannot tell a crashed writer from an idle one")
+def test_copy_of_a_file_whose_crashed_writer_had_the_tail_fails(machines: Machines) -> None:
+    (machines.paths[1] / "new").write_bytes(b"head")
+    with interrupt_writer(machines, signal.SIGKILL, offset=4):
+        pass
     assert machines.run_command("cp", "new", "copy", mount_index=1, check=False).returncode != 0
 
 
