@@ -1,0 +1,64 @@
+"""The rest of a killed process's write lands in the file after the next job has saved it.
+
+Default settings. A mount is partitioned from the data servers for a few seconds, so that dd blocks
+in a write; dd is killed and reaped. The next job then rewrites the file on another mount, with
+O_TRUNC. --control ends the partition before that job starts. --same-mount runs both jobs on one
+mount, and --pause stops the data servers in place of the partition. --one-server partitions it
+from only one server.
+"""
+import contextlib
+import os
+import signal
+import sys
+import time
+
+from histories_support import IS_CONTROL, run_check, start_cluster
+from support.processes import wait_until
+
+SAVED_CONTENT = b"result of the next job\n"
+
+
+@contextlib.contextmanager
+def pause_data_servers(cluster):
+    for node in cluster.list_nodes("ds"):
+        cluster.pause_node(node)
+    try:
+        yield
+    finally:
+        for node in cluster.list_nodes("ds"):
+            os.kill(cluster.get_pid(node), signal.SIGCONT)
+
+
+def find_violations():
+    with start_cluster(metadata_servers=1) as cluster:
+        first_path = cluster.mount(name="mount0").path / "file"
+        path = first_path if "--same-mount" in sys.argv else cluster.mount().path / "file"
+        command = ["sh", "-c", 'printf %s "$1" > "$0" && sync "$0"', path, SAVED_CONTENT.decode()]
+        prefix = "ds0" if "--one-server" in sys.argv else "ds"
+        with (pause_data_servers(cluster) if "--pause" in sys.argv
+              else cluster.partition_from_group("mount0", prefix)):
+            writer = cluster.start_process(
+                ["dd", "if=/dev/urandom", f"of={first_path}", "bs=1000000", "count=300"], "job")
+            time.sleep(2)
+            writer.kill()
+            assert writer.wait(10) == -signal.SIGKILL, "dd was not blocked"
+            time.sleep(1)
+            if not IS_CONTROL:
+                next_job = cluster.start_process(command, "job")
+                time.sleep(1)
+        if IS_CONTROL:
+            time.sleep(8)
+            next_job = cluster.start_process(command, "job")
+        assert next_job.wait(60) == 0, "the next job failed"
+        wait_until(lambda: cluster.run_json_command("stat", "/file")["open_transaction_count"] == 0,
+                   "the file has no writer")
+        content = cluster.start_client().read_file("/file")
+        print(cluster.run_json_command("stat", "/file"))
+        if content == SAVED_CONTENT:
+            return []
+        return [f"expected {len(SAVED_CONTENT)} bytes, got {len(content)}: {content[:26]}, zeros "
+                f"and {len(content[len(SAVED_CONTENT):].lstrip(bytes(1)))} bytes of the killed job"]
+
+
+if __name__ == "__main__":
+    run_check(find_violations)
