@@ -29,35 +29,42 @@ def pause_data_servers(cluster):
             os.kill(cluster.get_pid(node), signal.SIGCONT)
 
 
+def run_jobs(cluster, index):
+    """Returns the final content of a file that a killed job and then the next job have written."""
+    name = f"file{index}"
+    first_path = cluster.mount(name=f"killed{index}").path / name
+    path = first_path if "--same-mount" in sys.argv else cluster.mount().path / name
+    command = ["sh", "-c", 'printf %s "$1" > "$0" && sync "$0"', path, SAVED_CONTENT.decode()]
+    prefix = "ds0" if "--one-server" in sys.argv else "ds"
+    with (pause_data_servers(cluster) if "--pause" in sys.argv
+          else cluster.partition_from_group(f"killed{index}", prefix)):
+        writer = cluster.start_process(
+            ["dd", "if=/dev/urandom", f"of={first_path}", "bs=1000000", "count=300"], "job")
+        time.sleep(0.7)
+        writer.kill()
+        assert writer.wait(10) == -signal.SIGKILL, "dd was not blocked"
+        if not IS_CONTROL:
+            next_job = cluster.start_process(command, "job")
+        time.sleep(0.5)
+    if IS_CONTROL:
+        wait_for_release(cluster, name)
+        next_job = cluster.start_process(command, "job")
+    assert next_job.wait(60) == 0, "the next job failed"
+    wait_for_release(cluster, name)
+    return cluster.start_client().read_file(f"/{name}")
+
+
+def wait_for_release(cluster, name):
+    wait_until(lambda: cluster.run_json_command("stat", f"/{name}")["open_transaction_count"] == 0,
+               f"{name} has no writer")
+
+
 def find_violations():
     with start_cluster(metadata_servers=1) as cluster:
-        first_path = cluster.mount(name="mount0").path / "file"
-        path = first_path if "--same-mount" in sys.argv else cluster.mount().path / "file"
-        command = ["sh", "-c", 'printf %s "$1" > "$0" && sync "$0"', path, SAVED_CONTENT.decode()]
-        prefix = "ds0" if "--one-server" in sys.argv else "ds"
-        with (pause_data_servers(cluster) if "--pause" in sys.argv
-              else cluster.partition_from_group("mount0", prefix)):
-            writer = cluster.start_process(
-                ["dd", "if=/dev/urandom", f"of={first_path}", "bs=1000000", "count=300"], "job")
-            time.sleep(2)
-            writer.kill()
-            assert writer.wait(10) == -signal.SIGKILL, "dd was not blocked"
-            time.sleep(1)
-            if not IS_CONTROL:
-                next_job = cluster.start_process(command, "job")
-                time.sleep(1)
-        if IS_CONTROL:
-            time.sleep(8)
-            next_job = cluster.start_process(command, "job")
-        assert next_job.wait(60) == 0, "the next job failed"
-        wait_until(lambda: cluster.run_json_command("stat", "/file")["open_transaction_count"] == 0,
-                   "the file has no writer")
-        content = cluster.start_client().read_file("/file")
-        print(cluster.run_json_command("stat", "/file"))
-        if content == SAVED_CONTENT:
-            return []
-        return [f"expected {len(SAVED_CONTENT)} bytes, got {len(content)}: {content[:26]}, zeros "
-                f"and {len(content[len(SAVED_CONTENT):].lstrip(bytes(1)))} bytes of the killed job"]
+        contents = [run_jobs(cluster, index) for index in range(5)]
+    return [f"expected {len(SAVED_CONTENT)} bytes, got {len(content)}: {content[:23]}, zeros and "
+            f"{len(content[23:].lstrip(bytes(1)))} bytes of the killed job"
+            for content in contents if content != SAVED_CONTENT]
 
 
 if __name__ == "__main__":
