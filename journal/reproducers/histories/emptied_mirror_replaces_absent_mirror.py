@@ -2,7 +2,7 @@
 
 Default settings. Both mirrors of a stripe with uncommitted writes stop. One returns with an empty
 disk, the other 5 s later with its data. --old-disk uses a copy from after the last commit.
---pause only pauses the intact mirror. --control keeps both disks; --intact-first reverses the order.
+--pause only pauses the intact mirror. --control keeps both disks; --intact-first swaps the order.
 """
 import os
 import signal

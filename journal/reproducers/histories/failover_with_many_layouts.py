@@ -42,7 +42,8 @@ def find_violations():
         violations = [outcome for outcome in executor.map(lambda call: get_outcome(*call), handles)
                       if outcome != "ok"]
         log_step("closed")
-        contents = [cluster.start_client().read_file(f"/file{index}") for index in range(FILE_COUNT)]
+        reader = cluster.start_client()
+        contents = [reader.read_file(f"/file{index}") for index in range(FILE_COUNT)]
         return violations or [
             f"record {index} differs" for index in range(LAYOUT_COUNT)
             if not contents[index % FILE_COUNT].startswith(make_record(index),
