@@ -1,13 +1,19 @@
-# Two space scenarios lose returned writes with rare seeds (open)
+# Copies took the space of returned writes
 
-**Found by** a model that ran each space scenario with 60 seeds in place of 8.
+**Found by** a model that ran each space scenario with 60 seeds in place of 8. The third case was found by reading the code for the same mistake.
 
-| Scenario | Seed | Result |
-| --- | --- | --- |
-| `FilesLeaveServersWithSmallDisks` | 51 | `close` gives `ENOSPC` |
-| `DrainLeavesRoomToReplaceServer` | 39 | `close` has not returned after 30 s |
+| Case | Result | Cause | Fix |
+| --- | --- | --- | --- |
+| `FilesLeaveServersWithSmallDisks`, seed 51 | `close` gave `ENOSPC` | The size that a server reported for a copy included queued appends, but its sample of the free space did not. It reported 5.9 MiB used and 6.0 MiB free of 8.2 MiB, and that space was granted. | Heartbeats carry `pending_bytes`, which the ledger charges like other unsampled bytes |
+| `DrainLeavesRoomToReplaceServer`, seed 39 | `close` timed out after a server failure | The drain's budget ignored granted and unsampled bytes, the overhead of each copy, and stripe records, which are flushed a second after the commit. The servers ended with 2.7 to 2.9 MiB for a replacement of 3.0 MiB. | The budget counts all of them. If only grants prevent a move, they are recalled. |
+| Writes during a drain | The same | Grants ignored the running copies of files without writers | The ledger tracks what the copies of drains and rebalances lack |
 
-Both show with and without the [spare servers](bug-one-stripe-file-has-no-replacement.md). The causes are unknown, and no fix was tried.
+Subtracting the queued appends from the server's own free space was rejected: it would count those twice that the sample did see, and refuse granted WRITEs.
 
-**Tests.** `KnownSpaceIssueTest` and `KnownDrainIssueTest` in `tests/simulation/scenarios/space_test.cpp` assert those results. Any change of the
-simulated timing can make them fail although the bugs remain; search the seeds again then.
+**Cost.** `SpaceReport` has a new field; with a data server of an earlier release, the first case remains. A write into the last few blocks can wait a second longer for its `ENOSPC`.
+A drain needs 1/128 more room, plus 24 KiB for each running copy, and on a nearly full cluster it makes writers ask for their grants more often.
+
+**Limits.** A failover discards the ledger's record of running copies. Repairs of files without writers may still take the room for a replacement, which only a second failure needs.
+
+**Tests.** `QueuedCopyTest`, `EarlyDrainTest` and `WritesDuringDrainKeepRoomToReplaceServer` in `tests/simulation/scenarios/space_test.cpp` fail without the fixes. The first two
+depend on their seeds. `DrainRecallsGrantsOfIdleHandles` checks that idle grants do not block a drain.

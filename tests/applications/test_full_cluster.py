@@ -88,9 +88,7 @@ def test_write_fails_and_earlier_writes_are_saved(start_small_cluster, file_syst
     assert_same_bytes((reader / "after").read_bytes(), data, "after")
 
 
-@pytest.mark.parametrize("size", [CLUSTER_SIZE // 16, pytest.param(
-    CLUSTER_SIZE // 4, marks=pytest.mark.xfail(
-        strict=False, raises=OSError, reason="the new file can have too few servers"))])
+@pytest.mark.parametrize("size", [CLUSTER_SIZE // 16, CLUSTER_SIZE // 4])
 def test_write_waits_for_the_release_of_a_removed_file(start_small_cluster, size):
     """The kernel releases a file after close() has returned; the timer stands for that delay."""
     cluster = start_small_cluster()

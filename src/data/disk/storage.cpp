@@ -74,19 +74,22 @@ void Storage::release_extents(uint64_t extent_count, std::shared_ptr<const void>
 }
 
 Task<> Storage::refresh_space() {
+  const uint64_t durable_bytes = total_appended_bytes_ - pending_bytes_;
   const Result<DiskSpace> space = co_await disk_.get_space();
   if (!space) {
     spdlog::warn("cannot read the free disk space: {}", space.error().message);
     co_return;
   }
   disk_space_ = *space;
+  unsampled_bytes_ = total_appended_bytes_ - durable_bytes;
   if (!is_full()) refused_bytes_ = 1;
 }
 
 void Storage::record_resize(uint64_t old_size, uint64_t new_size) {
   used_bytes_ += new_size - old_size;
-  disk_space_.free_bytes =
-      subtract_saturating(disk_space_.free_bytes, subtract_saturating(new_size, old_size));
+  const uint64_t appended_bytes = subtract_saturating(new_size, old_size);
+  total_appended_bytes_ += appended_bytes;
+  disk_space_.free_bytes = subtract_saturating(disk_space_.free_bytes, appended_bytes);
 }
 
 void Storage::record_disk_full() {

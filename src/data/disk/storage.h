@@ -53,6 +53,12 @@ class Storage {
   // Reads the disk's free space. Between calls it is estimated from record_resize().
   Task<> refresh_space();
   void record_resize(uint64_t old_size, uint64_t new_size);
+  // Records a change of the part of a log that is appended but not durable.
+  void record_pending_bytes(uint64_t old_bytes, uint64_t new_bytes) {
+    pending_bytes_ += new_bytes - old_bytes;
+  }
+  // The appends that were pending during the last refresh_space(), which may have missed them.
+  [[nodiscard]] uint64_t get_unsampled_bytes() const { return unsampled_bytes_; }
   // Records that the disk failed a write with kNoSpace.
   void record_disk_full();
   // For a copy: fails with kNoSpace unless `byte_count` bytes leave the granted space free.
@@ -104,6 +110,9 @@ class Storage {
   uint64_t capacity_limit_;
   DiskSpace disk_space_;
   uint64_t used_bytes_ = 0;
+  uint64_t total_appended_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;
+  uint64_t unsampled_bytes_ = 0;
   uint64_t refused_bytes_ = 1;
   uint64_t granted_bytes_ = 0;
   bool is_copy_blocked_ = false;

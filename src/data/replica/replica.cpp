@@ -80,6 +80,7 @@ Task<Result<StorePointer>> Replica::wait_for_version(uint64_t version, Duration 
 
 void Replica::release_store() {
   if (!store_) return;
+  set_pending_bytes(0);
   state_ = has_log() ? State::kUnloaded : State::kAbsent;
   std::exchange(store_, nullptr)->close();
   context_.loaded.erase(key_);
@@ -207,6 +208,7 @@ void Replica::refresh() {
     version_ = store_->get_version();
     durable_version_ = store_->get_durable_version();
     set_stored_bytes(log.get_stored_bytes());
+    set_pending_bytes(log.get_size() - log.get_durable_size());
     set_max_reclaimable_bytes(store_->get_max_reclaimable_bytes());
     if (assignment_.state == pb::REPLICA_SYNCING && durable_version_ < required_version_ &&
         log.get_status()) {
@@ -245,6 +247,10 @@ void Replica::publish_state() {
 
 void Replica::set_stored_bytes(uint64_t stored_bytes) {
   context_.storage.record_resize(std::exchange(stored_bytes_, stored_bytes), stored_bytes);
+}
+
+void Replica::set_pending_bytes(uint64_t byte_count) {
+  context_.storage.record_pending_bytes(std::exchange(pending_bytes_, byte_count), byte_count);
 }
 
 void Replica::set_max_reclaimable_bytes(uint64_t byte_count) {

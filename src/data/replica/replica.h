@@ -168,6 +168,7 @@ class Replica {
   // Moves from kUnread to kUnloaded if the log is sealed.
   Task<> read_sealed_header();
   void release_store();
+  void set_pending_bytes(uint64_t byte_count);
   void set_max_reclaimable_bytes(uint64_t byte_count);
   void set_stored_bytes(uint64_t stored_bytes);
   // Applies the queued records that can be applied and publishes any change.
@@ -184,6 +185,7 @@ class Replica {
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;
   uint64_t stored_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;  // The part of stored_bytes_ that is not durable.
   uint64_t end_offset_ =
       0;  // Of the visible bytes when reconcile_assignment() last found the replica ahead.
   State state_;

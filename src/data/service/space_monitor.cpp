@@ -41,6 +41,16 @@ void encode_resized_replicas(DiskContext& disk, LocalTime term_change_time,
   }
 }
 
+uint64_t count_pending_bytes(DiskContext& disk) {
+  uint64_t byte_count = disk.storage.get_unsampled_bytes();
+  for (const ReplicaKey key : disk.replicas.get_context().loaded) {
+    const ReplicaPointer replica = disk.replicas.find_replica(key);
+    const StorePointer store = replica ? replica->get_store() : nullptr;
+    if (store && store->get_durable_version() < store->get_version()) byte_count += kBlockSize;
+  }
+  return byte_count;
+}
+
 void encode_file_replicas(const ReplicaTable& replicas, FileId file_id, pb::SpaceReport& report) {
   for (ReplicaPointer replica = replicas.find_next_replica({file_id, 0});
        replica && replica->get_key().file_id == file_id;
@@ -91,6 +101,9 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
     if (disk->get_storage().take_blocked_copy()) report.set_is_copy_blocked(true);
     has_one_file_system &= disk->get_storage().get_disk_space().file_system_id ==
                            first.get_disk_space().file_system_id;
+    if (!disk->is_stalled()) {
+      report.set_pending_bytes(report.pending_bytes() + count_pending_bytes(disk->get_context()));
+    }
     encode_resized_replicas(disk->get_context(), term_change_time_, report);
     for (const FileId file_id : unsized_file_ids_) {
       encode_file_replicas(disk->get_replicas(), file_id, report);

@@ -49,6 +49,35 @@ pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingO
   return striping;
 }
 
+uint64_t estimate_freed_bytes(Term& term, ServerId server_id) {
+  return term.space_ledger.get_removals(server_id).get_unreported_bytes(
+      term.state.replicas.get_replicas(server_id).removed_bytes);
+}
+
+// A placement outlasts the free space that was reported before a removal. Full servers are no
+// candidates, so this fails with kRetryLater if one is about to free half of the candidates' mean
+// free space, or anything while they have too few failure domains.
+Status add_freed_bytes(Term& term, const DataServers& servers, uint32_t mirror_count,
+                       std::span<Candidate> candidates) {
+  uint64_t reported_bytes = 0;
+  for (Candidate& candidate : candidates) {
+    reported_bytes += candidate.free_bytes;
+    candidate.free_bytes += estimate_freed_bytes(term, candidate.server_id);
+  }
+  if (candidates.size() == servers.get_servers().size()) return {};
+  const uint64_t min_awaited_bytes =
+      count_domains(candidates) < mirror_count ? 0 : reported_bytes / candidates.size() / 2;
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (!server.is_up() || !server.report.is_full()) continue;
+    const stored::Server& stored = term.state.get_server(server.id);
+    if (!stored.is_draining() && estimate_freed_bytes(term, server.id) > min_awaited_bytes) {
+      return make_error(ErrorCode::kRetryLater,
+                        "data server {} has yet to free the space of removed files", stored.name());
+    }
+  }
+  return {};
+}
+
 Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
                   stored::File& file) {
   if (servers.is_awaiting_registrations()) {
@@ -58,6 +87,7 @@ Status place_file(Term& term, const DataServers& servers, pb::StripingOptions st
   if (striping.stripe_unit() == 0) striping.set_stripe_unit(term.options.stripe_unit);
   if (striping.mirror_count() == 0) striping.set_mirror_count(term.options.mirror_count);
   std::vector<Candidate> candidates = servers.get_candidates();
+  RETURN_IF_ERROR(add_freed_bytes(term, servers, striping.mirror_count(), candidates));
   if (count_domains(candidates) < striping.mirror_count()) {
     RETURN_IF_ERROR(check_domain_count(term.state, servers, striping.mirror_count()));
     const size_t full_count = std::ranges::count_if(servers.get_servers(), [](const auto& server) {

@@ -38,6 +38,7 @@ std::optional<FilePlan> FilePlanner::plan_file() {
     if (!plan) plan = FilePlan{.placement = file_.placement};
     plan_irregular_stripe(stripe, *plan);
   }
+  if (plan) plan->moves = std::exchange(moves_, {});
   return plan;
 }
 
@@ -194,6 +195,9 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   }
   if (placement != file_.placement.stripes[stripe])
     plan.placement.stripes.set_stripe(stripe, placement);
+  if (result.lacks_target) {
+    plan.recall_server_ids.insert(recall_server_ids_.begin(), recall_server_ids_.end());
+  }
   record_obstacles(stripe, result.lacks_target, plan);
 }
 
@@ -213,7 +217,7 @@ void FilePlanner::record_obstacles(uint32_t stripe, bool lacks_target, FilePlan&
         plan.awaited_server_ids[id] = awaited->server_id;
       }
     }
-    if (!lacks_target) continue;
+    if (!lacks_target || !recall_server_ids_.empty()) continue;
     if (has_refused_for_size_) plan.oversized_server_ids.insert(id);
     if (replica.is_writable() && get_availability(stripe, id) != ServerAvailability::kHealthy) {
       plan.blocked_server_ids.insert(id);
@@ -263,29 +267,38 @@ std::vector<Candidate>& FilePlanner::get_candidates() {
   return *candidates_;
 }
 
+bool FilePlanner::fits_move_budget(ServerId server_id, uint64_t byte_count) {
+  const RegisteredServer& server = servers_.get_server(server_id);
+  const uint64_t charged_bytes = term_.space_ledger.get_server(server_id).get_charged_bytes();
+  if (byte_count <= get_move_budget(term_, server, charged_bytes)) return true;
+  if (byte_count <= get_move_budget(term_, server, 0)) recall_server_ids_.insert(server_id);
+  return false;
+}
+
 std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePlacement& placement,
                                                  std::span<const uint32_t> excluded_domains) {
   const uint64_t needed_bytes = estimate_copy_bytes(stripe);
   has_refused_for_size_ = false;
+  recall_server_ids_.clear();
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
   const bool is_for_space = is_move_for_space(stripe);
+  const uint64_t disk_bytes =
+      is_voluntary && needed_bytes > 0 ? add_copy_overhead(needed_bytes, 1) : needed_bytes;
   const auto has_space = [&](const Candidate& candidate) {
     uint64_t available_bytes = candidate.free_bytes;
-    if (is_voluntary) {
-      available_bytes = std::min(available_bytes,
-                                 get_move_budget(term_, servers_.get_server(candidate.server_id)));
-    }
     if (is_for_space) {
       available_bytes =
           std::min(available_bytes, term_.space_ledger.get_max_move_bytes(candidate.server_id));
     }
     const uint64_t* planned_bytes = find_value(planned_bytes_, candidate.server_id);
     if (is_for_space && available_bytes == 0) return false;
+    const uint64_t total_bytes = disk_bytes + (planned_bytes != nullptr ? *planned_bytes : 0);
     const bool fits =
         needed_bytes == 0 ||
-        (needed_bytes + (planned_bytes != nullptr ? *planned_bytes : 0) <= available_bytes &&
-         needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)));
+        (total_bytes <= available_bytes &&
+         needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)) &&
+         (!is_voluntary || fits_move_budget(candidate.server_id, total_bytes)));
     has_refused_for_size_ |= !fits && needed_bytes >= kMinQueriedBytes;
     return fits;
   };
@@ -303,12 +316,13 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
                                     (space != nullptr && space->has_spare(candidate.server_id));
           if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
           if (replica != nullptr && replica->is_writable()) return false;
-          return ((replica != nullptr && !is_for_space) || has_space(candidate)) &&
-                 std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
+          return std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
+                 ((replica != nullptr && !is_for_space) || has_space(candidate)) &&
                  get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });
     if (target == nullptr) continue;
-    planned_bytes_[target->server_id] += needed_bytes;
+    planned_bytes_[target->server_id] += disk_bytes;
+    if (is_voluntary && disk_bytes > 0) moves_.push_back({target->server_id, stripe, disk_bytes});
     if (!file_.writer_ids.empty()) {
       ++target->copy_count;
       target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];

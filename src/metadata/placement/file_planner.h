@@ -34,6 +34,9 @@ struct FilePlan {
   std::map<ServerId, ServerId> awaited_server_ids;
   // Those of the stripes that have no target only because of their estimated size.
   absl::btree_set<ServerId> oversized_server_ids;
+  // Those that could take a drain or rebalance move without their grants.
+  absl::btree_set<ServerId> recall_server_ids;
+  std::vector<SpaceLedger::Move> moves;  // The new ones.
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -86,6 +89,8 @@ class FilePlanner {
   void record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const;
   [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;
   std::vector<Candidate>& get_candidates();
+  // For a drain or rebalance. Adds to recall_server_ids_ if only grants prevent the move.
+  bool fits_move_budget(ServerId server_id, uint64_t byte_count);
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
                                       std::span<const uint32_t> excluded_domains);
 
@@ -97,8 +102,10 @@ class FilePlanner {
   const Options options_;
   const LocalTime now_;
   std::optional<std::vector<Candidate>> candidates_;
+  std::vector<SpaceLedger::Move> moves_;
   absl::flat_hash_map<ServerId, uint64_t> planned_bytes_;  // Of the targets chosen so far.
   bool has_refused_for_size_ = false;                      // In the last find_target().
+  absl::btree_set<ServerId> recall_server_ids_;            // Likewise.
 };
 
 }  // namespace leasefs::metadata

@@ -6,14 +6,21 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr uint64_t kReservePercent = 10;
+// For the checksums and the group headers.
+constexpr uint64_t kCopiedBytesPerOverheadByte = 128;
+// For the log's header, the padding, the manifest and the stripe records.
+constexpr uint64_t kOverheadBytesPerCopy = 24 * kKiB;
+// A written byte adds at most one to the room for replacements; see get_usable_bytes().
+constexpr uint64_t kReservedBytesPerChargedByte = 2;
 
 // The capacity would include what other programs store on the same file system.
-uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server) {
+uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server,
+                              uint64_t charged_bytes = 0) {
   const uint64_t free_bytes = server.report.free_bytes();
   const SpaceLedger::ServerSpace& space = term.space_ledger.get_server(server.id);
-  const uint64_t reserve_bytes =
-      std::max((server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
-               space.replacement_bytes + space.spare_bytes);
+  const uint64_t reserve_bytes = std::max(
+      (server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
+      space.replacement_bytes + space.spare_bytes + charged_bytes * kReservedBytesPerChargedByte);
   return free_bytes - std::min(free_bytes, reserve_bytes);
 }
 
@@ -23,9 +30,16 @@ uint64_t limit_bytes(absl::uint128 bytes, uint64_t limit) {
 
 }  // namespace
 
-uint64_t get_move_budget(const Term& term, const RegisteredServer& server) {
-  const uint64_t bytes = get_unreserved_bytes(term, server);
-  return bytes - limit_bytes(term.state.replicas.get_replicas(server.id).syncing_bytes, bytes);
+uint64_t add_copy_overhead(uint64_t byte_count, uint64_t copy_count) {
+  return byte_count + byte_count / kCopiedBytesPerOverheadByte + copy_count * kOverheadBytesPerCopy;
+}
+
+uint64_t get_move_budget(const Term& term, const RegisteredServer& server, uint64_t charged_bytes) {
+  const uint64_t bytes = get_unreserved_bytes(term, server, charged_bytes);
+  const ServerReplicas& replicas = term.state.replicas.get_replicas(server.id);
+  const uint64_t copy_bytes =
+      add_copy_overhead(limit_bytes(replicas.syncing_bytes, bytes), replicas.syncing_count);
+  return bytes - std::min(bytes, copy_bytes);
 }
 
 uint64_t get_max_replica_bytes(const RegisteredServer& server) {

@@ -175,7 +175,7 @@ Task<> Rebalancer::run_rebalance() {
       has_made_progress = true;
     }
     co_await start_queued_moves();
-    has_made_progress |= !running_moves_.empty();
+    has_made_progress |= !running_moves_.empty() || repair_.has_recall_requests();
   }
 }
 

@@ -215,6 +215,8 @@ FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
   remove_finished_moves(file);
   if (!plan) return {};
   request_stored_sizes(file, plan->oversized_server_ids);
+  for (const SpaceLedger::Move& move : plan->moves) term_.space_ledger.add_move(file.id, move);
+  recall_server_ids_.merge(plan->recall_server_ids);
   for (const auto& [server_id, awaited_id] : plan->awaited_server_ids) {
     awaited_servers_[server_id] = {awaited_id, drain_pass_.number};
   }
@@ -301,6 +303,8 @@ Task<> Repair::plan_backlog() {
     copy_counts_.reset();
     update_copying_files();
     remove_expired_rejections();
+    absl::erase_if(recall_server_ids_,
+                   [this](ServerId id) { return !servers_.get_server(id).is_up(); });
     std::erase_if(move_deadlines_, [this](const auto& entry) {
       return !term_.state.written_file_ids.contains(entry.first);
     });

@@ -23,6 +23,9 @@ class Repair {
   void process_report(const pb::ReplicaReport& report);
   // Returns the files on whose replicas the server should report, for their stored sizes.
   absl::btree_set<FileId> take_report_requests(ServerId server_id);
+  // Returns true if grants have kept a move away from the server since the last call.
+  bool take_recall_request(ServerId server_id) { return recall_server_ids_.erase(server_id) > 0; }
+  [[nodiscard]] bool has_recall_requests() const { return !recall_server_ids_.empty(); }
   // Discards what clients have reported about the previous process of a server.
   void forget_rejections(ServerId server_id);
   // Starts or stops moving replicas after a change of Server::is_draining.
@@ -94,6 +97,7 @@ class Repair {
       blocked_passes_;  // The last drain pass in which a server was blocked.
   std::map<ServerId, AwaitedServer> awaited_servers_;  // By draining server.
   std::map<ServerId, absl::btree_set<FileId>> report_requests_;
+  absl::btree_set<ServerId> recall_server_ids_;
   // The start times of the copies from the backlog or a rebalance.
   std::map<FileId, LocalTime> copying_files_;
   CopyLoad all_copies_;

@@ -10,7 +10,10 @@ PendingDeletions::PendingDeletions(Term& term) : term_(term) {
 
 void PendingDeletions::handle_effects(const Effects& effects) {
   for (const File& file : effects.deleted_files) {
-    if (files_.erase(file.id) > 0) deleted_.notify_all();
+    const auto node = files_.extract(file.id);
+    if (!node) continue;
+    if (term_.runtime.get_time() < node.mapped().deadline) count_unlinked_bytes(file, -1);
+    deleted_.notify_all();
   }
   const State& state = term_.state;
   for (const FileId file_id : effects.changed_inode_ids) {
@@ -18,8 +21,19 @@ void PendingDeletions::handle_effects(const Effects& effects) {
     if (inode != nullptr && inode->is_regular() && inode->link_count == 0 &&
         !state.trash.has_inode(file_id)) {
       const PendingFile file{.deadline = term_.runtime.get_time() + kTimeout};
-      files_.try_emplace(file_id, file).first->second.has_quota =
-          !state.usage.list_quotas(compute_charge(state, file_id)).empty();
+      const auto [position, is_new] = files_.try_emplace(file_id, file);
+      if (is_new) count_unlinked_bytes(state.files.at(file_id), 1);
+      position->second.has_quota = !state.usage.list_quotas(compute_charge(state, file_id)).empty();
+    }
+  }
+}
+
+void PendingDeletions::count_unlinked_bytes(const File& file, int sign) {
+  for (const auto& entry : file.stripes.get_entries()) {
+    const auto byte_count = static_cast<int64_t>(estimate_replica_bytes(file, entry.index));
+    const StripePlacement placement = file.placement.stripes[entry.index];
+    for (const ReplicaPlacement& replica : placement.replicas) {
+      term_.space_ledger.get_removals(replica.server_id).add_unlinked_bytes(sign * byte_count);
     }
   }
 }

@@ -25,6 +25,8 @@ class PendingDeletions {
   };
 
   void handle_effects(const Effects& effects);
+  // Adds the size of each replica, times `sign`, to the RemovalTracker of its server.
+  void count_unlinked_bytes(const File& file, int sign);
 
   Term& term_;
   absl::btree_map<FileId, PendingFile> files_;

@@ -132,6 +132,21 @@ void SpaceLedger::set_spares(FileId file_id, std::vector<ServerId> spare_ids) {
   for (const ServerId id : space.spare_ids) get_entry(id).spare_bytes += space.spare_bytes;
 }
 
+void SpaceLedger::add_move(FileId file_id, const Move& move) {
+  ServerEntry& server = get_entry(move.target_id);
+  server.moves[{file_id, move.stripe}] = move;
+  if (!files_.contains(file_id)) server.copy_bytes += move.byte_count;
+}
+
+void SpaceLedger::remove_finished_moves(ServerId server_id, const State& state) {
+  absl::erase_if(get_entry(server_id).moves, [&](const auto& entry) {
+    const File* file = state.find_file(entry.first.first);
+    if (file == nullptr) return true;
+    const auto replica = find_writable_replica(file->placement, entry.second.stripe, server_id);
+    return !replica || replica->state != pb::REPLICA_SYNCING;
+  });
+}
+
 void SpaceLedger::charge_servers(const FileSpace& file, const pb::SpaceAmount& amount) {
   const auto charge = [this](ServerId id, uint64_t bytes) { servers_[id].granted_bytes += bytes; };
   if (const uint64_t base_bytes = amount.base_bytes()) {
@@ -260,6 +275,8 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
   server.used_bytes = request.used_bytes();
+  server.unsampled_bytes -= std::exchange(server.pending_bytes, request.space().pending_bytes());
+  server.unsampled_bytes += server.pending_bytes;
   server.free_inode_count = request.space().has_free_inode_count()
                                 ? std::min(request.space().free_inode_count(), kMaxInodeCount)
                                 : kMaxInodeCount;
@@ -369,6 +386,10 @@ SpaceLedger::ServerSpace SpaceLedger::divide_file_system(ServerId id) const {
 }
 
 void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize& size) {
+  const std::pair key(size.file_id(), size.stripe());
+  if (Move* move = find_value(servers_[server_id].moves, key)) {
+    move->copied_bytes = size.stored_bytes();
+  }
   FileSpace* file = find_value(files_, size.file_id());
   if (file == nullptr) return;
   const auto replica = find_writable_replica(file->placement, size.stripe(), server_id);
@@ -378,7 +399,6 @@ void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize&
     update_spare_charges(*file);
   }
   auto& replica_bytes = servers_[server_id].replica_bytes;
-  const std::pair key(size.file_id(), size.stripe());
   if (size.stored_bytes() >= kMinTrackedReplicaBytes || replica_bytes.contains(key)) {
     replica_bytes[key] = size.stored_bytes();
   }
@@ -391,6 +411,10 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   uint64_t largest_bytes = 0;
   uint64_t share_bytes = 0;
   server.copy_bytes = 0;
+  for (const auto& [key, move] : server.moves) {
+    if (files_.contains(key.first)) continue;
+    server.copy_bytes += subtract_saturating(move.byte_count, move.copied_bytes);
+  }
   for (auto entry = server.replica_bytes.begin(); entry != server.replica_bytes.end();) {
     const auto [file_id, stripe] = entry->first;
     const FileSpace* file = find_file(file_id);

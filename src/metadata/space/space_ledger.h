@@ -9,6 +9,7 @@
 #include <deque>
 #include <vector>
 
+#include "metadata/space/removal_tracker.h"
 #include "metadata/state/state.h"
 #include "protocol/control.pb.h"
 #include "protocol/layout.pb.h"
@@ -33,7 +34,7 @@ class SpaceLedger {
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
-    uint64_t copy_bytes = 0;         // What the syncing replicas of written files still lack.
+    uint64_t copy_bytes = 0;         // What moves and written syncing replicas still lack.
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
     uint64_t spare_bytes = 0;  // Likewise, for the files whose spare it is; see SpareSelector.
     uint64_t free_inode_count = kMaxInodeCount;
@@ -50,6 +51,13 @@ class SpaceLedger {
   struct ReplicaCount {
     ServerId server_id = 0;
     uint32_t count = 0;
+  };
+  // The copy of a drain or a rebalance.
+  struct Move {
+    ServerId target_id = 0;
+    uint32_t stripe = 0;
+    uint64_t byte_count = 0;
+    uint64_t copied_bytes = 0;
   };
   // A file of which a layout has a grant.
   struct FileSpace {
@@ -76,10 +84,15 @@ class SpaceLedger {
   // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
   void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
   void update_placements(std::span<const File* const> files);
+  // Keeps what the copy lacks out of further grants.
+  void add_move(FileId file_id, const Move& move);
+  // Takes effect in the next record_heartbeat().
+  void remove_finished_moves(ServerId server_id, const State& state);
   void set_spares(FileId file_id, std::vector<ServerId> spare_ids);
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
+  RemovalTracker& get_removals(ServerId id) { return get_entry(id).removals; }
   void extend_shortage(ServerId server_id, ClusterTime now);
   void extend_recall(ServerId server_id, ClusterTime now);
   void record_grant_time(ServerId server_id, ClusterTime now);
@@ -132,6 +145,9 @@ class SpaceLedger {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
     uint64_t used_bytes = UINT64_MAX;
+    uint64_t pending_bytes = 0;  // As in pb::SpaceReport. It is part of unsampled_bytes.
+    RemovalTracker removals;
+    absl::btree_map<std::pair<FileId, uint32_t>, Move> moves;
     std::deque<SizeRequest> size_requests;
     uint32_t domain_index = 0;
     ClusterTime report_time = 0;

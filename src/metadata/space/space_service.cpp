@@ -175,7 +175,9 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   spares_.review_spares();
   // Another program or server may have taken space since it was granted.
   const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
-  if (is_overcommitted || request.space().is_copy_blocked()) recall_grants(server_id);
+  const bool is_copy_blocked =
+      repair_.take_recall_request(server_id) || request.space().is_copy_blocked();
+  if (is_overcommitted || is_copy_blocked) recall_grants(server_id);
   const ClusterTime now = term_.get_time();
   reply.set_space_time(now);
   ledger_.request_replica_sizes(server_id, reply);

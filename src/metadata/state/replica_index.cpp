@@ -82,6 +82,15 @@ void ReplicaIndex::count_file(const File& file, int sign) {
   irregular_file_ids_.set_membership(file.id, sign > 0 && !is_file_regular(file));
 }
 
+void ReplicaIndex::record_deletion(const File& file) {
+  for (const auto& entry : file.stripes.get_entries()) {
+    const uint64_t byte_count = estimate_replica_bytes(file, entry.index);
+    for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
+      servers_[replica.server_id - 1].replicas.removed_bytes += byte_count;
+    }
+  }
+}
+
 void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
                                  absl::FunctionRef<void()> change) {
   const StripePlacement previous = file.placement.stripes[stripe];
@@ -103,6 +112,7 @@ void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
 void ReplicaIndex::resize_file(File& file, uint64_t size, Allocation allocation) {
   if (size == file.size && allocation == file.allocation) return;
   const SizeEstimator previous(file);
+  const bool is_truncated = size < file.size;
   file.size = size;
   file.allocation = allocation;
   const SizeEstimator current(file);
@@ -113,7 +123,9 @@ void ReplicaIndex::resize_file(File& file, uint64_t size, Allocation allocation)
                              new_size.stored_bytes - old_size.stored_bytes};
     if (growth.logical_bytes == 0 && growth.stored_bytes == 0) continue;
     for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
-      add_size(servers_[replica.server_id - 1].replicas, replica, growth);
+      ServerReplicas& server = servers_[replica.server_id - 1].replicas;
+      add_size(server, replica, growth);
+      if (is_truncated) server.removed_bytes -= absl::Uint128Low64(growth.stored_bytes);
     }
   }
 }
@@ -130,6 +142,7 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
   for (const ReplicaPlacement& replica : replicas) {
     ServerReplicas& server = servers_[replica.server_id - 1].replicas;
     server.replica_count += sign;
+    if (replica.state == pb::REPLICA_SYNCING) server.syncing_count += sign;
     add_size(server, replica, {size.logical_bytes * sign, size.stored_bytes * sign});
     if (replica.state == pb::REPLICA_IN_SYNC) set.second.push_back(replica.server_id);
   }

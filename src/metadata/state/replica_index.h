@@ -27,6 +27,9 @@ struct ServerReplicas {
   absl::uint128 logical_bytes = 0;  // With holes, and before compression.
   absl::uint128 estimated_bytes = 0;
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
+  uint64_t syncing_count = 0;       // The same part of replica_count.
+  // The total by which deletions and truncations have lowered estimated_bytes. It wraps around.
+  uint64_t removed_bytes = 0;
   // With data and mirror_count replicas in sync, which lie in fewer failure domains.
   uint64_t colocated_stripe_count = 0;
 };
@@ -37,6 +40,8 @@ class ReplicaIndex {
   void set_failure_domain(ServerId id, const std::string& name);
   void add_file(const File& file) { count_file(file, 1); }
   void remove_file(const File& file) { count_file(file, -1); }
+  // Adds the replicas of `file` to ServerReplicas::removed_bytes.
+  void record_deletion(const File& file);
   // Calls `change`, which may alter the stripe's version and the states of its replicas.
   void update_stripe(const File& file, uint32_t stripe, absl::FunctionRef<void()> change);
   // Sets File::size and File::allocation.

@@ -101,6 +101,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
 
 void RecordApplier::delete_file(File& file) {
   const FileId file_id = file.id;
+  state_.replicas.record_deletion(file);
   remove_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, false);
   state_.file_ids_with_aborts.set_membership(file_id, false);

@@ -1,6 +1,4 @@
 // Small disks: a write that returns is committed, and a full cluster fails the write itself.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "common/task_group.h"
@@ -348,6 +346,39 @@ TEST_P(SpaceTest, DrainLeavesRoomToReplaceServer) {
   lose_server_after_drain();
 }
 
+TEST_P(SpaceTest, WritesDuringDrainKeepRoomToReplaceServer) {
+  Writer& first = open_writer("/first");
+  ASSERT_THAT(simulator.run_task(write_bytes(first, 0, kClusterBytes / 3), 10s), is_ok());
+  expect_saved(first);
+  simulator.run_for(3s);
+  pb::SetDraining::Request request;
+  request.set_server_name(cluster.get_data_machines().back()->get_name());
+  request.set_is_draining(true);
+  request.set_copy_bytes_per_second(kMiB / 2);
+  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+  simulator.run_for(simulator.get_random().draw_duration({0s, 100ms}));
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(fill_cluster(writer), 30s), is_ok());
+  simulator.run_for(20s);
+  cluster.get_data_machines().front()->crash_process();
+  expect_saved(writer);
+}
+
+TEST_P(SpaceTest, DrainRecallsGrantsOfIdleHandles) {
+  Writer& writer = open_writer("/file");
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 2), 10s), is_ok());
+  expect_saved(writer);
+  simulator.run_for(3s);
+  for (int index = 0; index < 20; ++index) open_writer(fmt::format("/idle{}", index));
+  DataMachine& machine = *cluster.get_data_machines().back();
+  pb::SetDraining::Request request;
+  request.set_server_name(machine.get_name());
+  request.set_is_draining(true);
+  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+  simulator.run_for(20s);
+  EXPECT_LT(machine.get_disk().get_used_bytes(), kMiB);
+}
+
 TEST_P(SpaceTest, SpaceOfRemovedFileIsAvailableToNextWrite) {
   Writer& first = open_writer("/first");
   ASSERT_THAT(simulator.run_task(fill_cluster(first), 10s), is_ok());
@@ -464,28 +495,95 @@ TEST_P(CapacityTest, GrantsSurviveRestartOfAllDataServers) {
   fill_concurrently([&] { interrupt_power_of_data_servers(); });
 }
 
-// Expected failures: with these seeds, a commit of writes that had returned fails.
-class KnownSpaceIssueTest : public SpaceTest {};
-class KnownDrainIssueTest : public SpaceTest {};
-
-TEST_P(KnownSpaceIssueTest, CommitFailsWithUnequalDisks) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    fill_unequal_disks();
+// The free space that remains beside "/first" differs by a factor of 30 or more.
+class RemovalTest : public SpaceTest {
+ protected:
+  Writer& write_first_file(uint64_t min_free_bytes, size_t full_server_count) {
+    Writer& first = open_writer("/first");
+    EXPECT_THAT(simulator.run_task(write_bytes(first, 0, kClusterBytes / 2), 10s), is_ok());
+    EXPECT_THAT(simulator.run_task(first.file->sync(), 10s), is_ok());
+    simulator.run_for(3s);
+    for (size_t index = 0; index < kServerCount; ++index) {
+      SimulatedDisk& disk = cluster.get_data_machines()[index]->get_disk();
+      const uint64_t free_bytes = index < full_server_count ? min_free_bytes : kMiB;
+      // The server's reserve is 1/32 of the capacity.
+      disk.get_options().capacity_bytes = (disk.get_used_bytes() + free_bytes) / 31 * 32;
+    }
+    simulator.run_for(2s);
+    return first;
   }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("were not saved"));
+
+  void expect_space_for_new_file(const std::function<void()>& after_create = [] {}) {
+    Writer& second = open_writer("/second");
+    after_create();
+    // Each server gets 8 MiB back, so this needs all of them.
+    for (uint64_t offset = 0; offset < 19 * kMiB / 2; offset += kMiB / 2) {
+      ASSERT_THAT(simulator.run_task(write_bytes(second, offset, kMiB / 2), 10s), is_ok());
+    }
+    expect_saved(second);
+  }
+
+  void replace_closed_file(uint64_t min_free_bytes, size_t full_server_count) {
+    Writer& first = write_first_file(min_free_bytes, full_server_count);
+    ASSERT_THAT(simulator.run_task(first.file->close(), 1s), is_ok());
+    remove_file(first);
+    expect_space_for_new_file();
+  }
+};
+
+TEST_P(RemovalTest, NewFileUsesNearlyFullServers) {
+  replace_closed_file(16 * kKiB, 2);
 }
 
-TEST_P(KnownDrainIssueTest, CommitTimesOutAfterDrain) {
-  EXPECT_THAT(
-      [&] { lose_server_after_drain(); },
-      testing::ThrowsMessage<std::exception>(testing::HasSubstr("in 30 simulated seconds")));
+TEST_P(RemovalTest, CreateWaitsForTwoFullServers) {
+  replace_closed_file(0, 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownSpaceIssueTest, testing::Values(51));
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownDrainIssueTest, testing::Values(39));
+TEST_P(RemovalTest, CreateWaitsIfAllServersAreFull) {
+  replace_closed_file(0, kServerCount);
+}
+
+TEST_P(RemovalTest, NewFileUsesSpaceOfFileThatIsStillOpen) {
+  Writer& first = write_first_file(16 * kKiB, 2);
+  remove_file(first);
+  expect_space_for_new_file(
+      [&] { ASSERT_THAT(simulator.run_task(first.file->close(), 1s), is_ok()); });
+}
+
+TEST_P(RemovalTest, NewFileUsesSpaceOfTruncatedFile) {
+  Writer& first = write_first_file(16 * kKiB, 2);
+  ASSERT_THAT(simulator.run_task(first.file->close(), 1s), is_ok());
+  pb::SetAttributes::Request request;
+  *request.mutable_location() = client::make_location(first.path);
+  request.set_size(0);
+  ASSERT_THAT(simulator.run_task(first.machine.get_session()->call(request), 1s), is_ok());
+  expect_space_for_new_file();
+}
+
+TEST_P(RemovalTest, CreateFailsIfRemovedFileStaysOpen) {
+  const Writer& first = write_first_file(0, kServerCount);
+  remove_file(first);
+  client::Session& session = *connect_client().get_session();
+  EXPECT_THAT(simulator.run_task(session.open(make_open_request("/second", true)), 10s),
+              fails_with(ErrorCode::kNoSpace));
+}
+
+// With its seed, a server samples its free space while the appends of several copies are queued.
+class QueuedCopyTest : public SpaceTest {};
+// With its seed, the drain starts while heartbeats lack the latest writes and stripe records.
+class EarlyDrainTest : public SpaceTest {};
+
+TEST_P(QueuedCopyTest, SpaceOfCopiesIsNotGranted) {
+  fill_unequal_disks();
+}
+
+TEST_P(EarlyDrainTest, DrainLeavesRoomToReplaceServer) {
+  lose_server_after_drain();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QueuedCopyTest, testing::Values(51));
+INSTANTIATE_TEST_SUITE_P(Seeds, EarlyDrainTest, testing::Values(39));
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovalTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, SpaceTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackSpaceTest, testing::Range<uint64_t>(1, 9));
