@@ -9,9 +9,10 @@
 | Writes during a drain | The same | Grants ignored the running copies of files without writers | The ledger tracks what the copies of drains and rebalances lack |
 
 Subtracting the queued appends from the server's own free space was rejected: it would count those twice that the sample did see, and refuse granted WRITEs.
+Charging the overhead of copies on top of the drain's reserve of 10% refused moves that fit exactly; it now adds only to the room for replacements.
 
 **Cost.** `SpaceReport` has a new field; with a data server of an earlier release, the first case remains. A write into the last few blocks can wait a second longer for its `ENOSPC`.
-A drain needs 1/128 more room, plus 24 KiB for each running copy, and on a nearly full cluster it makes writers ask for their grants more often.
+On a nearly full cluster, a drain or rebalance makes writers ask for their grants more often.
 
 **Limits.** A failover discards the ledger's record of running copies. Repairs of files without writers may still take the room for a replacement, which only a second failure needs.
 

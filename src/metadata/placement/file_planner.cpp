@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/placement/move_budget.h"
-
 namespace leasefs::metadata {
 namespace {
 
@@ -267,11 +265,11 @@ std::vector<Candidate>& FilePlanner::get_candidates() {
   return *candidates_;
 }
 
-bool FilePlanner::fits_move_budget(ServerId server_id, uint64_t byte_count) {
+bool FilePlanner::fits_move_budget(ServerId server_id, CopyAmount amount) {
   const RegisteredServer& server = servers_.get_server(server_id);
   const uint64_t charged_bytes = term_.space_ledger.get_server(server_id).get_charged_bytes();
-  if (byte_count <= get_move_budget(term_, server, charged_bytes)) return true;
-  if (byte_count <= get_move_budget(term_, server, 0)) recall_server_ids_.insert(server_id);
+  if (has_move_budget(term_, server, amount, charged_bytes)) return true;
+  if (has_move_budget(term_, server, amount, 0)) recall_server_ids_.insert(server_id);
   return false;
 }
 
@@ -283,22 +281,24 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
   const bool is_for_space = is_move_for_space(stripe);
-  const uint64_t disk_bytes =
-      is_voluntary && needed_bytes > 0 ? add_copy_overhead(needed_bytes, 1) : needed_bytes;
+  const auto get_total_amount = [&](ServerId id) {
+    const CopyAmount* planned = find_value(planned_amounts_, id);
+    if (planned == nullptr) return CopyAmount{needed_bytes, 1};
+    return CopyAmount{planned->byte_count + needed_bytes, planned->copy_count + 1};
+  };
   const auto has_space = [&](const Candidate& candidate) {
     uint64_t available_bytes = candidate.free_bytes;
     if (is_for_space) {
       available_bytes =
           std::min(available_bytes, term_.space_ledger.get_max_move_bytes(candidate.server_id));
     }
-    const uint64_t* planned_bytes = find_value(planned_bytes_, candidate.server_id);
     if (is_for_space && available_bytes == 0) return false;
-    const uint64_t total_bytes = disk_bytes + (planned_bytes != nullptr ? *planned_bytes : 0);
+    const CopyAmount total = get_total_amount(candidate.server_id);
     const bool fits =
         needed_bytes == 0 ||
-        (total_bytes <= available_bytes &&
+        (total.byte_count <= available_bytes &&
          needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)) &&
-         (!is_voluntary || fits_move_budget(candidate.server_id, total_bytes)));
+         (!is_voluntary || fits_move_budget(candidate.server_id, total)));
     has_refused_for_size_ |= !fits && needed_bytes >= kMinQueriedBytes;
     return fits;
   };
@@ -321,8 +321,12 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
                  get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });
     if (target == nullptr) continue;
-    planned_bytes_[target->server_id] += disk_bytes;
-    if (is_voluntary && disk_bytes > 0) moves_.push_back({target->server_id, stripe, disk_bytes});
+    if (needed_bytes > 0) {
+      planned_amounts_.insert_or_assign(target->server_id, get_total_amount(target->server_id));
+      const uint64_t overhead_bytes = CopyAmount{needed_bytes, 1}.estimate_overhead_bytes();
+      if (is_voluntary)
+        moves_.push_back({target->server_id, stripe, needed_bytes + overhead_bytes});
+    }
     if (!file_.writer_ids.empty()) {
       ++target->copy_count;
       target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];

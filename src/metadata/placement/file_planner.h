@@ -2,6 +2,7 @@
 // are planned only for writers.
 #pragma once
 
+#include "metadata/placement/move_budget.h"
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/placement/stripe_planner.h"
 #include "metadata/servers/data_servers.h"
@@ -90,7 +91,7 @@ class FilePlanner {
   [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;
   std::vector<Candidate>& get_candidates();
   // For a drain or rebalance. Adds to recall_server_ids_ if only grants prevent the move.
-  bool fits_move_budget(ServerId server_id, uint64_t byte_count);
+  bool fits_move_budget(ServerId server_id, CopyAmount amount);
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
                                       std::span<const uint32_t> excluded_domains);
 
@@ -103,9 +104,9 @@ class FilePlanner {
   const LocalTime now_;
   std::optional<std::vector<Candidate>> candidates_;
   std::vector<SpaceLedger::Move> moves_;
-  absl::flat_hash_map<ServerId, uint64_t> planned_bytes_;  // Of the targets chosen so far.
-  bool has_refused_for_size_ = false;                      // In the last find_target().
-  absl::btree_set<ServerId> recall_server_ids_;            // Likewise.
+  absl::flat_hash_map<ServerId, CopyAmount> planned_amounts_;  // Of the targets chosen so far.
+  bool has_refused_for_size_ = false;                          // In the last find_target().
+  absl::btree_set<ServerId> recall_server_ids_;                // Likewise.
 };
 
 }  // namespace leasefs::metadata

@@ -15,12 +15,12 @@ constexpr uint64_t kReservedBytesPerChargedByte = 2;
 
 // The capacity would include what other programs store on the same file system.
 uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server,
-                              uint64_t charged_bytes = 0) {
+                              uint64_t extra_kept_bytes = 0) {
   const uint64_t free_bytes = server.report.free_bytes();
   const SpaceLedger::ServerSpace& space = term.space_ledger.get_server(server.id);
-  const uint64_t reserve_bytes = std::max(
-      (server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
-      space.replacement_bytes + space.spare_bytes + charged_bytes * kReservedBytesPerChargedByte);
+  const uint64_t reserve_bytes =
+      std::max((server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
+               space.replacement_bytes + space.spare_bytes + extra_kept_bytes);
   return free_bytes - std::min(free_bytes, reserve_bytes);
 }
 
@@ -30,16 +30,18 @@ uint64_t limit_bytes(absl::uint128 bytes, uint64_t limit) {
 
 }  // namespace
 
-uint64_t add_copy_overhead(uint64_t byte_count, uint64_t copy_count) {
-  return byte_count + byte_count / kCopiedBytesPerOverheadByte + copy_count * kOverheadBytesPerCopy;
+uint64_t CopyAmount::estimate_overhead_bytes() const {
+  return byte_count / kCopiedBytesPerOverheadByte + copy_count * kOverheadBytesPerCopy;
 }
 
-uint64_t get_move_budget(const Term& term, const RegisteredServer& server, uint64_t charged_bytes) {
-  const uint64_t bytes = get_unreserved_bytes(term, server, charged_bytes);
+bool has_move_budget(const Term& term, const RegisteredServer& server, CopyAmount amount,
+                     uint64_t charged_bytes) {
   const ServerReplicas& replicas = term.state.replicas.get_replicas(server.id);
-  const uint64_t copy_bytes =
-      add_copy_overhead(limit_bytes(replicas.syncing_bytes, bytes), replicas.syncing_count);
-  return bytes - std::min(bytes, copy_bytes);
+  amount.byte_count += limit_bytes(replicas.syncing_bytes, server.report.free_bytes());
+  amount.copy_count += replicas.syncing_count;
+  const uint64_t extra_kept_bytes =
+      amount.estimate_overhead_bytes() + charged_bytes * kReservedBytesPerChargedByte;
+  return amount.byte_count <= get_unreserved_bytes(term, server, extra_kept_bytes);
 }
 
 uint64_t get_max_replica_bytes(const RegisteredServer& server) {

@@ -6,11 +6,18 @@
 
 namespace leasefs::metadata {
 
-// Returns the disk space that `copy_count` copies with `byte_count` bytes of data in total take.
-uint64_t add_copy_overhead(uint64_t byte_count, uint64_t copy_count);
-// Returns the disk space that further moves to `server` may take, beside the copies that it is
-// receiving and `charged_bytes` of writes.
-uint64_t get_move_budget(const Term& term, const RegisteredServer& server, uint64_t charged_bytes);
+struct CopyAmount {
+  uint64_t byte_count = 0;
+  uint64_t copy_count = 0;
+
+  // The disk space that the copies take beyond `byte_count`.
+  [[nodiscard]] uint64_t estimate_overhead_bytes() const;
+};
+
+// True if `amount` may move to `server`, beside the copies that it is receiving and `charged_bytes`
+// of writes.
+bool has_move_budget(const Term& term, const RegisteredServer& server, CopyAmount amount,
+                     uint64_t charged_bytes);
 // Returns the free space of the server's emptiest disk, since a replica lies on one.
 uint64_t get_max_replica_bytes(const RegisteredServer& server);
 
