@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 
 #include "common/mutex.h"
 #include "common/units.h"
@@ -18,41 +19,46 @@ namespace leasefs::fuse {
 // Thread-safe.
 class LocalEnd {
  public:
-  // Counts `end` until the result is destroyed.
+  // Counts `end` until the result is destroyed. The result may outlive this object, which a RELEASE
+  // can destroy as soon as the request has its reply.
   [[nodiscard]] auto begin_request(uint64_t end) {
-    const MutexLock lock(mutex_);
-    request_ends_.push_back(end);
-    return absl::Cleanup([this, end] { finish_request(end); });
+    const MutexLock lock(state_->mutex);
+    state_->request_ends.push_back(end);
+    return absl::Cleanup([state = state_, end] { finish_request(*state, end); });
   }
   // For a reply that the kernel is certain to get, but may use much later.
   void extend_to(uint64_t end) {
-    const MutexLock lock(mutex_);
-    if (end < reply_end_) return;
-    reply_end_ = end;
-    reply_time_ = std::chrono::steady_clock::now();
+    const MutexLock lock(state_->mutex);
+    if (end < state_->reply_end) return;
+    state_->reply_end = end;
+    state_->reply_time = std::chrono::steady_clock::now();
   }
   // The file had `size` at some time after `fetch_time`, so a truncate may have undone those calls.
   void limit_to(uint64_t size, LocalTime fetch_time = LocalTime::max()) {
-    const MutexLock lock(mutex_);
-    if (fetch_time > reply_time_) reply_end_ = std::min(reply_end_, size);
+    const MutexLock lock(state_->mutex);
+    if (fetch_time > state_->reply_time) state_->reply_end = std::min(state_->reply_end, size);
   }
 
   [[nodiscard]] bool is_below(uint64_t end) const {
-    const MutexLock lock(mutex_);
-    return reply_end_ < end &&
-           std::ranges::all_of(request_ends_, [end](uint64_t other) { return other < end; });
+    const MutexLock lock(state_->mutex);
+    return state_->reply_end < end &&
+           std::ranges::all_of(state_->request_ends, [end](uint64_t other) { return other < end; });
   }
 
  private:
-  void finish_request(uint64_t end) {
-    const MutexLock lock(mutex_);
-    request_ends_.erase(std::ranges::find(request_ends_, end));
+  struct State {
+    Mutex mutex;
+    absl::InlinedVector<uint64_t, 4> request_ends ABSL_GUARDED_BY(mutex);
+    uint64_t reply_end ABSL_GUARDED_BY(mutex) = 0;
+    LocalTime reply_time ABSL_GUARDED_BY(mutex);
+  };
+
+  static void finish_request(State& state, uint64_t end) {
+    const MutexLock lock(state.mutex);
+    state.request_ends.erase(std::ranges::find(state.request_ends, end));
   }
 
-  mutable Mutex mutex_;
-  absl::InlinedVector<uint64_t, 4> request_ends_ ABSL_GUARDED_BY(mutex_);
-  uint64_t reply_end_ ABSL_GUARDED_BY(mutex_) = 0;
-  LocalTime reply_time_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
 }  // namespace leasefs::fuse

@@ -1,0 +1,1 @@
+leasefs_add_test(fuse leasefs_fuse)
