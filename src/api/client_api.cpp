@@ -9,8 +9,10 @@ const char* leasefs_get_version() {
 }
 
 int leasefs_connect(const char* config_path, leasefs_client** client) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_arguments({{static_cast<void*>(client), "client"}}));
   *client = nullptr;
+  RETURN_IF_NEGATIVE(check_memory(0));
   auto config = client::load_client_config(config_path == nullptr ? "" : config_path);
   if (!config) return report_error(config.error());
   std::unique_ptr<leasefs_client> connected;
@@ -19,6 +21,7 @@ int leasefs_connect(const char* config_path, leasefs_client** client) {
   } catch (const std::system_error& error) {  // At a limit on threads or descriptors.
     return report_error(error.code().value(), fmt::format("cannot start: {}", error.what()));
   }
+  RETURN_IF_NEGATIVE(check_memory(0));  // The thread stacks count against the limits.
   connected->fork_count = get_fork_count();
   auto session = connected->context.connect_session();
   if (!session) return report_error(session.error());
@@ -28,6 +31,7 @@ int leasefs_connect(const char* config_path, leasefs_client** client) {
 }
 
 int leasefs_disconnect(leasefs_client* client) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(client));
   if (const size_t count = client->open_file_count; count > 0) {
     return report_error(EBUSY, fmt::format("the client has {} open files", count));
@@ -37,6 +41,7 @@ int leasefs_disconnect(leasefs_client* client) {
 }
 
 uint64_t leasefs_get_client_id(leasefs_client* client) {
+  const ErrnoGuard errno_guard;
   if (check_call(client) < 0) return 0;
   uint64_t client_id = 0;
   client->context.get_runtime().run_locked([&] { client_id = client->session->get_client_id(); });

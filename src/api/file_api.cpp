@@ -111,6 +111,7 @@ Task<Status> close_file(leasefs_file* file) {
 
 int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t mode,
                  const leasefs_open_options* options, leasefs_file** file) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(client, {{path, "path"}, {static_cast<void*>(file), "file"}}));
   *file = nullptr;
   RETURN_IF_NEGATIVE(check_flags(flags));
@@ -128,6 +129,7 @@ int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t m
 }
 
 int leasefs_close(leasefs_file* file) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   const std::unique_ptr<leasefs_file> owner(file);
   const Status status = run_task(file, close_file(file));
@@ -136,6 +138,7 @@ int leasefs_close(leasefs_file* file) {
 }
 
 int leasefs_fsync(leasefs_file* file) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   return report_outcome(run_task(file, file->file->sync()));
 }
@@ -146,8 +149,10 @@ int64_t leasefs_pwrite(leasefs_file* file, const void* data, size_t size, uint64
 }
 
 int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, size_t piece_count) {
+  const ErrnoGuard errno_guard;
   const int64_t total_size = check_pieces(file, pieces, piece_count);
   if (total_size < 0) return total_size;
+  RETURN_IF_NEGATIVE(check_write_memory(*file->client, total_size));
   absl::InlinedVector<client::WritePiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
@@ -159,9 +164,11 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
 }
 
 int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64_t* offset) {
+  const ErrnoGuard errno_guard;
   const leasefs_write_piece piece{0, data, size};
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
+  RETURN_IF_NEGATIVE(check_write_memory(*file->client, total_size));
   const auto appended =
       run_modification(file, file->file->append({static_cast<const char*>(data), size}));
   if (!appended) return report_error(appended.error());
@@ -175,7 +182,10 @@ int64_t leasefs_pread(leasefs_file* file, void* data, size_t size, uint64_t offs
 }
 
 int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, size_t piece_count) {
-  if (const int64_t result = check_pieces(file, pieces, piece_count); result < 0) return result;
+  const ErrnoGuard errno_guard;
+  const int64_t total_size = check_pieces(file, pieces, piece_count);
+  if (total_size < 0) return total_size;
+  RETURN_IF_NEGATIVE(check_read_memory(*file->client, total_size));
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {
@@ -186,16 +196,19 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
 }
 
 int leasefs_ftruncate(leasefs_file* file, uint64_t size) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   return report_outcome(run_modification(file, file->file->truncate(size, false)));
 }
 
 int leasefs_extend_file(leasefs_file* file, uint64_t size) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   return report_outcome(run_modification(file, file->file->truncate(size, true)));
 }
 
 int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file, {{attributes, "attributes"}}));
   file->client->context.get_runtime().run_locked(
       [&] { *attributes = convert_attributes(file->file->get_attributes()); });
@@ -203,6 +216,7 @@ int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes) {
 }
 
 int leasefs_acquire_layout(leasefs_file* file, uint64_t offset, uint64_t length, int iomode) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   const Result<ByteRange> range = make_range(offset, length);
   if (!range) return report_error(range.error());
@@ -211,6 +225,7 @@ int leasefs_acquire_layout(leasefs_file* file, uint64_t offset, uint64_t length,
 }
 
 int leasefs_return_layout(leasefs_file* file, uint64_t offset, uint64_t length) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   const Result<ByteRange> range = make_range(offset, length);
   if (!range) return report_error(range.error());
@@ -218,14 +233,17 @@ int leasefs_return_layout(leasefs_file* file, uint64_t offset, uint64_t length) 
 }
 
 int leasefs_lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type) {
+  const ErrnoGuard errno_guard;
   return lock_range(file, offset, length, type, true);
 }
 
 int leasefs_try_lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type) {
+  const ErrnoGuard errno_guard;
   return lock_range(file, offset, length, type, false);
 }
 
 int leasefs_unlock_range(leasefs_file* file, uint64_t offset, uint64_t length) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   return report_outcome(
       run_task(file, set_lock(file, offset, length, pb::LOCK_TYPE_UNLOCKED, false)));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 
 #include "client/session/context.h"
 #include "common/precondition.h"
@@ -34,6 +35,18 @@ struct leasefs_file {
 
 namespace leasefs::api {
 
+// Restores errno. It is the first variable of each function of leasefs.h that could change it.
+class ErrnoGuard {
+ public:
+  ErrnoGuard() = default;
+  ErrnoGuard(const ErrnoGuard&) = delete;
+  ErrnoGuard& operator=(const ErrnoGuard&) = delete;
+  ~ErrnoGuard() { errno = saved_value_; }
+
+ private:
+  int saved_value_ = errno;
+};
+
 // Each of these stores the calling thread's error message and returns the negative errno value.
 int report_error(int error_number, std::string message);
 int report_error(const Error& error);
@@ -43,7 +56,7 @@ int report_outcome(const Result<T>& result) {
   return result ? 0 : report_error(result.error());
 }
 
-// Returns how many times the process has been the child of a fork() since the first call.
+// Returns how many times the process has been the child of a fork() since it loaded the library.
 uint64_t get_fork_count();
 
 // A pointer argument that must not be null, and its name for the error message.
@@ -56,6 +69,13 @@ struct Argument {
 int check_arguments(std::initializer_list<Argument> arguments);
 int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments = {});
 int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments = {});
+
+// The client cannot recover from a failed allocation, so calls that need buffers are refused in
+// advance. Each of these returns 0, or reports ENOMEM if a memory limit of the process is too
+// close.
+int check_memory(uint64_t buffer_bytes);
+int check_write_memory(const leasefs_client& client, uint64_t byte_count);
+int check_read_memory(const leasefs_client& client, uint64_t byte_count);
 
 leasefs_attributes convert_attributes(const pb::Attributes& attributes);
 pb::Location make_location(const char* path, bool follow_symlink);

@@ -1,4 +1,5 @@
 // The library's own logger, which passes messages to the application's handler.
+#include <pthread.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -15,8 +16,17 @@ class HandlerSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
   void set_handler(leasefs_log_handler handler, void* context) {
     const std::scoped_lock lock(mutex_);
+    const std::scoped_lock fork_lock(fork_mutex_);
     handler_ = handler;
     context_ = context;
+  }
+
+  // fork() must not wait for `mutex_`: the running handler may need a lock of the forking thread.
+  void prepare_fork() { fork_mutex_.lock(); }
+  void resume_parent() { fork_mutex_.unlock(); }
+  void resume_child() {
+    std::construct_at(&mutex_);  // Its owner, if any, does not exist in the child.
+    fork_mutex_.unlock();
   }
 
  private:
@@ -27,6 +37,7 @@ class HandlerSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
   void flush_() override {}
 
+  std::mutex fork_mutex_;  // Ensures that a child inherits a matching `handler_` and `context_`.
   leasefs_log_handler handler_ = nullptr;
   void* context_ = nullptr;
 };
@@ -44,6 +55,10 @@ LibraryLog& get_library_log() {
   return *log;
 }
 
+[[maybe_unused]] const int kForkHandlerRegistration = pthread_atfork(
+    [] { get_library_log().sink->prepare_fork(); }, [] { get_library_log().sink->resume_parent(); },
+    [] { get_library_log().sink->resume_child(); });
+
 }  // namespace
 }  // namespace leasefs::api
 
@@ -55,6 +70,7 @@ spdlog::logger* spdlog::default_logger_raw() {
 }
 
 int leasefs_set_log_handler(leasefs_log_handler handler, void* context, int min_level) {
+  const leasefs::api::ErrnoGuard errno_guard;
   using namespace leasefs::api;
   if (handler != nullptr && (min_level < LEASEFS_LOG_DEBUG || min_level > LEASEFS_LOG_ERROR)) {
     return report_error(EINVAL, fmt::format("min_level must be from {} to {}, but is {}",

@@ -49,45 +49,54 @@ int get_attributes(leasefs_client* client, const char* path, bool follow_symlink
 }  // namespace
 
 int leasefs_stat(leasefs_client* client, const char* path, leasefs_attributes* attributes) {
+  const ErrnoGuard errno_guard;
   return get_attributes(client, path, true, attributes);
 }
 
 int leasefs_lstat(leasefs_client* client, const char* path, leasefs_attributes* attributes) {
+  const ErrnoGuard errno_guard;
   return get_attributes(client, path, false, attributes);
 }
 
 // Callers allocate leasefs_attributes, so a new field would overrun the buffers of older programs.
 int leasefs_is_incomplete(leasefs_client* client, const char* path) {
+  const ErrnoGuard errno_guard;
   pb::Stat::Reply reply;
   RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, true, {}, &reply));
   return reply.attributes().is_incomplete() ? 1 : 0;
 }
 
 int leasefs_mkdir(leasefs_client* client, const char* path, uint32_t mode) {
+  const ErrnoGuard errno_guard;
   pb::MakeNode::Request request;
   request.set_mode(S_IFDIR | (mode & 07777));
   return call_on_path<pb::MakeNode>(client, path, false, std::move(request));
 }
 
 int leasefs_rmdir(leasefs_client* client, const char* path) {
+  const ErrnoGuard errno_guard;
   pb::Remove::Request request;
   request.set_is_directory(true);
   return call_on_path<pb::Remove>(client, path, false, std::move(request));
 }
 
 int leasefs_unlink(leasefs_client* client, const char* path) {
+  const ErrnoGuard errno_guard;
   return call_on_path<pb::Remove>(client, path, false, {});
 }
 
 int leasefs_rename(leasefs_client* client, const char* source_path, const char* target_path) {
+  const ErrnoGuard errno_guard;
   return call_on_two_paths<pb::Rename>(client, source_path, target_path);
 }
 
 int leasefs_link(leasefs_client* client, const char* source_path, const char* target_path) {
+  const ErrnoGuard errno_guard;
   return call_on_two_paths<pb::Link>(client, source_path, target_path);
 }
 
 int leasefs_symlink(leasefs_client* client, const char* contents, const char* path) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_arguments({{contents, "contents"}}));
   pb::MakeNode::Request request;
   request.set_mode(S_IFLNK | 0777);
@@ -97,6 +106,7 @@ int leasefs_symlink(leasefs_client* client, const char* contents, const char* pa
 
 int64_t leasefs_readlink(leasefs_client* client, const char* path, char* contents,
                          size_t capacity) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_arguments({{contents, "contents"}}));
   pb::Stat::Reply reply;
   RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, false, {}, &reply));
@@ -113,12 +123,14 @@ int64_t leasefs_readlink(leasefs_client* client, const char* path, char* content
 }
 
 int leasefs_chmod(leasefs_client* client, const char* path, uint32_t mode) {
+  const ErrnoGuard errno_guard;
   pb::SetAttributes::Request request;
   request.set_mode(mode & 07777);
   return call_on_path<pb::SetAttributes>(client, path, true, std::move(request));
 }
 
 int leasefs_truncate(leasefs_client* client, const char* path, uint64_t size) {
+  const ErrnoGuard errno_guard;
   pb::SetAttributes::Request request;
   request.set_size(size);
   return call_on_path<pb::SetAttributes>(client, path, true, std::move(request));
@@ -126,6 +138,7 @@ int leasefs_truncate(leasefs_client* client, const char* path, uint64_t size) {
 
 int leasefs_list_directory(leasefs_client* client, const char* path,
                            leasefs_entry_callback callback, void* user_data) {
+  const ErrnoGuard errno_guard;
   if (callback == nullptr) return report_error(EINVAL, "callback is null");
   // Pages are read by id, so that a concurrent rename cannot switch to another directory.
   leasefs_attributes directory;
@@ -145,6 +158,7 @@ int leasefs_list_directory(leasefs_client* client, const char* path,
 }
 
 int leasefs_get_usage(leasefs_client* client, leasefs_usage* usage) {
+  const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(client, {{usage, "usage"}}));
   const auto reply = send_request(client, pb::StatFileSystem::Request());
   if (reply) *usage = {reply->capacity_bytes(), reply->free_bytes(), reply->inode_count()};

@@ -53,13 +53,14 @@ class BufferPool {
  public:
   static BufferPool& get_instance() {
     // Never destroyed: threads may release buffers during exit.
-    static BufferPool* const kInstance = [] {
-      const auto unlock = []() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.unlock(); };
-      pthread_atfork([]() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.lock(); }, unlock,
-                     unlock);
-      return new BufferPool;
-    }();
+    static auto* const kInstance = new BufferPool;
     return *kInstance;
+  }
+
+  static int register_fork_handlers() {
+    const auto unlock = []() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.unlock(); };
+    return pthread_atfork([]() ABSL_NO_THREAD_SAFETY_ANALYSIS { get_instance().mutex_.lock(); },
+                          unlock, unlock);
   }
 
   PooledBlock allocate_block(size_t block_size) {
@@ -156,6 +157,9 @@ class BufferPool {
   size_t idle_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::set<const char*> pinned_addresses_ ABSL_GUARDED_BY(mutex_);
 };
+
+// At load time, so that fork() also waits for the initialization in get_instance().
+[[maybe_unused]] const int kForkHandlerRegistration = BufferPool::register_fork_handlers();
 
 }  // namespace
 

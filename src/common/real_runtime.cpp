@@ -12,6 +12,9 @@
 #include <random>
 #include <thread>
 
+#include "common/memory_limit.h"
+#include "common/units.h"
+
 namespace leasefs {
 namespace {
 
@@ -20,6 +23,8 @@ constexpr Duration kMaxTimerSlack = 10ms;
 // Due timers run for at most this long at a time, so that frames are sent and received in between.
 constexpr Duration kMaxTimerSectionDuration = 10ms;
 constexpr size_t kBackgroundThreadCount = 4;
+// A thread's stack and malloc arena must not take the address space that buffers need.
+constexpr size_t kMinHeadroomForThread = 256 * kMiB;
 
 using TimerQueue = absl::btree_map<Runtime::TimerId, Callback>;
 
@@ -100,13 +105,14 @@ class RealRuntime::Implementation {
   void post(Callback callback) { ready_.push_back(std::move(callback)); }
   void post_parallel(ParallelJob job) { jobs_.push_back(std::move(job)); }
 
-  // The threads start with the first job, so clients have none.
+  // The threads start with the first job. While none can start, an I/O thread runs the job.
   void post_background(ParallelJob job) {
     if (is_stopping_) return;
-    for (; background_thread_count_ < kBackgroundThreadCount; ++background_thread_count_) {
-      start_io_thread(background_context_, "leasefs-worker");
+    while (background_thread_count_ < kBackgroundThreadCount && try_start_worker_thread()) {
+      ++background_thread_count_;
     }
-    run_job(background_context_, std::move(job));
+    run_job(background_thread_count_ > 0 ? background_context_ : select_io_context(),
+            std::move(job));
   }
 
   TimerId schedule_timer(Duration delay, Callback callback, TimerPriority priority) {
@@ -165,6 +171,16 @@ class RealRuntime::Implementation {
       const auto work_guard = asio::make_work_guard(context);
       context.run();
     }));
+  }
+
+  bool try_start_worker_thread() {
+    if (!has_memory_headroom(kMinHeadroomForThread)) return false;
+    try {
+      start_io_thread(background_context_, "leasefs-worker");
+      return true;
+    } catch (const std::system_error&) {  // At a limit on threads.
+      return false;
+    }
   }
 
   void finish_section() {

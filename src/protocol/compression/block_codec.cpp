@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "common/checksum.h"
+#include "common/thread_instance.h"
 
 namespace leasefs {
 namespace {
@@ -32,17 +33,25 @@ struct BlockHeader {
 };
 static_assert(sizeof(BlockHeader) == 8);
 
-using Scratch = std::array<char, kMaxCompressedBlockSize>;
+struct Scratch {
+  std::array<char, kMaxCompressedBlockSize> bytes;
+};
+
+struct Compressor {
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
+};
+
+struct Decompressor {
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{ZSTD_createDCtx(), ZSTD_freeDCtx};
+};
 
 char* get_thread_scratch() {
-  thread_local const auto scratch = std::make_unique_for_overwrite<Scratch>();
-  return scratch->data();
+  return get_thread_instance<Scratch>().bytes.data();
 }
 
 // Returns nullopt if the frame does not fit into `output`.
 std::optional<size_t> compress_frame(std::string_view bytes, std::span<char> output) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
+  const auto& context = get_thread_instance<Compressor>().context;
   LEASEFS_CHECK(context != nullptr);
   const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(),
                                         bytes.size(), kZstdLevel);
@@ -52,8 +61,7 @@ std::optional<size_t> compress_frame(std::string_view bytes, std::span<char> out
 
 // Accepts exactly one frame of the current zstd format, whose decoder allocates no memory.
 bool decompress_frame(std::string_view frame, std::span<char> output) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
+  const auto& context = get_thread_instance<Decompressor>().context;
   LEASEFS_CHECK(context != nullptr);
   uint32_t magic = 0;
   frame.copy(reinterpret_cast<char*>(&magic), sizeof(magic));

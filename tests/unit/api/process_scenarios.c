@@ -1,10 +1,10 @@
 /* Programs that use libleasefs at exit, across fork(), at resource limits and with mapped buffers.
  * Usage: process_scenarios SCENARIO trigger|control CONFIG_PATH FILE_PATH [EXTRA_PATH]
  * The exit status is 1 after a failed library call, and 2 after a failed set-up. */
-#define _GNU_SOURCE
 #include <errno.h>
 #include <inttypes.h>
 #include <leasefs/leasefs.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -114,6 +114,38 @@ static void read_at_exit(void) {
   }
 }
 
+static void save_records_in_destructor(void* value) {
+  (void)value;
+  save_records();
+}
+
+static void* register_thread_destructor(void* argument) {
+  look_for_restart_file();
+  pthread_key_t key;
+  check_setup(pthread_key_create(&key, save_records_in_destructor) == 0, "pthread_key_create");
+  pthread_setspecific(key, file);
+  return argument;
+}
+
+static void save_records_at_thread_exit(void) {
+  open_file();
+  pthread_t thread;
+  check_setup(pthread_create(&thread, NULL, register_thread_destructor, NULL) == 0,
+              "pthread_create");
+  pthread_join(thread, NULL);
+}
+
+static void preserve_errno(void) {
+  errno = EDOM;
+  open_file();
+  write_values(0);
+  verify_values();
+  remove_marker_and_close();
+  check_result(leasefs_disconnect(client), "disconnect");
+  check_setup(leasefs_connect("/missing.toml", &client) < 0, "connect");
+  if (has_trigger && errno != EDOM) _exit(1);
+}
+
 static void compress_at_thread_limit(void) {
   open_file();
   check_result(leasefs_pwrite(file, "data", 4, 0), "pwrite");
@@ -144,6 +176,51 @@ static void write_at_memory_limit(void) {
   check_result(leasefs_fsync(file), "fsync");
   if (has_trigger) check_setup(setrlimit(RLIMIT_AS, &(struct rlimit){0, 0}) == 0, "setrlimit");
   for (size_t index = 1; index < 64; ++index) write_values(index * sizeof(values));
+  close_file();
+}
+
+static void limit_address_space(rlim_t free_bytes) {
+  char page_count[32];
+  FILE* statistics = fopen("/proc/self/statm", "r");
+  check_setup(statistics != NULL && fgets(page_count, sizeof(page_count), statistics), "statm");
+  fclose(statistics);
+  const rlim_t limit = strtoull(page_count, NULL, 10) * getpagesize() + free_bytes;
+  check_setup(setrlimit(RLIMIT_AS, &(struct rlimit){limit, limit}) == 0, "setrlimit");
+}
+
+/* `extra_path` is the free address space in MiB. Only ENOMEM is an acceptable error. */
+static void transfer_near_memory_limit(void) {
+  open_file();
+  if (has_trigger) limit_address_space(strtoull(extra_path, NULL, 10) << 20);
+  for (int index = 0; index < kValueCount; ++index) values[index] = index;
+  uint64_t size = 0;
+  for (; size < 64 * sizeof(values); size += sizeof(values)) {
+    const int64_t result = leasefs_pwrite(file, values, sizeof(values), size);
+    if (result == -ENOMEM) break;
+    check_result(result, "pwrite");
+  }
+  close_file();
+  open_file();
+  for (uint64_t offset = 0; offset < size; offset += sizeof(values)) {
+    const int64_t result = leasefs_pread(file, read_values, sizeof(values), offset);
+    if (result == -ENOMEM) break;
+    check_result(result, "pread");
+    if (result != sizeof(values) || memcmp((char*)values, (char*)read_values, result) != 0)
+      _exit(1);
+  }
+  close_file();
+  check_result(leasefs_disconnect(client), "disconnect");
+}
+
+static void close_with_exhausted_heap(void) {
+  static void* volatile allocation;
+  open_file();
+  if (has_trigger) {
+    limit_address_space(0);
+    do {
+      allocation = malloc(1);
+    } while (allocation != NULL);
+  }
   close_file();
 }
 
@@ -188,6 +265,10 @@ int main(int argument_count, char** arguments) {
     void (*run)(void);
   } kScenarios[] = {{"fail_call_at_exit", fail_call_at_exit},
                     {"read_at_exit", read_at_exit},
+                    {"save_records_at_thread_exit", save_records_at_thread_exit},
+                    {"preserve_errno", preserve_errno},
+                    {"transfer_near_memory_limit", transfer_near_memory_limit},
+                    {"close_with_exhausted_heap", close_with_exhausted_heap},
                     {"compress_at_thread_limit", compress_at_thread_limit},
                     {"write_from_mapping", write_from_mapping},
                     {"save_records_at_exit", save_records_at_exit},

@@ -1,4 +1,4 @@
-"""Known issues of the library at exit, across fork, at resource limits and with mapped buffers."""
+"""The library at exit, across fork, at resource limits and with mapped buffers."""
 
 import subprocess
 import sys
@@ -38,30 +38,40 @@ def run_scenario(cluster, work_directory):
     return run_program
 
 
-@expect_failure("exit() destroys the thread's error message before it runs the exit handlers")
 def test_failed_call_in_an_exit_handler_returns(run_scenario):
     assert run_scenario("fail_call_at_exit") == 0
 
 
-@expect_failure("the destroyed error message frees a buffer of the program", strict=False)
-def test_failed_call_in_an_exit_handler_corrupts_no_data(cluster, run_scenario):
-    assert run_scenario("save_records_at_exit") == 0
+@pytest.mark.parametrize("scenario", ["save_records_at_exit", "save_records_at_thread_exit"])
+def test_failed_call_in_an_exit_handler_corrupts_no_data(cluster, run_scenario, scenario):
+    assert run_scenario(scenario) == 0
     assert set(cluster.start_client().read_file(FILE_PATH)) == set(b"R")
 
 
-@expect_failure("exit() destroys the thread's zstd context before it runs the exit handlers")
 def test_exit_handler_reads_a_compressed_file(run_scenario):
     assert run_scenario("read_at_exit") == 0
 
 
-@expect_failure("the compression threads start with the first job, where nothing catches errors")
 def test_compression_at_a_thread_limit_does_not_abort(run_scenario):
-    assert run_scenario("compress_at_thread_limit") in (0, CALL_FAILED)
+    assert run_scenario("compress_at_thread_limit") == 0
 
 
-@expect_failure("the library handles no failed allocation")
 def test_write_at_a_memory_limit_does_not_abort(run_scenario):
     assert run_scenario("write_at_memory_limit") in (0, CALL_FAILED)
+
+
+@pytest.mark.parametrize("free_mebibytes", [4, 16, 24, 40, 80, 160])
+def test_transfers_near_a_memory_limit_succeed_or_return_enomem(run_scenario, free_mebibytes):
+    assert run_scenario("transfer_near_memory_limit", str(free_mebibytes)) == 0
+
+
+@expect_failure("the client's coroutines and callbacks cannot unwind std::bad_alloc")
+def test_close_with_an_exhausted_heap_does_not_abort(run_scenario):
+    assert run_scenario("close_with_exhausted_heap") in (0, CALL_FAILED)
+
+
+def test_calls_preserve_errno(run_scenario):
+    assert run_scenario("preserve_errno") == 0
 
 
 @needs_shared_mappings
@@ -70,12 +80,10 @@ def test_write_from_a_mapping_of_the_same_file_is_saved(cluster, run_scenario):
     assert run_scenario("write_from_mapping", cluster.mount().path) == 0
 
 
-@expect_failure("the child inherits the locked mutex of the log handler", strict=False)
 def test_child_of_a_fork_during_a_log_message_uses_the_library(run_scenario):
     assert run_scenario("fork_during_log_message", BINARY) == 0
 
 
-@expect_failure("libprotobuf stays loaded and keeps the library's descriptors")
 def test_library_loads_again_after_dlclose(work_directory):
     source = "import _ctypes, sys\nfor _ in range(2): _ctypes.dlclose(_ctypes.dlopen(sys.argv[1]))"
     assert subprocess.run([sys.executable, "-c", source, LIBRARY_DIRECTORY / "libleasefs.so"],
