@@ -14,6 +14,9 @@ Under `RLIMIT_AS` or `RLIMIT_DATA`, a connect, read, write or append first check
 and a margin fit. Otherwise it returns `ENOMEM` and has no effect. The margin lets a sync or close save the earlier
 writes. Worker threads, whose stacks and malloc arenas would take that margin, start only with 256 MiB free.
 
+The check alone failed in a sweep of the free address space: with about 76 MiB, the late start of a resolver thread and
+a new malloc arena took the margin. The connect now starts those threads, and each thread allocates when it starts.
+
 An allocation that fails nevertheless still aborts: if the program itself takes the margin, if concurrent large calls
 together exceed it, or under `vm.overcommit_memory=2`. The effect on files is that of a killed client. Catching
 `std::bad_alloc` was rejected without a trial: it would unwind through the runtime lock and half-built batches, which a

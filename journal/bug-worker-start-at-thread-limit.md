@@ -14,10 +14,15 @@ Servers and mounts share that code.
 
 A job uses the workers that could start, or an I/O thread if there is none. Each later job tries to start the others.
 
+The resolver threads of Asio also started late, with the first connection to a data server. Writes that had returned
+then timed out. `leasefs_connect` now starts these threads, or fails.
+
 ## Cost
 
+A connect starts one resolver thread per I/O thread, also if the client never transfers data.
 Without a worker, the job delays the connections of that I/O thread.
 
 ## Test
 
-`tests/unit/api/test_process_scenarios.py`: `test_compression_at_a_thread_limit_does_not_abort`.
+`tests/unit/api/test_process_scenarios.py`: `test_compression_at_a_thread_limit_does_not_abort`,
+`test_first_write_at_a_thread_limit_is_saved`.

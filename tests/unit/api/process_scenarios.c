@@ -146,12 +146,23 @@ static void preserve_errno(void) {
   if (has_trigger && errno != EDOM) _exit(1);
 }
 
+static void limit_threads(void) {
+  if (geteuid() == 0) check_setup(setuid(65534) == 0, "setuid"); /* Root has no limit. */
+  if (has_trigger) check_setup(setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1}) == 0, "setrlimit");
+}
+
+static void write_at_thread_limit(void) {
+  open_file();
+  limit_threads();
+  write_values(0);
+  close_file();
+}
+
 static void compress_at_thread_limit(void) {
   open_file();
   check_result(leasefs_pwrite(file, "data", 4, 0), "pwrite");
   check_result(leasefs_fsync(file), "fsync");
-  if (geteuid() == 0) check_setup(setuid(65534) == 0, "setuid"); /* Root has no limit. */
-  if (has_trigger) check_setup(setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1}) == 0, "setrlimit");
+  limit_threads();
   write_values(0);
   close_file();
 }
@@ -265,6 +276,7 @@ int main(int argument_count, char** arguments) {
     void (*run)(void);
   } kScenarios[] = {{"fail_call_at_exit", fail_call_at_exit},
                     {"read_at_exit", read_at_exit},
+                    {"write_at_thread_limit", write_at_thread_limit},
                     {"save_records_at_thread_exit", save_records_at_thread_exit},
                     {"preserve_errno", preserve_errno},
                     {"transfer_near_memory_limit", transfer_near_memory_limit},

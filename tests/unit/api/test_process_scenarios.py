@@ -56,6 +56,10 @@ def test_compression_at_a_thread_limit_does_not_abort(run_scenario):
     assert run_scenario("compress_at_thread_limit") == 0
 
 
+def test_first_write_at_a_thread_limit_is_saved(run_scenario):
+    assert run_scenario("write_at_thread_limit") == 0
+
+
 def test_write_at_a_memory_limit_does_not_abort(run_scenario):
     assert run_scenario("write_at_memory_limit") in (0, CALL_FAILED)
 
