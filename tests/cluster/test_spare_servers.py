@@ -68,8 +68,6 @@ def test_idle_open_files_leave_room_for_other_writers(
     client.write_file("/other", os.urandom(16 * MIB))
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="a server without room takes over from a spare that is down")
 def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="512MiB")
     client = cluster.start_client()
@@ -82,8 +80,35 @@ def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., 
     client.write_file("/file", b"tail", 100 * MIB)
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="can_replace() compares the free space, not the room, with the demand")
+def test_write_succeeds_after_a_mirror_has_moved_to_the_only_spare(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="160MiB")
+    client = cluster.start_client()
+    with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
+        write_blocks(file, 100)
+    for node in ("ds2", "ds3"):
+        cluster.start_node(node)
+    cluster.reconfigure_node("ds3", capacity="64MiB")
+    cluster.stop_node("ds0")
+    for index in range(100, 103):
+        client.write_file("/file", os.urandom(MIB), index * MIB)
+
+
+def test_idle_file_does_not_block_a_server_that_is_too_small_for_it(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="256MiB")
+    client = cluster.start_client()
+    with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
+        write_blocks(file, 100)
+    cluster.start_node("ds2")
+    cluster.reconfigure_node("ds2", capacity="64MiB")
+    idle_file = client.open_file("/file", "w")
+    time.sleep(SPACE_REPORT_SECONDS)
+    client.write_file("/other", os.urandom(8 * MIB), striping=ONE_STRIPE)
+    with pytest.raises(ClientError, match="ds2 is full"):
+        idle_file.write(100 * MIB, b"tail")
+
+
 def test_two_new_servers_relieve_a_full_cluster(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="64MiB")
     client = cluster.start_client()

@@ -19,17 +19,28 @@ constexpr size_t kMaxVisitsPerReview = 32'768;
 }  // namespace
 
 bool SpareSelector::can_replace(const StripePlacement& stripe, ServerId mirror_id,
-                                ServerId server_id, Demand demand) const {
+                                ServerId server_id) const {
   const RegisteredServer& server = servers_.get_server(server_id);
   const auto excludes_server = [&](const ReplicaPlacement& replica) {
     if (!replica.is_writable()) return false;
     if (replica.server_id == mirror_id) return server_id == mirror_id;
     return servers_.get_server(replica.server_id).domain_index == server.domain_index;
   };
-  return server.is_up() && !term_.state.get_server(server_id).is_draining() &&
-         std::ranges::none_of(stripe.replicas, excludes_server) &&
-         ledger_.get_server(server_id).free_bytes >=
-             std::min(demand.byte_count, demand.min_free_bytes);
+  return !term_.state.get_server(server_id).is_draining() &&
+         std::ranges::none_of(stripe.replicas, excludes_server);
+}
+
+bool SpareSelector::is_candidate(const SpaceLedger::FileSpace& space, ServerId mirror_id,
+                                 ServerId server_id, Demand demand) const {
+  return servers_.get_server(server_id).is_up() &&
+         can_replace(space.placement.stripes[0], mirror_id, server_id) &&
+         (ledger_.get_server(server_id).free_bytes >= demand.min_free_bytes ||
+          get_room(server_id, space) >= demand.byte_count);
+}
+
+bool SpareSelector::is_replica_too_large(FileId file_id, ServerId server_id) const {
+  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
+  return server.has_report && server.free_bytes < ledger_.get_replica_bytes(file_id, 0);
 }
 
 uint64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const {
@@ -40,11 +51,10 @@ uint64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpac
 
 std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& space,
                                                   ServerId mirror_id, Demand demand) {
-  const StripePlacement stripe = space.placement.stripes[0];
   std::optional<ServerId> spare_id;
   uint64_t max_room = 0;
   for (const ServerId server_id : space.spare_ids) {
-    if (!can_replace(stripe, mirror_id, server_id, demand)) continue;
+    if (!is_candidate(space, mirror_id, server_id, demand)) continue;
     spare_id = server_id;
     max_room = get_room(server_id, space);
     if (max_room >= demand.byte_count) return spare_id;
@@ -53,7 +63,7 @@ std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& 
   for (size_t count = 0, fitting_count = 0;
        count < server_count && fitting_count < kComparedServerCount; ++count) {
     const auto server_id = static_cast<ServerId>(next_server_index_++ % server_count + 1);
-    if (!can_replace(stripe, mirror_id, server_id, demand)) continue;
+    if (!is_candidate(space, mirror_id, server_id, demand)) continue;
     const uint64_t room = get_room(server_id, space);
     const bool fits = room >= demand.byte_count;
     if (fits) ++fitting_count;
@@ -61,6 +71,27 @@ std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& 
     if (spare_id && (room <= max_room || (!fits && space.has_spare(*spare_id)))) continue;
     spare_id = server_id;
     max_room = room;
+  }
+  return spare_id;
+}
+
+// The failure of a server must not make a write fail for the sake of a second failure.
+std::optional<ServerId> SpareSelector::find_absent_spare(const File& file, ServerId mirror_id,
+                                                         ServerId full_server_id,
+                                                         Demand demand) const {
+  const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
+  const StripePlacement stripe = space.placement.stripes[0];
+  std::optional<ServerId> spare_id = full_server_id;
+  for (const RegisteredServer& server : servers_.get_servers()) {
+    const bool has_report = ledger_.get_server(server.id).has_report;
+    if ((server.is_up() && has_report) || !can_replace(stripe, mirror_id, server.id)) continue;
+    // In a new term, a write waits until the server has reported its space or is down.
+    if (has_report ? get_room(server.id, space) >= demand.byte_count
+                   : server.health != Health::kDown) {
+      return server.id;
+    }
+    // The last report of a failed mirror counts the file's own replica as used space.
+    if (!has_report || is_replica_too_large(file.id, full_server_id)) spare_id.reset();
   }
   return spare_id;
 }
@@ -77,12 +108,14 @@ void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
   std::vector<ServerId> spare_ids;
   for (const SpaceLedger::ReplicaCount mirror : space.replica_counts) {
     const auto is_replacement = [&](ServerId spare_id) {
-      return can_replace(stripe, mirror.server_id, spare_id, demand);
+      return can_replace(stripe, mirror.server_id, spare_id);
     };
     if (std::ranges::any_of(spare_ids, is_replacement)) continue;
-    if (const auto spare_id = find_spare(space, mirror.server_id, demand)) {
-      spare_ids.push_back(*spare_id);
+    std::optional<ServerId> spare_id = find_spare(space, mirror.server_id, demand);
+    if (spare_id && get_room(*spare_id, space) < demand.byte_count) {
+      spare_id = find_absent_spare(file, mirror.server_id, *spare_id, demand);
     }
+    if (spare_id) spare_ids.push_back(*spare_id);
   }
   ledger_.set_spares(file.id, std::move(spare_ids));
 }
@@ -96,7 +129,15 @@ void SpareSelector::review_spares() {
   for (size_t count = 0; position != file_ids.end() && count < kMaxVisitsPerReview; ++position) {
     const File& file = term_.state.files.at(*position);
     count += file.stripes.size() == 1 ? servers_.get_servers().size() : 1;
-    if (ledger_.find_file(file.id) != nullptr) select_spares(file, 0);
+    const SpaceLedger::FileSpace* space = ledger_.find_file(file.id);
+    if (space == nullptr) continue;
+    select_spares(file, 0);
+    // Such a spare would only block other files. The file's next grant selects it again.
+    const auto is_too_small = [&](ServerId id) { return is_replica_too_large(file.id, id); };
+    std::vector<ServerId> spare_ids = space->spare_ids;
+    if (std::erase_if(spare_ids, is_too_small) > 0) {
+      ledger_.set_spares(file.id, std::move(spare_ids));
+    }
   }
   next_file_id_ = position == file_ids.end() ? 0 : *position;
 }

@@ -25,11 +25,21 @@ class SpareSelector {
   };
 
   [[nodiscard]] bool can_replace(const StripePlacement& stripe, ServerId mirror_id,
-                                 ServerId server_id, Demand demand) const;
+                                 ServerId server_id) const;
+  // True if the server is up, can replace the mirror, and has room or demand.min_free_bytes.
+  [[nodiscard]] bool is_candidate(const SpaceLedger::FileSpace& space, ServerId mirror_id,
+                                  ServerId server_id, Demand demand) const;
+  // True if the file's replica exceeds all free space of the server.
+  [[nodiscard]] bool is_replica_too_large(FileId file_id, ServerId server_id) const;
   // Includes what the server keeps for `space`.
   [[nodiscard]] uint64_t get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const;
   std::optional<ServerId> find_spare(const SpaceLedger::FileSpace& space, ServerId mirror_id,
                                      Demand demand);
+  // Returns a server that is not up and may have room. Otherwise returns `full_server_id`, the best
+  // candidate, or nullopt if a failure may be the reason why no server has room.
+  [[nodiscard]] std::optional<ServerId> find_absent_spare(const File& file, ServerId mirror_id,
+                                                          ServerId full_server_id,
+                                                          Demand demand) const;
 
   Term& term_;
   const DataServers& servers_;
