@@ -11,6 +11,8 @@ its own. `SpareSelector` chooses it at the first grant, and again when it lacks 
 can hit any file: while the failed mirror still counted as connecting, the planner moved the replica of the other, full one, into the only room.
 That replica now stays until the failed one is replaced.
 
+It also caused [refusals by spares without room](bug-spare-without-room-fails-writes.md).
+
 **Cost.** While such a file is open for writing, it takes the room of a third copy (of four with two racks), and gets `ENOSPC` if no server has that.
 
 **Remains.** A server without room that has under 5% of the mirrors' free space is no spare, just as it gets no stripes of a new wide file. If all others are
