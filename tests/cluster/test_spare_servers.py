@@ -23,10 +23,10 @@ def write_blocks(file: File, block_count: int) -> None:
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the room is spread over the spare's disks, but a replica needs one disk")
+@pytest.mark.parametrize("stripe_count, block_count", [(1, 40), (2, 56)])
 def test_spare_with_several_disks_replaces_a_mirror(
-        start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> None:
+        start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest,
+        stripe_count: int, block_count: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
     for node in cluster.list_nodes("ds"):
         paths = [str(cluster.directory / node / f"disk{index}") for index in range(4)]
@@ -38,8 +38,8 @@ def test_spare_with_several_disks_replaces_a_mirror(
                 lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
         cluster.reconfigure_node(node, data_dir=paths)
     client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="20s"))
-    file = client.open_file("/file", "w", striping=ONE_STRIPE)
-    write_blocks(file, 40)
+    file = client.open_file("/file", "w", striping={"stripe_count": stripe_count})
+    write_blocks(file, block_count)
     time.sleep(SPACE_REPORT_SECONDS)
     for index in range(24):
         try:
@@ -47,14 +47,12 @@ def test_spare_with_several_disks_replaces_a_mirror(
         except ClientError:
             client.remove_file("/filler0")
             break
-    file.write(40 * MIB, b"tail")
+    file.write(block_count * MIB, b"tail")
     time.sleep(SPACE_REPORT_SECONDS)
     cluster.kill_nodes(list_stripe_servers(cluster, "/file")[0][0])
     file.close()
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the spares keep room for all open files, not for those of one server")
 def test_idle_open_files_leave_room_for_other_writers(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=8, metadata_servers=1, capacity="128MiB")
@@ -66,6 +64,32 @@ def test_idle_open_files_leave_room_for_other_writers(
         client.open_file(path, "w")
     time.sleep(SPACE_REPORT_SECONDS)
     client.write_file("/other", os.urandom(16 * MIB))
+
+
+@needs_root
+def test_available_space_excludes_the_room_on_spares(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
+    client, mount = cluster.start_client(), cluster.mount()
+    paths = [f"/rank{index}" for index in range(54)]
+    for path in paths:
+        client.write_file(path, os.urandom(2 * MIB), striping=ONE_STRIPE)
+    for path in paths:
+        client.open_file(path, "w")
+    time.sleep(SPACE_REPORT_SECONDS)
+    status = os.statvfs(mount.path)
+    assert status.f_bavail > 0
+    with client.open_file("/other", "w") as file:
+        write_blocks(file, status.f_bavail * status.f_frsize * 3 // 4 // MIB)
+
+
+def test_unreported_bytes_do_not_cause_an_early_refusal(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="64MiB")
+    client = cluster.start_client()
+    for _ in range(8):
+        with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
+            write_blocks(file, 54)
+        client.remove_file("/file")
 
 
 def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., Cluster]) -> None:

@@ -43,16 +43,19 @@ bool SpareSelector::is_replica_too_large(FileId file_id, ServerId server_id) con
   return server.has_report && server.free_bytes < ledger_.get_replica_bytes(file_id, 0);
 }
 
-uint64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const {
-  SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
-  if (space.has_spare(server_id)) share.spare_bytes -= space.spare_bytes;
-  return subtract_saturating(share.get_grantable_bytes(0), share.get_charged_bytes());
+int64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const {
+  SpaceLedger::ServerSpace share = ledger_.get_spare_share(server_id, space);
+  share.limit_to_disk(share.target_disk_bytes);
+  const uint64_t missing_bytes = subtract_saturating(
+      share.copy_bytes + share.replacement_bytes + share.spare_bytes, share.free_bytes);
+  return static_cast<int64_t>(share.get_grantable_bytes(0)) -
+         static_cast<int64_t>(share.get_charged_bytes() + missing_bytes);
 }
 
 std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& space,
                                                   ServerId mirror_id, Demand demand) {
   std::optional<ServerId> spare_id;
-  uint64_t max_room = 0;
+  int64_t max_room = 0;
   for (const ServerId server_id : space.spare_ids) {
     if (!is_candidate(space, mirror_id, server_id, demand)) continue;
     spare_id = server_id;
@@ -64,7 +67,7 @@ std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& 
        count < server_count && fitting_count < kComparedServerCount; ++count) {
     const auto server_id = static_cast<ServerId>(next_server_index_++ % server_count + 1);
     if (!is_candidate(space, mirror_id, server_id, demand)) continue;
-    const uint64_t room = get_room(server_id, space);
+    const int64_t room = get_room(server_id, space);
     const bool fits = room >= demand.byte_count;
     if (fits) ++fitting_count;
     // The present spare may still have room for what has been granted.
@@ -99,7 +102,7 @@ std::optional<ServerId> SpareSelector::find_absent_spare(const File& file, Serve
 void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
   if (file.stripes.size() > 1 || file.mirror_count < 2) return;
   const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
-  Demand demand{.byte_count = space.spare_bytes + added_bytes, .min_free_bytes = UINT64_MAX};
+  Demand demand{.byte_count = static_cast<int64_t>(added_bytes), .min_free_bytes = UINT64_MAX};
   for (const auto [mirror_id, count] : space.replica_counts) {
     demand.min_free_bytes = std::min(
         demand.min_free_bytes, ledger_.get_server(mirror_id).free_bytes / kMirrorBytesPerSpareByte);

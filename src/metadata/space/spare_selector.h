@@ -18,9 +18,10 @@ class SpareSelector {
   void review_spares();
 
  private:
-  // What a spare must take, and the free space below which a server without that room is no spare.
+  // The room that a spare must have, and the free space below which a server without that room is
+  // no spare.
   struct Demand {
-    uint64_t byte_count = 0;
+    int64_t byte_count = 0;
     uint64_t min_free_bytes = 0;
   };
 
@@ -31,8 +32,8 @@ class SpareSelector {
                                   ServerId server_id, Demand demand) const;
   // True if the file's replica exceeds all free space of the server.
   [[nodiscard]] bool is_replica_too_large(FileId file_id, ServerId server_id) const;
-  // Includes what the server keeps for `space`.
-  [[nodiscard]] uint64_t get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const;
+  // What the server can still grant as a spare of `space`; negative if the file does not fit.
+  [[nodiscard]] int64_t get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const;
   std::optional<ServerId> find_spare(const SpaceLedger::FileSpace& space, ServerId mirror_id,
                                      Demand demand);
   // Returns a server that is not up and may have room. Otherwise returns `full_server_id`, the best
