@@ -162,7 +162,8 @@ LEASEFS_API int leasefs_stat(leasefs_client* client, const char* path,
                              leasefs_attributes* attributes);
 LEASEFS_API int leasefs_lstat(leasefs_client* client, const char* path,
                               leasefs_attributes* attributes);
-/* Returns the attributes at open, with the size that the handle knows. Sends no request. */
+/* Returns the attributes at open, with the size that the handle knows. Its only requests commit
+ * the writes by which the client's other handles extend the file. */
 LEASEFS_API int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes);
 
 /* Returns 1 if a mount has lost writes to the file, so that reads of those bytes and renames fail,

@@ -1,6 +1,7 @@
 // The functions of leasefs.h that open and use a file.
 #include <absl/container/inlined_vector.h>
 
+#include "api/caller_buffers.h"
 #include "api/handles.h"
 
 using namespace leasefs;
@@ -71,6 +72,11 @@ int64_t check_pieces(const leasefs_file* file, const Piece* pieces, size_t piece
   return static_cast<int64_t>(total_size);
 }
 
+void prepare_source(leasefs_file* file, const leasefs_write_piece& piece) {
+  if (!file->client->has_written) file->client->has_written = true;
+  prefault_buffer(piece.data, piece.size);
+}
+
 Result<ByteRange> make_range(uint64_t offset, uint64_t length) {
   if (offset >= kMaxFileSize) {
     return make_error(ErrorCode::kInvalidArgument, "offset {} is not below {}", offset,
@@ -101,8 +107,9 @@ int lock_range(leasefs_file* file, uint64_t offset, uint64_t length, int type, b
 }
 
 Task<Status> close_file(leasefs_file* file) {
-  const Status unlocked = co_await set_lock(file, 0, 0, pb::LOCK_TYPE_UNLOCKED, false);
+  // In this order, one request commits and closes.
   const Status closed = co_await file->file->close();
+  const Status unlocked = co_await set_lock(file, 0, 0, pb::LOCK_TYPE_UNLOCKED, false);
   file->file.reset();
   co_return closed ? unlocked : closed;
 }
@@ -156,6 +163,7 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   absl::InlinedVector<client::WritePiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
+    prepare_source(file, piece);
     converted.push_back({piece.offset, {static_cast<const char*>(piece.data), piece.size}});
   }
   RETURN_IF_NEGATIVE(
@@ -169,6 +177,7 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
   RETURN_IF_NEGATIVE(check_write_memory(*file->client, total_size));
+  prepare_source(file, piece);
   const auto appended =
       run_modification(file, file->file->append({static_cast<const char*>(data), size}));
   if (!appended) return report_error(appended.error());
@@ -189,6 +198,7 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {
+    if (file->client->has_written) prefault_buffer(piece.data, piece.size);
     converted.push_back({piece.offset, {static_cast<char*>(piece.data), piece.size}});
   }
   const auto byte_count = run_task(file, file->file->read(converted));
@@ -210,8 +220,7 @@ int leasefs_extend_file(leasefs_file* file, uint64_t size) {
 int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes) {
   const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file, {{attributes, "attributes"}}));
-  file->client->context.get_runtime().run_locked(
-      [&] { *attributes = convert_attributes(file->file->get_attributes()); });
+  *attributes = convert_attributes(run_task(file, file->file->commit_and_get_attributes()));
   return 0;
 }
 

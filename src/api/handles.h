@@ -23,6 +23,7 @@ struct leasefs_client final : leasefs::Precondition {
   leasefs::client::Context context;
   std::unique_ptr<leasefs::client::Session> session;
   std::atomic<size_t> open_file_count = 0;
+  std::atomic<bool> has_written = false;  // Until then, no mount waits for its commits.
   std::atomic<uint64_t> next_lock_owner = 1;
   uint64_t fork_count = 0;  // Of the process, at connect.
 };

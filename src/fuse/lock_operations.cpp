@@ -155,7 +155,8 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
   lock.set_process_id(request.get_thread_id());
   // As in flock(2), an upgrade releases the shared lock first, so two upgrades cannot deadlock.
   const pb::LockType held_type = handle.flock_type;
-  if (type != pb::LOCK_TYPE_SHARED && held_type != pb::LOCK_TYPE_UNLOCKED && held_type != type) {
+  if (type == pb::LOCK_TYPE_UNLOCKED ||
+      (type == pb::LOCK_TYPE_EXCLUSIVE && held_type == pb::LOCK_TYPE_SHARED)) {
     const Status status = change_lock(request, handle, lock, /*wait=*/false);
     if (!has_error(status, ErrorCode::kTimeout)) handle.flock_type = pb::LOCK_TYPE_UNLOCKED;
     RETURN_IF_ERROR(status);

@@ -165,7 +165,6 @@ Status rename_entry(const Request& request, fuse_ino_t source_parent, const char
   *message.mutable_source() = make_location(source_parent, source_name);
   *message.mutable_target() = make_location(target_parent, target_name);
   message.set_no_replace(flags == RENAME_NOREPLACE);
-  message.set_flushes_own_writers(true);
   message.set_expected_target_id(find_looked_up_directory(request, target_parent, target_name));
   const auto reply = request.call(message);
   if (has_error(reply, ErrorCode::kWouldBlock)) return request.reply_stale_name();

@@ -1,6 +1,8 @@
-"""Known issues of library clients that lose uncommitted writes."""
+"""Library clients that lose uncommitted writes."""
 
 import contextlib
+import errno
+import fcntl
 import os
 import signal
 
@@ -12,11 +14,21 @@ from support.processes import wait_until
 PART_SIZE = 1 << 20
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def expect_refused_rename(client):
+    with pytest.raises(ClientError) as failure:
+        client.rename_file("/state.tmp", "/state")
+    assert failure.value.errno == errno.EIO
+    assert client.read_file("/state") == b"old"
 
 
-@expect_failure("a client's own abort leaves no unreported loss")
+def lose_writes(client, pieces):
+    file = client.open_file("/state.tmp", "w")
+    file.write_pieces(pieces)
+    file.abort()
+    wait_until(lambda: client.get_attributes("/state.tmp")["open_transaction_count"] == 0,
+               "the metadata server records the abort")
+
+
 def test_file_with_timed_out_writes_replaces_no_other(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"O" * 2 * PART_SIZE)
@@ -37,7 +49,6 @@ def test_file_with_timed_out_writes_replaces_no_other(cluster):
     assert zero_count == 0
 
 
-@expect_failure("an unlock commits only if its owner holds a lock")
 def test_unlock_without_a_lock_commits(cluster):
     file = cluster.start_client("writer").open_file("/file", "w")
     file.write(0, b"record")
@@ -45,7 +56,6 @@ def test_unlock_without_a_lock_commits(cluster):
     assert cluster.start_client().read_file("/file") == b"record"
 
 
-@expect_failure("the library adds its uncommitted writes to the size")
 def test_size_from_a_library_stat_survives_an_eviction(cluster):
     client = cluster.start_client()
     client.open_file("/file", "w").write(0, b"data")
@@ -54,7 +64,6 @@ def test_size_from_a_library_stat_survives_an_eviction(cluster):
     assert client.get_size("/file") >= size
 
 
-@expect_failure("the library never reports which writes it has lost")
 def test_file_with_repeated_writes_replaces_another(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")
@@ -71,7 +80,6 @@ def test_file_with_repeated_writes_replaces_another(cluster):
     assert client.read_file("/state") == b"headtail"
 
 
-@expect_failure("a library client's rename skips its own writers")
 def test_rename_commits_the_writes_of_the_same_client(cluster):
     writer = cluster.start_client("writer")
     writer.write_file("/state", b"old")
@@ -79,3 +87,46 @@ def test_rename_commits_the_writes_of_the_same_client(cluster):
     writer.rename_file("/state.tmp", "/state")
     writer.process.kill()
     assert cluster.start_client().read_file("/state") == b"new"
+
+
+@pytest.mark.parametrize("piece_count", [2, 2000])
+def test_rename_is_refused_until_every_lost_write_is_repeated(cluster, piece_count):
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/state", b"old")
+    client.write_file("/state.tmp", b"head")
+    pieces = [(4 + 8 * index, b"part") for index in range(piece_count)]
+    lose_writes(writer, pieces)
+    expect_refused_rename(client)
+    lose_writes(writer, pieces)
+    expect_refused_rename(client)
+    with writer.open_file("/state.tmp", "w") as file:
+        file.write_pieces(pieces[:-1])
+    expect_refused_rename(client)
+    with writer.open_file("/state.tmp", "w") as file:
+        file.write_pieces(pieces[-1:])
+    client.rename_file("/state.tmp", "/state")
+
+
+def test_repeated_writes_do_not_hide_the_loss_of_another_client(cluster):
+    client = cluster.start_client()
+    client.write_file("/state", b"old")
+    lose_writes(cluster.start_client("other"), [(0, b"head")])
+    lose_writes(client, [(4, b"tail")])
+    client.write_file("/state.tmp", b"tail", 4)
+    expect_refused_rename(client)
+
+
+def test_library_listing_commits_the_writes_that_extend_a_file(cluster):
+    writer = cluster.start_client("writer")
+    writer.open_file("/file", "w").write(0, b"data")
+    writer.list_directory("/")
+    assert cluster.start_client().get_size("/file") == 4
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.lockf, fcntl.flock])
+def test_unlock_without_a_lock_commits_on_a_mount(cluster, set_lock):
+    client = cluster.start_client()
+    with open(cluster.mount().path / "file", "wb", buffering=0) as file:
+        file.write(b"record")
+        set_lock(file, fcntl.LOCK_UN)
+        assert client.read_file("/file") == b"record"

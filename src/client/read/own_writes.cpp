@@ -64,8 +64,7 @@ bool OwnWrites::can_serve(std::span<const ReadPiece> pieces) {
     return false;
   }
   discard_outdated_bytes();
-  RangeSet uncommitted = writer_.get_uncommitted_ranges();
-  if (uncommitted.is_empty()) uncommitted.add_range(writer_.get_uncommitted_range());
+  const RangeSet uncommitted = writer_.get_uncommitted_ranges();
   return std::ranges::all_of(pieces, [&](const ReadPiece& piece) {
     const RangeSet overlap = uncommitted.intersect(clip_piece(piece, kMaxFileSize));
     return std::ranges::all_of(overlap.get_ranges(),

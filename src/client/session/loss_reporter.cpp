@@ -5,6 +5,12 @@
 #include "protocol/lost_writes.h"
 
 namespace leasefs::client {
+namespace {
+
+// Beyond it, the file of the oldest loss needs a complete rewrite.
+constexpr size_t kMaxRetainedLossCount = 4096;
+
+}  // namespace
 
 void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
   report_ranges(layout, writer.get_uncommitted_ranges(), writer.get_last_stamp(),
@@ -22,6 +28,30 @@ void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Sta
   request.mutable_lost_writes()->Add(writes.begin(), writes.end());
   last_loss_time_ = runtime_.get_time();
   start_report(layout, std::move(request));
+}
+
+void LossReporter::retain_loss(const Layout& layout, const Writer& writer) {
+  const RangeSet ranges = writer.get_uncommitted_ranges();
+  if (ranges.is_empty()) return;
+  if (retained_losses_.size() == kMaxRetainedLossCount) retained_losses_.pop_front();
+  retained_losses_.push_back(std::make_shared<LostTransaction>(
+      LostTransaction{layout.get_file_id(),
+                      layout.get_ticket(),
+                      ranges,
+                      {ranges, writer.get_uncommitted_checksum()}}));
+}
+
+void LossReporter::track_repeated_writes(const Layout& layout, Writer& writer) {
+  for (const auto& loss : retained_losses_) {
+    if (loss->file_id != layout.get_file_id()) continue;
+    writer.get_repeated_writes().add_loss(loss, [this, loss, lease = layout.get_lease()] {
+      std::erase(retained_losses_, loss);
+      pb::MarkIncomplete::Request request;
+      request.set_ticket(loss->ticket);
+      ++pending_count_;
+      scope_.spawn(send_report(lease, loss->file_id, std::move(request)));
+    });
+  }
 }
 
 void LossReporter::start_report(const Layout& layout, pb::MarkIncomplete::Request request) {

@@ -1,6 +1,8 @@
 // Marks files as incomplete at the metadata server, after their writes were lost.
 #pragma once
 
+#include <deque>
+
 #include "client/write/writer.h"
 
 namespace leasefs::client {
@@ -23,6 +25,11 @@ class LossReporter {
                      std::span<const pb::LostWrite> lost_writes = {});
   // The same for a writable layout that the metadata server may have aborted, with nothing lost.
   void report_no_loss(const Layout& layout) { start_report(layout, {}); }
+  // In place of report_loss(): leaves the file with an unreported loss, until later handles have
+  // repeated and committed the uncommitted writes of `writer`.
+  void retain_loss(const Layout& layout, const Writer& writer);
+  // Must be called for each new writable handle.
+  void track_repeated_writes(const Layout& layout, Writer& writer);
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }
@@ -40,6 +47,7 @@ class LossReporter {
   Runtime& runtime_;
   Duration operation_timeout_;
   ReplyCallback on_reply_;
+  std::deque<std::shared_ptr<LostTransaction>> retained_losses_;
   size_t pending_count_ = 0;
   LocalTime last_loss_time_;
   Condition finished_;

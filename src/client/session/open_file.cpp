@@ -81,6 +81,13 @@ class OpenFile final : public File {
     return attributes;
   }
 
+  Task<pb::Attributes> commit_and_get_attributes() override {
+    co_await file_->commit_writes({get_own_size(), kMaxFileSize});
+    pb::Attributes attributes = get_attributes();
+    attributes.set_size(get_own_size());
+    co_return attributes;
+  }
+
   Task<Status> write(std::span<const WritePiece> pieces, LocalTime* return_time) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
@@ -268,9 +275,14 @@ class OpenFile final : public File {
       const absl::Cleanup on_exit = [this, unlock = request.lock()] {
         session_.get_locks().release_lost_locks(get_file_id(), unlock);
       };
-      if (!session_.get_locks().has_locks(get_file_id(), request.lock())) co_return check_locks();
+      const bool has_locks = session_.get_locks().has_locks(get_file_id(), request.lock());
       const Status committed = co_await commit_handle(handle_);
-      CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));
+      if (has_locks) {
+        CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));
+      } else if (has_error(committed, ErrorCode::kTimeout)) {
+        // Programs repeat an unlock that has timed out, and this handle's commits fail for good.
+        co_return make_error(ErrorCode::kDataLost, "{}", committed.error().message);
+      }
       co_return committed ? check_locks() : committed;
     }
     request.set_wait(wait);
@@ -314,6 +326,12 @@ class OpenFile final : public File {
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
+  // Excludes the uncommitted writes of other handles.
+  [[nodiscard]] uint64_t get_own_size() const {
+    return std::max({file_->view.get_size(), file_->view.get_unseen_end(),
+                     handle_->get_layout().get_status() ? get_uncommitted_end() : 0});
+  }
+
   ActivityRecorder::Timer start_timer(pb::CallKind kind) {
     return {session_.get_activity(), label_, kind};
   }
@@ -337,7 +355,12 @@ class OpenFile final : public File {
       timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
     }
     const Status status = co_await handle->get_writer().commit(mode);
-    if (!status) co_await session_.get_loss_reporter().delay_failure();
+    if (!status) {
+      co_await session_.get_loss_reporter().delay_failure();
+    } else if (handle->get_writer().get_repeated_writes().has_losses()) {
+      // Another client may rename the file next.
+      std::ignore = co_await session_.get_loss_reporter().wait_until_reported();
+    }
     co_return status;
   }
 

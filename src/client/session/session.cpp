@@ -9,7 +9,8 @@ class ConnectedSession final : public Session {
  public:
   ConnectedSession(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
                    SessionOptions options)
-      : state_(runtime, network, std::move(pool), std::move(options)) {}
+      : commits_for_sizes_(!options.commits_by_age),
+        state_(runtime, network, std::move(pool), std::move(options)) {}
 
   Task<Status> wait_until_connected(Duration timeout) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, state_.get_lease());
@@ -49,10 +50,10 @@ class ConnectedSession final : public Session {
       CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::Stat>(request));
       const auto file = state_.find_file(reply.attributes().file_id());
       if (file && !std::exchange(has_waited, true) &&
-          co_await wait_for_extending_commits(*file, reply.attributes().size())) {
+          co_await commit_for_size(*file, reply.attributes().size())) {
         continue;
       }
-      include_own_writes(*reply.mutable_attributes());
+      include_own_writes(*reply.mutable_attributes(), commits_for_sizes_);
       co_return reply;
     }
   }
@@ -82,6 +83,7 @@ class ConnectedSession final : public Session {
     return state_.call<pb::Remove>(std::move(request));
   }
   Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) override {
+    request.set_flushes_own_writers(true);
     return state_.call<pb::Rename>(std::move(request));
   }
   Task<Result<pb::GetExtendedAttributes::Reply>> call(
@@ -97,9 +99,20 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) override {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.read_directory(std::move(request)));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.read_directory(request));
+    if (commits_for_sizes_) {
+      bool has_committed = false;
+      for (const pb::DirectoryEntry& entry : reply.entries()) {
+        const auto file = state_.find_file(entry.attributes().file_id());
+        if (file && co_await commit_for_size(*file, entry.attributes().size()))
+          has_committed = true;
+      }
+      if (has_committed) {
+        CO_ASSIGN_OR_RETURN(reply, co_await state_.read_directory(request));
+      }
+    }
     for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
-      include_own_writes(*entry.mutable_attributes());
+      include_own_writes(*entry.mutable_attributes(), commits_for_sizes_);
     }
     co_return reply;
   }
@@ -145,6 +158,15 @@ class ConnectedSession final : public Session {
     co_return is_running;
   }
 
+  // A size that a program has seen must survive the loss of the lease. Returns true if a commit may
+  // have outdated `size`.
+  Task<bool> commit_for_size(const SharedFile& file, uint64_t size) const {
+    if (!commits_for_sizes_) co_return co_await wait_for_extending_commits(file, size);
+    if (file.get_uncommitted_end() <= size) co_return false;
+    co_await file.commit_writes({size, kMaxFileSize});
+    co_return true;
+  }
+
   Task<> commit_writes(FileId file_id) {
     if (const auto file = state_.find_file(file_id)) co_await file->commit_writes(kWholeFile);
   }
@@ -163,7 +185,7 @@ class ConnectedSession final : public Session {
     }
   }
 
-  void include_own_writes(pb::Attributes& attributes) const {
+  void include_own_writes(pb::Attributes& attributes, bool must_be_committed = false) const {
     const auto file = state_.find_file(attributes.file_id());
     if (!file) return;
     // A commit may have overtaken the reply.
@@ -171,6 +193,7 @@ class ConnectedSession final : public Session {
       attributes.set_size(file->view.get_size());
       attributes.clear_hole_bytes();
     }
+    if (must_be_committed) return;
     attributes.set_size(std::max(attributes.size(), file->get_uncommitted_end()));
   }
 
@@ -186,6 +209,7 @@ class ConnectedSession final : public Session {
     std::ignore = co_await handle->get_layout().refresh();
   }
 
+  bool commits_for_sizes_;
   SessionState state_;
 };
 

@@ -60,6 +60,8 @@ class File {
   [[nodiscard]] virtual FileId get_file_id() const = 0;
   // The attributes at open, with the size that this handle knows, its own writes included.
   [[nodiscard]] virtual pb::Attributes get_attributes() const = 0;
+  // The same, after a commit of the writes by which the Session's other handles extend the file.
+  virtual Task<pb::Attributes> commit_and_get_attributes() = 0;
   // One past the highest offset of this handle's uncommitted writes, or 0.
   [[nodiscard]] virtual uint64_t get_uncommitted_end() const = 0;
   // True while no other handle can write, so that writes need no ordering wait.
@@ -112,7 +114,7 @@ class File {
   // Unlocking commits first; locking refreshes the size and versions. With `wait`, blocks until the
   // lock is free, or fails with kInterrupted once `is_interrupted` (may be empty) returns true.
   // Locks belong to (session, owner), not to the handle: close() does not release them. Unlocking
-  // for an owner that holds no lock on the file sends no request.
+  // for an owner that holds no lock on the file only commits.
   virtual Task<Status> set_lock(pb::FileLock lock, bool wait,
                                 std::function<bool()> is_interrupted) = 0;
   virtual Task<Result<std::optional<pb::FileLock>>> test_lock(pb::FileLock lock) = 0;
@@ -184,7 +186,8 @@ class Session {
   // An unset iomode means the highest that `read` and `write` allow.
   virtual Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                                    OpenOptions options = {}) = 0;
-  // Sizes in replies include this Session's uncommitted writes.
+  // Sizes in replies include this Session's writes. Without `commits_by_age`, STAT and READDIR
+  // commit those that extend a file; a mount does that itself.
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;
   // Like a STAT through call(), but the size excludes uncommitted writes.
   virtual Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) = 0;
@@ -194,6 +197,7 @@ class Session {
   virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
   virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;
   virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;
+  // The source's writers commit first, in this Session too.
   virtual Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) = 0;
   virtual Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) = 0;
   // If the location is a file id or the size is set, first commits this Session's writes to that

@@ -137,7 +137,11 @@ void SessionState::retire_handle(Handle& handle) {
   handles_.erase(layout.get_id());
   if (!outstanding_opens_.empty())
     retained_files_.emplace_back(next_open_number_, handle.get_file());
-  loss_reporter_.report_loss(layout, handle.get_writer());
+  if (options_.marks_lost_writes) {
+    loss_reporter_.report_loss(layout, handle.get_writer());
+  } else {
+    loss_reporter_.retain_loss(layout, handle.get_writer());
+  }
   const Error& cause = layout.get_status().error();
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
   if (has_lost_writes) ++handle.get_file()->write_loss_count;
@@ -154,6 +158,7 @@ void SessionState::retire_handle(Handle& handle) {
   if (Layout::is_revocation(cause)) return;
   if (has_lost_writes) {
     spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
+    if (!options_.marks_lost_writes) unmarked_layouts_.insert(layout.get_id());
   }
   scope_.spawn(discard_layout(layout.get_lease(), layout.get_id(), has_lost_writes));
 }
@@ -177,8 +182,14 @@ Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layou
   request.set_layout_id(layout_id);
   request.set_close(true);
   request.set_abort(has_lost_writes);
+  if (unmarked_layouts_.contains(layout_id)) {
+    request.set_leaves_unreported_loss(true);
+  } else if (!loss_reporter_.has_pending_reports()) {
+    request.set_leaves_unreported_loss(false);
+  }
   // After a failure, renewals keep listing the layout and it is discarded again.
-  std::ignore = co_await lease->call<pb::LayoutCommit>(std::move(request));
+  const auto reply = co_await lease->call<pb::LayoutCommit>(std::move(request));
+  if (reply || Layout::is_revocation(reply.error())) unmarked_layouts_.erase(layout_id);
   discarding_layouts_.erase(layout_id);
 }
 
@@ -221,6 +232,10 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
     rpc::Call<pb::LayoutFlush> call) {
   if (const auto handle = find_handle(call.request.layout_id())) {
     co_await handle->flush_range(decode_range(call.request.range()));
+  }
+  // A rename would take a reply for a commit. The abort ends the flush instead.
+  if (unmarked_layouts_.contains(call.request.layout_id())) {
+    co_return make_error(ErrorCode::kRetryLater, "layout {} is aborting", call.request.layout_id());
   }
   CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
   co_return pb::LayoutFlush::Reply();

@@ -343,6 +343,7 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
   open_->ranges.record_write({offset, offset + bytes.size()}, stamp, layout_.get_view(),
                              layout_.get_lease()->get_options().marks_lost_writes);
+  repeated_writes_.record_write({offset, offset + bytes.size()}, open_->number);
   if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
   buffer_.seal_excess_batches();
 }
@@ -359,6 +360,11 @@ RangeSet Writer::get_uncommitted_ranges() const {
   RangeSet ranges = committing_ ? committing_->ranges.get_superset() : RangeSet();
   for (const ByteRange range : open_->ranges.get_superset().get_ranges()) ranges.add_range(range);
   return ranges;
+}
+
+uint64_t Writer::get_uncommitted_checksum() const {
+  return open_->ranges.get_total_checksum() +
+         (committing_ ? committing_->ranges.get_total_checksum() : 0);
 }
 
 std::vector<pb::LostWrite> Writer::list_uncommitted_writes() const {

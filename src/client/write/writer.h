@@ -3,6 +3,7 @@
 
 #include "client/write/batch_sender.h"
 #include "client/write/commit_scheduler.h"
+#include "client/write/repeated_writes.h"
 #include "client/write/stamp_lease.h"
 
 namespace leasefs::client {
@@ -50,6 +51,7 @@ class Writer {
   // Not before the time at which the last call took its stamps, although a leased stamp may be.
   [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
   StampLease& get_stamp_lease() { return stamp_lease_; }
+  RepeatedWrites& get_repeated_writes() { return repeated_writes_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
@@ -57,10 +59,11 @@ class Writer {
 
   // The hull of the writes that are not committed; those that are lost too.
   [[nodiscard]] ByteRange get_uncommitted_range() const;
-  // A superset of those writes that is tighter than their hull. Empty without
-  // SessionOptions::marks_lost_writes.
+  // A superset of those writes that is tighter than their hull.
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
-  // A subset of them, which is likewise empty.
+  // The sum of compute_range_checksum() over them.
+  [[nodiscard]] uint64_t get_uncommitted_checksum() const;
+  // A subset of them. Requires SessionOptions::marks_lost_writes.
   [[nodiscard]] std::vector<pb::LostWrite> list_uncommitted_writes() const;
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
@@ -103,6 +106,7 @@ class Writer {
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;
+  RepeatedWrites repeated_writes_;
   StampLease stamp_lease_{layout_};
   Stamp last_stamp_;  // The highest return_stamp of any call.
   Stamp last_call_time_;

@@ -100,6 +100,7 @@ Task<Status> Writer::commit_open_transaction(bool close) {
     co_return describe_loss();
   }
   space_grant_.get_quota().remove_uncommitted_bytes(committing_->quota_bytes);
+  repeated_writes_.record_commit(committing_->number);
   committing_.reset();
   if (close) layout_.mark_closed();
   co_return Status();

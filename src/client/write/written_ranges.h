@@ -9,17 +9,18 @@ namespace leasefs::client {
 
 class WrittenRanges {
  public:
-  // With `keeps_superset`, get_superset() will include `range`.
-  void record_write(ByteRange range, ClusterTime stamp, const FileView& view, bool keeps_superset) {
-    if (keeps_superset) {
+  // With `keeps_stamps`, append_lost_writes() may be called.
+  void record_write(ByteRange range, ClusterTime stamp, const FileView& view, bool keeps_stamps) {
+    if (keeps_stamps) {
       lowest_stamp_ = std::min(lowest_stamp_, stamp);
       record_run(range, stamp);
-      superset_.add_range(range);
-      if (is_oversized(superset_)) {
-        if (subset_.is_empty()) subset_ = superset_;
-        superset_.fill_shortest_gaps(kMaxLostRangeCount);
-      }
     }
+    superset_.add_range(range);
+    if (is_oversized(superset_)) {
+      if (subset_.is_empty()) subset_ = superset_;
+      superset_.fill_shortest_gaps(kMaxLostRangeCount);
+    }
+    total_checksum_ += compute_range_checksum(range);
     if (view.has_unreported_loss()) {
       rewritten_.add_range(range);
       range_checksum_ += compute_range_checksum(range);
@@ -46,6 +47,8 @@ class WrittenRanges {
   // A subset of the written bytes that were or may have been lost at the time.
   [[nodiscard]] const RangeSet& get_rewritten() const { return rewritten_; }
   [[nodiscard]] uint64_t get_range_checksum() const { return range_checksum_; }
+  // The sum of compute_range_checksum() over all writes.
+  [[nodiscard]] uint64_t get_total_checksum() const { return total_checksum_; }
 
  private:
   // Contiguous writes, with the lowest of their stamps.
@@ -76,6 +79,7 @@ class WrittenRanges {
   std::vector<Run> runs_;
   RangeSet rewritten_;
   uint64_t range_checksum_ = 0;
+  uint64_t total_checksum_ = 0;
 };
 
 }  // namespace leasefs::client

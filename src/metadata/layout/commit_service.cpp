@@ -49,6 +49,12 @@ Status check_transaction(const Layout& layout, const File& file,
   return {};
 }
 
+// For a request with `abort`.
+bool leaves_unreported_loss(const File& file, const pb::LayoutCommit::Request& request) {
+  if (request.has_leaves_unreported_loss()) return request.leaves_unreported_loss();
+  return !request.has_saved_writes() && file.lost_ranges.is_empty();
+}
+
 pb::LayoutCommit::Reply make_applied_reply() {
   pb::LayoutCommit::Reply reply;
   reply.set_is_applied(true);
@@ -217,6 +223,9 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     removal.set_is_abort(request.abort());
     removal.set_has_saved_writes(request.has_saved_writes());
     if (request.abort()) {
+      if (leaves_unreported_loss(term_.state.files.at(layout.file_id), request)) {
+        removal.set_abort_time(term_.get_time());
+      }
       report_lost_transactions(term_, {layout.id},
                                "the client gave up its writes, or the program was killed");
     }

@@ -84,6 +84,16 @@ TEST_F(LibraryTest, VectoredCallsAndSizeChanges) {
   EXPECT_EQ(file.get_attributes().size, 1);
 }
 
+TEST_F(LibraryTest, SizeFromAnotherHandleIsCommitted) {
+  leasefs::File writer = client.open(path, O_WRONLY | O_CREAT);
+  leasefs::File reader = client.open(path, O_RDONLY);
+  writer.write("data", 4, 0);
+  EXPECT_EQ(writer.get_attributes().size, 4);
+  EXPECT_EQ(load_contents(), "");
+  EXPECT_EQ(reader.get_attributes().size, 4);
+  EXPECT_EQ(load_contents(), "data");
+}
+
 TEST_F(LibraryTest, LaterWriteWinsWhateverTheCommitOrder) {
   leasefs::File first = client.open(path, O_WRONLY | O_CREAT);
   leasefs::File second = other_client.open(path, O_WRONLY);

@@ -181,6 +181,30 @@ static void write_from_mapping(void) {
   close_file();
 }
 
+static void* map_values(void) {
+  open_file();
+  write_values(0);
+  check_result(leasefs_fsync(file), "fsync");
+  check_setup(chdir(extra_path) == 0, "chdir");
+  void* mapping = mmap(NULL, sizeof(values), PROT_READ | PROT_WRITE, MAP_SHARED,
+                       open(file_path + 1, O_RDWR), 0);
+  check_setup(mapping != MAP_FAILED, "mmap");
+  return has_trigger ? mapping : read_values;
+}
+
+static void append_from_mapping(void) {
+  const void* source = map_values();
+  check_result(leasefs_append(file, source, sizeof(values), NULL), "append");
+  close_file();
+}
+
+static void read_into_mapping(void) {
+  void* destination = map_values();
+  write_values(sizeof(values));
+  check_result(leasefs_pread(file, destination, kHeaderSize, kHeaderSize), "pread");
+  close_file();
+}
+
 static void write_at_memory_limit(void) {
   open_file();
   write_values(0);
@@ -283,6 +307,8 @@ int main(int argument_count, char** arguments) {
                     {"close_with_exhausted_heap", close_with_exhausted_heap},
                     {"compress_at_thread_limit", compress_at_thread_limit},
                     {"write_from_mapping", write_from_mapping},
+                    {"append_from_mapping", append_from_mapping},
+                    {"read_into_mapping", read_into_mapping},
                     {"save_records_at_exit", save_records_at_exit},
                     {"write_at_memory_limit", write_at_memory_limit},
                     {"fork_during_log_message", fork_during_log_message}};

@@ -79,9 +79,9 @@ def test_calls_preserve_errno(run_scenario):
 
 
 @needs_shared_mappings
-@expect_failure("the page fault waits for a commit, which waits for the faulting call")
-def test_write_from_a_mapping_of_the_same_file_is_saved(cluster, run_scenario):
-    assert run_scenario("write_from_mapping", cluster.mount().path) == 0
+@pytest.mark.parametrize("name", ["write_from_mapping", "append_from_mapping", "read_into_mapping"])
+def test_buffer_may_map_the_same_file(cluster, run_scenario, name):
+    assert run_scenario(name, cluster.mount().path) == 0
 
 
 def test_child_of_a_fork_during_a_log_message_uses_the_library(run_scenario):

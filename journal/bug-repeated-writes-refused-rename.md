@@ -1,0 +1,11 @@
+# The library's documented recovery ended in a refused rename
+
+- **Found by** an independent tester, a model. After `EIO` the program repeated its writes since the last commit, and the rename of the complete file gave `EIO`.
+- **Cause.** Only the client knows which bytes it lost, and the library never reported, so only a rewrite of the whole file ended the unreported loss.
+- **Fix.** The client keeps the lost ranges and their range checksum. Once later handles have committed those bytes again, it sends the empty MARKINCOMPLETE
+  that older servers know too. Marking the file as a mount does was rejected: reads of committed bytes under a lost overwrite would then fail.
+- **Cost.** Each library write updates a set of at most 256 ranges and a checksum; not measured. A client keeps its last 4,096 losses.
+- **Test.** `test_file_with_repeated_writes_replaces_another`, `test_rename_is_refused_until_every_lost_write_is_repeated` and
+  `test_repeated_writes_do_not_hide_the_loss_of_another_client` in `tests/cluster/test_library_losses.py`.
+- **Remaining.** The rename stays refused if another client repeats the writes, if appends land at other offsets, or if one handle's loss is split among
+  handles that are open at once. A complete rewrite or `leasefs accept-loss` ends that.

@@ -1,0 +1,50 @@
+// Detects that a program has repeated the writes which an earlier handle of its Session lost.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "protocol/lost_writes.h"
+
+namespace leasefs::client {
+
+// The lost writes of one layout.
+struct LostTransaction {
+  // What has not been repeated. Either member proves that nothing remains.
+  struct Remainder {
+    RangeSet ranges;              // A superset.
+    uint64_t range_checksum = 0;  // That of the lost writes minus that of the repeated ones.
+
+    [[nodiscard]] bool is_empty() const { return ranges.is_empty() || range_checksum == 0; }
+  };
+
+  FileId file_id = 0;
+  std::string ticket;
+  RangeSet ranges;      // A superset.
+  Remainder remainder;  // Counts only committed writes.
+};
+
+// The progress of one handle that was opened after the losses.
+class RepeatedWrites {
+ public:
+  // `on_repeated` is invoked by the commit that leaves `loss` without a remainder.
+  void add_loss(std::shared_ptr<LostTransaction> loss, std::function<void()> on_repeated) {
+    entries_.push_back({loss->remainder, std::move(loss), std::move(on_repeated)});
+  }
+  [[nodiscard]] bool has_losses() const { return !entries_.empty(); }
+
+  void record_write(ByteRange range, uint64_t transaction_number);
+  void record_commit(uint64_t transaction_number);
+
+ private:
+  struct Entry {
+    LostTransaction::Remainder remainder;
+    std::shared_ptr<LostTransaction> loss;
+    std::function<void()> on_repeated;
+    uint64_t transaction_number = 0;  // The last one that has changed `remainder`.
+  };
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace leasefs::client
