@@ -16,8 +16,9 @@ repair too: the replica that is being replaced may hang.
 **Cost.** Two metadata records for each such replica, and after a restart commits wait for one copy round. A move of a file with writers
 waits for a mirror that is up but does not answer.
 
-**Remains.** So that a restart stays short, the syncing covers about 15,000 written files of 8 stripes, or 80 of 512, and eight times as many
+**Limit.** So that a restart stays short, the listing covers about 15,000 written files of 8 stripes, or 80 of 512, and eight times as many
 for an empty disk. A first version had no limit on the quadratic cost of wide files, which `WideFilesTest` showed.
+The other files [sync afterwards](bug-status-misses-batches-of-wide-files.md).
 
 **Tests.** `RestartedMirrorScenario`, with an empty and with an old disk;
 `DisksCanBeReplacedInTurnBeforeTheFirstCommit` in `tests/simulation/scenarios/mirror_restart_test.cpp`;

@@ -30,8 +30,10 @@ constexpr SizeLimit kListedWrittenStripes{"listed_written_stripes", 1 << 20};
 // limits are in visited stripes.
 constexpr uint64_t kStateChangeCost = 256;
 constexpr uint64_t kResyncCostPerStep = 1 << 17;
+// For one listing. The remaining files are resynchronized after the server is up.
 constexpr uint64_t kMaxResyncCost = 1 << 25;
 constexpr uint64_t kMaxEmptyDiskResyncCost = 1 << 28;
+constexpr Duration kDeferredResyncInterval = 250ms;
 constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 constexpr size_t kMaxReplicasPerUpdate = 16'384;
@@ -42,6 +44,15 @@ constexpr SizeLimit kFilesPerPoll{"files_per_poll", 4096};
 // False if no server can store anything for the stripe.
 bool may_have_data(const File& file, uint32_t stripe) {
   return may_have_uncommitted_batches(file) || is_stripe_used(file, stripe);
+}
+
+StripeList list_stripes_in_state(const File& file, ServerId server_id, pb::ReplicaState state) {
+  StripeList stripes;
+  for (const uint32_t index : file.placement.stripes.find_stripes(server_id)) {
+    const StripePlacement stripe = file.placement.stripes[index];
+    if (find_replica(stripe, server_id)->state == state) stripes.push_back(index);
+  }
+  return stripes;
 }
 
 // New replicas are appended to a placement, so its first ones are the last full set.
@@ -76,6 +87,7 @@ UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracke
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(distribute_changes());
   scope_.spawn(poll_replicas());
+  scope_.spawn(run_deferred_resyncs());
 }
 
 void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
@@ -84,7 +96,14 @@ void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
   stream.id = ++last_stream_id_;
   stream.listing = Listing::kNone;
   stream.unsynced_file_ids.clear();
-  if (needs_listing) start_listing(server_id);
+  if (needs_listing) {
+    start_listing(server_id);
+  } else if (term_.state.get_server(server_id).may_lack_batches() &&
+             stream.deferred_file_ids.empty()) {
+    // The progress of an earlier term is unknown.
+    const std::vector<FileId> file_ids = term_.state.list_written_files(server_id);
+    stream.deferred_file_ids.assign(file_ids.begin(), file_ids.end());
+  }
   has_new_stream_ = true;
   request_distribution();
 }
@@ -153,6 +172,7 @@ void UpdateStream::start_listing(ServerId server_id) {
   Stream& stream = streams_[server_id - 1];
   stream.listing = Listing::kRunning;
   stream.last_listed_id = 0;
+  stream.deferred_file_ids.clear();
   const uint64_t max_stripe_count = term_.runtime.get_size_limit(kListedWrittenStripes);
   const uint64_t max_cost =
       servers_.get_server(server_id).has_empty_disk ? kMaxEmptyDiskResyncCost : kMaxResyncCost;
@@ -163,7 +183,11 @@ void UpdateStream::start_listing(ServerId server_id) {
     stripe_count += count;
     cost += count * (count + kStateChangeCost);
     if (stripe_count <= max_stripe_count) stream.dirty_file_ids.insert(file_id);
-    if (cost <= max_cost) stream.unsynced_file_ids.push_back(file_id);
+    if (cost <= max_cost) {
+      stream.unsynced_file_ids.push_back(file_id);
+    } else {
+      stream.deferred_file_ids.push_back(file_id);
+    }
   }
 }
 
@@ -171,6 +195,7 @@ void UpdateStream::start_listing(ServerId server_id) {
 // replica must not count as a mirror, or as a complete source, before it has asked its peers.
 void UpdateStream::resync_written_files(ServerId server_id) {
   std::vector<FileId>& file_ids = streams_[server_id - 1].unsynced_file_ids;
+  std::deque<FileId>& deferred_ids = streams_[server_id - 1].deferred_file_ids;
   const bool has_empty_disk = servers_.get_server(server_id).has_empty_disk;
   const auto is_in_sync = [](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC;
@@ -183,8 +208,11 @@ void UpdateStream::resync_written_files(ServerId server_id) {
     cost += file->stripes.size();
     for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
       const StripePlacement stripe = file->placement.stripes[index];
-      if (!is_in_sync(*find_replica(stripe, server_id)) || stripe.replicas.size() == 1 ||
-          (!has_empty_disk && std::ranges::count_if(stripe.replicas, is_in_sync) == 1)) {
+      if (!is_in_sync(*find_replica(stripe, server_id)) || stripe.replicas.size() == 1) continue;
+      if (!has_empty_disk && std::ranges::count_if(stripe.replicas, is_in_sync) == 1) {
+        if (file->mirror_count > 1 && (deferred_ids.empty() || deferred_ids.back() != file->id)) {
+          deferred_ids.push_back(file->id);
+        }
         continue;
       }
       add_state_change(record, file->id, index, server_id, pb::REPLICA_SYNCING);
@@ -195,6 +223,64 @@ void UpdateStream::resync_written_files(ServerId server_id) {
     }
   }
   if (!record.mutations().empty()) term_.write_record(std::move(record));
+  if (!deferred_ids.empty()) set_may_lack_batches(server_id, true);
+}
+
+void UpdateStream::resync_deferred_files(ServerId server_id) {
+  Stream& stream = streams_[server_id - 1];
+  std::erase_if(stream.resyncing_file_ids, [&](FileId file_id) {
+    const File* file = term_.state.find_file(file_id);
+    return file == nullptr || file->writer_ids.empty() ||
+           list_stripes_in_state(*file, server_id, pb::REPLICA_SYNCING).empty();
+  });
+  if (!stream.resyncing_file_ids.empty()) return;
+  stored::Record record;
+  uint64_t cost = 0;
+  for (size_t count = stream.deferred_file_ids.size(); count > 0 && cost < kResyncCostPerStep;
+       --count, ++cost) {
+    const File* file = term_.state.find_file(stream.deferred_file_ids.front());
+    stream.deferred_file_ids.pop_front();
+    if (file == nullptr || file->writer_ids.empty() || file->mirror_count == 1) continue;
+    cost += file->stripes.size();
+    const StripeList stripes = list_stripes_in_state(*file, server_id, pb::REPLICA_IN_SYNC);
+    const bool is_last_mirror = std::ranges::any_of(stripes, [&](uint32_t index) {
+      return servers_.count_available_replicas(file->placement.stripes[index]) == 1;
+    });
+    if (is_last_mirror) {
+      stream.deferred_file_ids.push_back(file->id);
+      continue;
+    }
+    for (const uint32_t index : stripes) {
+      add_state_change(record, file->id, index, server_id, pb::REPLICA_SYNCING);
+    }
+    cost += stripes.size() * kStateChangeCost;
+    stream.resyncing_file_ids.push_back(file->id);
+  }
+  if (!record.mutations().empty()) term_.write_record(std::move(record));
+  if (stream.deferred_file_ids.empty()) set_may_lack_batches(server_id, false);
+}
+
+void UpdateStream::set_may_lack_batches(ServerId server_id, bool may_lack_batches) {
+  if (term_.state.get_server(server_id).may_lack_batches() == may_lack_batches) return;
+  stored::Record record;
+  stored::Server& server = *record.add_mutations()->mutable_put_server() =
+      term_.state.get_server(server_id);
+  server.set_may_lack_batches(may_lack_batches);
+  term_.write_record(std::move(record));
+}
+
+Task<> UpdateStream::run_deferred_resyncs() {
+  while (true) {
+    co_await sleep_for(term_.runtime, kDeferredResyncInterval);
+    for (ServerId id = 1; id <= streams_.size(); ++id) {
+      if (!term_.state.get_server(id).may_lack_batches() || !servers_.get_server(id).is_up() ||
+          streams_[id - 1].listing != Listing::kNone) {
+        continue;
+      }
+      resync_deferred_files(id);
+      co_await sleep_for(term_.runtime, kListingPause);
+    }
+  }
 }
 
 void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {

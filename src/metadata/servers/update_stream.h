@@ -1,6 +1,8 @@
 // Streams stripe records, placement changes and deletions to the data servers.
 #pragma once
 
+#include <deque>
+
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/servers/data_servers.h"
 
@@ -27,6 +29,9 @@ class UpdateStream {
     FileId last_listed_id = 0;  // While kRunning.
     // Written files whose replicas the listing has yet to mark as syncing.
     std::vector<FileId> unsynced_file_ids;
+    // Those that are marked after the listing, while Server::may_lack_batches is set.
+    std::deque<FileId> deferred_file_ids;
+    std::vector<FileId> resyncing_file_ids;  // From the last resync_deferred_files().
     const rpc::Channel* sending_channel = nullptr;
     ClusterTime applied_time = 0;  // See get_applied_time(). As of the last acknowledged update.
 
@@ -41,6 +46,10 @@ class UpdateStream {
   void start_listing(ServerId server_id);
   // Processes some of `unsynced_file_ids`.
   void resync_written_files(ServerId server_id);
+  // Processes some of `deferred_file_ids`, once the previous ones are in sync.
+  void resync_deferred_files(ServerId server_id);
+  void set_may_lack_batches(ServerId server_id, bool may_lack_batches);
+  Task<> run_deferred_resyncs();
   // Queues the next files of a running listing, until `max_file_count` files are queued.
   void advance_listing(ServerId server_id, size_t max_file_count);
   void request_distribution();

@@ -136,9 +136,12 @@ bool may_have_uncommitted_batches(const File& file) {
 
 uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up) {
   uint64_t count = state.replicas.count_degraded_stripes(is_up);
+  const auto has_batches = [&](ServerId id) {
+    return is_up(id) && !state.get_server(id).may_lack_batches();
+  };
   std::vector<ServerId> absent_ids;
   for (ServerId id = 1; id <= state.servers.size(); ++id) {
-    if (!is_up(id)) absent_ids.push_back(id);
+    if (!has_batches(id)) absent_ids.push_back(id);
   }
   size_t visited_count = 0;
   for (const FileId file_id : state.written_file_ids) {
@@ -146,14 +149,14 @@ uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(Serve
     const bool is_exact = visited_count < kMaxExactlyCountedStripes;
     const StripeList stripes =
         is_exact ? list_suspect_stripes(state, file, absent_ids) : list_stored_stripes(file);
-    if (!is_exact) count += bound_degraded_ring_stripes(state, file, stripes, is_up);
+    if (!is_exact) count += bound_degraded_ring_stripes(state, file, stripes, has_batches);
     visited_count += stripes.size();
     for (const uint32_t stripe : stripes) {
-      if (file.stripes[stripe].version > 0) continue;
-      count +=
-          state.replicas.count_mirrors(file.placement.stripes[stripe], is_up) < file.mirror_count
-              ? 1
-              : 0;
+      const StripePlacement placement = file.placement.stripes[stripe];
+      if (state.replicas.count_mirrors(placement, has_batches) >= file.mirror_count) continue;
+      const bool is_counted = file.stripes[stripe].version > 0 &&
+                              state.replicas.count_mirrors(placement, is_up) < file.mirror_count;
+      if (!is_counted) ++count;
     }
   }
   return count;

@@ -41,6 +41,7 @@ StripeList list_suspect_stripes(const State& state, const File& file,
 // Counts the stripes that have a version or whose file has writers, and that lack mirror_count
 // mirrors; see ReplicaIndex::count_mirrors(). If more than a million stripes of written files are
 // affected, the result is an upper bound, which is exact while only one failure domain is not up.
+// A server with Server::may_lack_batches is no mirror of a file with writers.
 uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up);
 
 }  // namespace leasefs::metadata

@@ -1,0 +1,71 @@
+// A restarted server counts as a mirror of a written file only after it has copied its batches.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "unit/metadata/cluster_fixture.h"
+
+namespace leasefs::metadata {
+namespace {
+
+class DeferredResyncTest : public ClusterFixture {
+ protected:
+  DeferredResyncTest() : ClusterFixture(2, journal::JournalOptions()) {}
+
+  void open_files(size_t file_count, uint32_t stripe_count) {
+    ScriptedClient& writer = add_client();
+    for (size_t index = 0; index < file_count; ++index) {
+      pb::Open::Request request = make_open_request(fmt::format("/{}", index));
+      request.mutable_striping()->set_stripe_count(stripe_count);
+      ASSERT_TRUE(writer.call<pb::Open>(request));
+    }
+  }
+
+  // Lets the copies of `server` finish. Returns how many files it has been told to sync by the time
+  // that no stripe is degraded.
+  size_t count_synced_files(FakeDataServer& server) {
+    std::set<FileId> file_ids;
+    const auto record_syncing_files = [&] {
+      for (const auto& [file_id, replicas] : server.files) {
+        if (replicas.at(0).update.state() == pb::REPLICA_SYNCING) file_ids.insert(file_id);
+      }
+      return false;
+    };
+    record_syncing_files();
+    server.finishes_copies = true;
+    for (int step = 0; step < 100 && get_status().degraded_stripe_count() > 0; ++step) {
+      simulator_.run_until(record_syncing_files, 100ms);
+    }
+    EXPECT_EQ(get_status().degraded_stripe_count(), 0);
+    return file_ids.size();
+  }
+};
+
+TEST_F(DeferredResyncTest, FilesBeyondTheLimitOfTheListingSyncAcrossAFailover) {
+  open_files(4, kMaxStripeCount);
+  FakeDataServer& server = data_servers_.front();
+  server.finishes_copies = false;
+  server.kill_process();
+  server.start_process();
+  simulator_.run_for(2s);
+  fail_over();
+  wait_for_data_servers();
+  EXPECT_EQ(count_synced_files(server), 4);
+}
+
+TEST_F(DeferredResyncTest, LastReplicaInSyncSyncsAfterItsPeer) {
+  open_files(1, 1);
+  for (FakeDataServer& server : data_servers_) {
+    server.finishes_copies = false;
+    server.kill_process();
+    server.start_process();
+    simulator_.run_for(1s);
+  }
+  ASSERT_EQ(count_replicas("/0", data_servers_.back(), pb::REPLICA_IN_SYNC), 1);
+  data_servers_.front().finishes_copies = true;
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_synced_files(data_servers_.back()), 1);
+}
+
+}  // namespace
+}  // namespace leasefs::metadata
