@@ -141,9 +141,10 @@ Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) 
   RETURN_IF_ERROR(admin_client->call<pb::SetDraining>(request));
   const auto measure = [&](const ClusterStatus& status) {
     const pb::DataServerStatus server = find_server(status, options.subject);
+    const std::string obstacle = server.is_problem_unrelated_to_drain() ? "" : server.problem();
     return Progress{server.state() == "drained" || server.state() == "removed",
                     server.drain_remaining_bytes(),
-                    server.state() == "up" ? "the drain was cancelled" : server.problem()};
+                    server.state() == "up" ? "the drain was cancelled" : obstacle};
   };
   ASSIGN_OR_RETURN(const auto status,
                    options.should_wait
@@ -184,13 +185,16 @@ Status rebalance_cluster(ClusterConnection& cluster, const OperatorOptions& opti
   if (options.has_rate) request.set_copy_bytes_per_second(options.rate);
   RETURN_IF_ERROR(admin_client->call<pb::Rebalance>(request));
   const auto measure = [](const ClusterStatus& status) {
-    return Progress{!status.is_rebalancing(), status.rebalance_remaining_bytes()};
+    return Progress{!status.is_rebalancing(), status.rebalance_remaining_bytes(),
+                    status.rebalance_problem()};
   };
   ASSIGN_OR_RETURN(const auto status, options.should_wait
                                           ? wait_until_done(*admin_client, "rebalance", measure)
                                           : admin_client->get_status());
-  cluster.print_result({{"is_rebalancing", status.is_rebalancing()},
-                        {"remaining_bytes", status.rebalance_remaining_bytes()}});
+  Json result{{"is_rebalancing", status.is_rebalancing()},
+              {"remaining_bytes", status.rebalance_remaining_bytes()}};
+  if (!status.rebalance_problem().empty()) result["problem"] = status.rebalance_problem();
+  cluster.print_result(result);
   return {};
 }
 

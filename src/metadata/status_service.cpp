@@ -11,6 +11,9 @@
 namespace leasefs::metadata {
 namespace {
 
+// Bounds the time of find_drain_dependencies().
+constexpr size_t kMaxCheckedStripeCount = 100'000;
+
 // Returns what a comparison of the file with its replicas cannot show.
 std::string describe_file_problem(const State& state, const DataServers& servers,
                                   const File& file) {
@@ -66,9 +69,11 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
+  reply.set_rebalance_problem(rebalancer_.describe_obstacle());
+  const DrainDependencies dependencies = find_drain_dependencies();
   for (const RegisteredServer& server : servers_.get_servers()) {
     if (term_.state.get_server(server.id).is_removed()) continue;
-    *reply.add_data_servers() = describe_server(server, is_up(server.id));
+    *reply.add_data_servers() = describe_server(server, is_up(server.id), dependencies);
   }
   // Shorter names first, so that "ds2" precedes "ds10".
   auto& statuses = *reply.mutable_data_servers();
@@ -81,8 +86,49 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   co_return reply;
 }
 
-pb::DataServerStatus StatusService::describe_server(const RegisteredServer& server,
-                                                    bool is_up) const {
+StatusService::DrainDependencies StatusService::find_drain_dependencies() const {
+  const State& state = term_.state;
+  DrainDependencies dependencies;
+  if (std::ranges::none_of(state.servers, [&](const stored::Server& server) {
+        return server.is_draining() &&
+               !state.replicas.get_replicas(server.server_id()).file_ids.is_empty();
+      })) {
+    return dependencies;
+  }
+  const FileIdSet& file_ids = state.replicas.get_irregular_file_ids();
+  size_t stripe_count = 0;
+  FileId file_id = file_ids.find_next(0);
+  for (; file_id != 0 && stripe_count < kMaxCheckedStripeCount;
+       file_id = file_ids.find_next(file_id)) {
+    const auto stripes = state.files.at(file_id).placement.stripes.get_explicit_stripes();
+    stripe_count += stripes.size() + 1;
+    for (const auto& entry : stripes) add_drain_dependencies(entry.value, dependencies);
+  }
+  dependencies.is_complete = file_id == 0;
+  return dependencies;
+}
+
+void StatusService::add_drain_dependencies(const StripePlacement& stripe,
+                                           DrainDependencies& dependencies) const {
+  if (count_syncing_replicas(stripe) == 0) return;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (!term_.state.get_server(replica.server_id).is_draining()) continue;
+    bool has_other_source = false;
+    for (const ReplicaPlacement& peer : stripe.replicas) {
+      if (&peer == &replica) continue;
+      const RegisteredServer& server = servers_.get_server(peer.server_id);
+      has_other_source |= peer.state == pb::REPLICA_IN_SYNC && server.is_up();
+      if (peer.state == pb::REPLICA_SYNCING && server.health == Health::kDown &&
+          get_remaining_maintenance(term_, server.id) > 0s) {
+        dependencies.stopped_target_ids[replica.server_id] = server.id;
+      }
+    }
+    if (!has_other_source) dependencies.sole_source_ids.insert(replica.server_id);
+  }
+}
+
+pb::DataServerStatus StatusService::describe_server(const RegisteredServer& server, bool is_up,
+                                                    const DrainDependencies& dependencies) const {
   const stored::Server& stored = term_.state.get_server(server.id);
   const pb::Heartbeat::Request& report = server.report;
   pb::DataServerStatus status;
@@ -110,27 +156,36 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   }
   status.set_state(!is_up ? "down" : stored.is_draining() ? "draining" : "up");
   status.set_problem(describe_problem(server, is_up));
-  if (stored.is_draining()) {
-    status.set_drain_remaining_bytes(estimate_stored_bytes(term_.state, server));
-  }
+  if (!stored.is_draining()) return status;
+  status.set_drain_remaining_bytes(estimate_stored_bytes(term_.state, server));
+  const std::string obstacle = describe_drain_obstacle(server.id, is_up, dependencies);
+  if (!obstacle.empty()) status.set_problem(obstacle);
+  status.set_is_problem_unrelated_to_drain(
+      obstacle.empty() && is_up && stored.inventory() != stored::INVENTORY_AWAITED &&
+      dependencies.is_complete && !dependencies.sole_source_ids.contains(server.id));
   return status;
 }
 
-std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
-  const bool is_draining = term_.state.get_server(server.id).is_draining();
-  if (is_draining && is_up) {
+std::string StatusService::describe_drain_obstacle(ServerId server_id, bool is_up,
+                                                   const DrainDependencies& dependencies) const {
+  if (is_up) {
     if (const Status space = check_drain_space(term_, servers_); !space) {
       return "the drain cannot proceed: " + space.error().message;
     }
   }
-  if (is_draining && repair_.is_move_blocked(server.id)) {
+  if (repair_.is_move_blocked(server_id)) {
     return "the drain cannot proceed: no other data server in a suitable failure domain is up and "
            "has room";
   }
-  if (const auto awaited_id = repair_.find_awaited_server(server.id); awaited_id && is_draining) {
-    return fmt::format("the drain cannot proceed until {}, which is in maintenance, is up again",
-                       term_.state.get_server(*awaited_id).name());
-  }
+  const ServerId* target_id = find_value(dependencies.stopped_target_ids, server_id);
+  const std::optional<ServerId> awaited_id =
+      target_id != nullptr ? *target_id : repair_.find_awaited_server(server_id);
+  if (!awaited_id) return {};
+  return fmt::format("the drain cannot proceed until {}, which is in maintenance, is up again",
+                     term_.state.get_server(*awaited_id).name());
+}
+
+std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
   if (term_.state.get_server(server.id).inventory() == stored::INVENTORY_AWAITED) {
     return server.is_connected() ? "it is reporting its replicas after the restore"
                                  : "it has not reported since the restore; start or restart it";

@@ -31,8 +31,20 @@ class StatusService {
   void update_gauges();
 
  private:
-  [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server,
-                                                     bool is_up) const;
+  // What the running copies of the drains depend on.
+  struct DrainDependencies {
+    // By draining server, a target that is stopped for maintenance.
+    std::map<ServerId, ServerId> stopped_target_ids;
+    absl::btree_set<ServerId> sole_source_ids;  // Draining servers.
+    bool is_complete = true;                    // False if there were too many stripes to visit.
+  };
+
+  [[nodiscard]] DrainDependencies find_drain_dependencies() const;
+  void add_drain_dependencies(const StripePlacement& stripe, DrainDependencies& dependencies) const;
+  [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server, bool is_up,
+                                                     const DrainDependencies& dependencies) const;
+  [[nodiscard]] std::string describe_drain_obstacle(ServerId server_id, bool is_up,
+                                                    const DrainDependencies& dependencies) const;
   [[nodiscard]] std::string describe_problem(const RegisteredServer& server, bool is_up) const;
   void list_clients(pb::GetStatus::Reply& reply) const;
 

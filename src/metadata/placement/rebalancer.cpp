@@ -17,6 +17,11 @@ constexpr size_t kMaxCheckedFileCount = 10'000;
 // A move must lower the higher utilization of its two servers by this factor, so moves end.
 constexpr double kMinImprovement = 1.01;
 
+// No plan covers such a server, or a stripe with a replica on it.
+bool is_awaited(const Term& term, const RegisteredServer& server) {
+  return !server.is_up() && !term.state.get_server(server.id).is_draining();
+}
+
 }  // namespace
 
 // The projected load of the servers. It uses estimates from file sizes rather than reported usage,
@@ -145,9 +150,26 @@ uint64_t Rebalancer::get_remaining_bytes() const {
   return bytes;
 }
 
+std::string Rebalancer::describe_obstacle() const {
+  if (!term_.state.settings.is_rebalancing()) return {};
+  for (const RegisteredServer& server : servers_.get_servers()) {
+    if (server.health != Health::kDown || !is_awaited(term_, server)) continue;
+    const bool is_in_maintenance = get_remaining_maintenance(term_, server.id) > 0s;
+    if (!is_in_maintenance && !is_repair_due(term_, server)) continue;
+    return fmt::format("the rebalance cannot finish until {}, which is {}, is up again or drained",
+                       term_.state.get_server(server.id).name(),
+                       is_in_maintenance ? "in maintenance" : "down");
+  }
+  return {};
+}
+
 Task<> Rebalancer::run_rebalance() {
   bool has_made_progress = true;
   size_t target_count = 0;  // When the last plan started.
+  LocalTime plan_time;
+  const auto has_changed_health = [&](const RegisteredServer& server) {
+    return server.health_change_time > plan_time;
+  };
   while (true) {
     co_await sleep_for(term_.runtime, kStepInterval);
     if (!term_.state.settings.is_rebalancing()) continue;
@@ -160,14 +182,22 @@ Task<> Rebalancer::run_rebalance() {
       // A plan of which no move could start would only be planned again.
       if (std::exchange(has_made_progress, false)) {
         target_count = servers_.get_candidates().size();
+        plan_time = term_.runtime.get_time();
         co_await plan_moves();
       }
-      if (queued_moves_.empty() && servers_.get_candidates().size() > target_count) {
+      if (queued_moves_.empty() &&
+          (servers_.get_candidates().size() > target_count ||
+           std::ranges::any_of(servers_.get_servers(), has_changed_health))) {
         has_made_progress = true;
         continue;
       }
     }
     if (queued_moves_.empty()) {
+      if (std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
+            return is_awaited(term_, server);
+          })) {
+        continue;
+      }
       stored::Settings settings = term_.state.settings;
       settings.set_is_rebalancing(false);
       term_.write_settings(settings);

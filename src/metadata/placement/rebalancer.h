@@ -7,11 +7,14 @@ namespace leasefs::metadata {
 
 class Rebalancer {
  public:
-  // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance.
+  // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance
+  // and every server is up or draining.
   Rebalancer(Term& term, const DataServers& servers, Repair& repair);
 
   // An estimate from file sizes.
   [[nodiscard]] uint64_t get_remaining_bytes() const;
+  // Names a server that the rebalance waits for and that is not expected back soon, or is empty.
+  [[nodiscard]] std::string describe_obstacle() const;
 
  private:
   struct FileMoves {
