@@ -21,3 +21,6 @@ A commit of a deferred file can wait for one copy round after the server is up.
 **Remains.** The planner takes a deferred replica for a complete source. That matters only if the other mirror fails before the count is 0.
 
 **Tests.** `DeferredResyncTest`; `test_disks_are_removed_in_turn_under_wide_open_files` in `tests/cluster/test_operator_results.py`.
+
+**A marginal callback.** `NoCallbackVisitsEveryStripeWhenADataServerRestarts` then failed twice in four runs. Its longest callback is this count, which took 51 to 79 ms,
+and 53 to 76 ms before the fix, against a limit of 64 to 75 ms. The count is now exact up to 250,000 stripes instead of a million, and an upper bound beyond. It takes 26 ms.

@@ -8,7 +8,7 @@ namespace leasefs::metadata {
 namespace {
 
 // count_degraded_stripes() runs without a suspension, and must end well within the leader lease.
-constexpr size_t kMaxExactlyCountedStripes = 1'000'000;
+constexpr size_t kMaxExactlyCountedStripes = 250'000;
 
 // True if the file was created while the cluster had too few failure domains.
 bool has_irregular_ring_stripes(const File& file) {

@@ -39,7 +39,7 @@ bool may_have_uncommitted_batches(const File& file);
 StripeList list_suspect_stripes(const State& state, const File& file,
                                 std::span<const ServerId> server_ids);
 // Counts the stripes that have a version or whose file has writers, and that lack mirror_count
-// mirrors; see ReplicaIndex::count_mirrors(). If more than a million stripes of written files are
+// mirrors; see ReplicaIndex::count_mirrors(). If more than 250,000 stripes of written files are
 // affected, the result is an upper bound, which is exact while only one failure domain is not up.
 // A server with Server::may_lack_batches is no mirror of a file with writers.
 uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up);
