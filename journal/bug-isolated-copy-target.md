@@ -13,6 +13,6 @@ targets `close` never returned.
 source in sync is up. The file takes no new replica on that server until a minute after its last stall, and postpones drains and rebalances as long.
 
 **Cost.** A commit waits 10 s for each bad target of a repair, and once a minute during a stuck drain. A source that needs 10 s to load its index
-can cost a needless change of target. A file without writers keeps its bad target, and `status` shows it as syncing.
+can cost a needless change of target. For files without writers, see [the later fix](bug-isolated-target-of-closed-files.md).
 
 **Tests.** `IsolatedTargetScenario` and `ManyTargetsScenario` in `tests/simulation/scenarios/delayed_commit_test.cpp`.

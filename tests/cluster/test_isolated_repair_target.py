@@ -2,14 +2,9 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
-from support.processes import WaitTimeoutError
 
 
-@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
-                   reason="stalled copies are detected only for files with a writer")
 def test_repair_of_closed_files_leaves_an_isolated_target(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(metadata_servers=1, repair_delay="1s", is_partitionable=True)

@@ -17,50 +17,59 @@ CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers, Cal
   scope_.spawn(check_copies());
 }
 
+// A rate-limited copy is idle between two transfers.
+Duration CopyStallDetector::get_stall_timeout(const File& file,
+                                              const StripePlacement& stripe) const {
+  const uint64_t rate_limit = term_.state.settings.copy_bytes_per_second();
+  if (rate_limit == 0 || !file.writer_ids.empty() ||
+      servers_.count_available_replicas(stripe) < file.mirror_count) {
+    return kStallTimeout;
+  }
+  return kStallTimeout + std::chrono::seconds(rpc::kMaxPayloadSize / rate_limit);
+}
+
 // A copy may be queued behind others of its server, so the progress of any of them counts.
-absl::btree_set<ServerId> CopyStallDetector::list_idle_targets(const File& file) const {
+std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& file) const {
   const LocalTime min_copy_time = term_.runtime.get_time() - kCheckInterval;
   const auto is_source = [&](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
   };
-  absl::btree_set<ServerId> server_ids;
+  std::map<ServerId, Duration> timeouts;
   for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
     if (std::ranges::none_of(stripe.replicas, is_source)) continue;
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
           server.last_copy_time < min_copy_time && server.report.copy_backlog_bytes() == 0) {
-        server_ids.insert(server.id);
+        Duration& timeout = timeouts.try_emplace(server.id, Duration::max()).first->second;
+        timeout = std::min(timeout, get_stall_timeout(file, stripe));
       }
     }
   }
-  return server_ids;
+  return timeouts;
 }
 
 Task<> CopyStallDetector::check_copies() {
-  std::map<std::pair<FileId, ServerId>, LocalTime> idle_times;
+  // A change of the timeout restarts the measurement.
+  std::map<std::tuple<FileId, ServerId, Duration>, LocalTime> idle_times;
   const FileIdSet& file_ids = term_.state.replicas.get_irregular_file_ids();
   while (true) {
     co_await sleep_for(term_.runtime, kCheckInterval);
     const auto previous_times = std::exchange(idle_times, {});
     ScanPacer pacer(term_.runtime);
     for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {
-      size_t stripe_count = 0;
-      if (term_.state.written_file_ids.contains(id)) {
-        const File& file = term_.state.files.at(id);
-        const LocalTime now = term_.runtime.get_time();
-        stripe_count = count_planned_stripes(file);
-        for (const ServerId server_id : list_idle_targets(file)) {
-          const auto previous = previous_times.find({id, server_id});
-          const LocalTime idle_time = previous != previous_times.end() ? previous->second : now;
-          if (now - idle_time < kStallTimeout) {
-            idle_times[{id, server_id}] = idle_time;
-          } else {
-            on_stall_(file, server_id);
-          }
+      const File& file = term_.state.files.at(id);
+      const LocalTime now = term_.runtime.get_time();
+      for (const auto& [server_id, timeout] : list_idle_targets(file)) {
+        const auto previous = previous_times.find({id, server_id, timeout});
+        const LocalTime idle_time = previous != previous_times.end() ? previous->second : now;
+        if (now - idle_time < timeout) {
+          idle_times[{id, server_id, timeout}] = idle_time;
+        } else {
+          on_stall_(file, server_id);
         }
       }
-      if (pacer.count_stripes(stripe_count)) co_await pacer.pause_scan();
+      if (pacer.count_stripes(count_planned_stripes(file))) co_await pacer.pause_scan();
     }
   }
 }

@@ -1,5 +1,5 @@
-// Finds new replicas of written files that copy nothing, as behind a wrong firewall rule. Each
-// commit waits for them.
+// Finds new replicas that copy nothing, as behind a wrong firewall rule. Commits, repairs, drains
+// and rebalances wait for them.
 #pragma once
 
 #include "metadata/servers/data_servers.h"
@@ -15,7 +15,9 @@ class CopyStallDetector {
   CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall);
 
  private:
-  [[nodiscard]] absl::btree_set<ServerId> list_idle_targets(const File& file) const;
+  [[nodiscard]] Duration get_stall_timeout(const File& file, const StripePlacement& stripe) const;
+  // Returns the stall timeout of each idle target.
+  [[nodiscard]] std::map<ServerId, Duration> list_idle_targets(const File& file) const;
   Task<> check_copies();
 
   Term& term_;

@@ -220,6 +220,13 @@ FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
   for (const auto& [server_id, awaited_id] : plan->awaited_server_ids) {
     awaited_servers_[server_id] = {awaited_id, drain_pass_.number};
   }
+  // A stalled target is better than none: the cause may be one source, and no commit waits.
+  PlacementHints* hints = find_value(hints_, file.id);
+  if (!options.is_written && !plan->blocked_server_ids.empty() && hints != nullptr &&
+      !hints->stalled_server_ids.empty()) {
+    hints->stalled_server_ids.clear();
+    return plan_file(file, options);
+  }
   for (ServerId server_id : plan->blocked_server_ids)
     blocked_passes_[server_id] = drain_pass_.number;
   plan->placement = {};
