@@ -68,6 +68,7 @@ void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
   index = entry.index();
   term = entry.term();
   leader_lease = Duration(entry.leader_lease_ns());
+  handover_peer_count = entry.handover_peer_count();
   if (entry.snapshot_index() > snapshot.index) {
     snapshot = {entry.snapshot_index(), entry.snapshot_size()};
     bytes_since_snapshot = 0;

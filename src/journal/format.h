@@ -19,6 +19,7 @@ struct LogPosition {
   SnapshotInfo snapshot;
   uint64_t bytes_since_snapshot = 0;
   std::optional<uint64_t> journal_id;  // See Snapshot.
+  uint32_t handover_peer_count = 0;    // See Entry.
 
   void advance_to(const Entry& entry, size_t stored_size);
 };

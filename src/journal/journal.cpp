@@ -62,10 +62,11 @@ class Journal::Implementation {
 
   Task<Status> follow_until_elected() {
     while (true) {
-      CO_RETURN_IF_ERROR(co_await follow_until_lease_ends());
+      CO_ASSIGN_OR_RETURN(const bool is_handover, co_await follow_until_lease_ends());
       leader_.emplace(runtime_, store_, state_machine_, *snapshotter_, options_,
                       replayer_.get_position());
-      if (co_await leader_->win_election()) co_return {};
+      Task<Status> election = is_handover ? leader_->accept_handover() : leader_->win_election();
+      if (co_await std::move(election)) co_return {};
       leader_.reset();
     }
   }
@@ -73,7 +74,8 @@ class Journal::Implementation {
   // A failed read restarts the wait: the leader probably cannot reach the Store either, and should
   // keep its term when the Store returns. A read that outlasts an outage succeeds late instead. The
   // leader then gets time to repeat its append, until it would have resigned.
-  Task<Status> follow_until_lease_ends() {
+  // Returns true, before the lease ends, at a handover offer that this node accepts.
+  Task<Result<bool>> follow_until_lease_ends() {
     LocalTime silence_start = runtime_.get_time();
     LocalTime retry_deadline = silence_start;
     while (true) {
@@ -93,11 +95,14 @@ class Journal::Implementation {
       const LocalTime now = runtime_.get_time();
       if (entry_count != size_t{0}) {
         silence_start = now;
-        if (entry_count) save_snapshot_if_due();
+        if (!entry_count) continue;
+        const uint32_t peer_count = replayer_.get_position().handover_peer_count;
+        if (peer_count > 0 && state_machine_.count_waiting_peers() >= peer_count) co_return true;
+        save_snapshot_if_due();
         continue;
       }
       if (now > read_deadline) retry_deadline = now + kLeaderRetryTimeout;
-      if (get_remaining_time() <= 0s) co_return {};
+      if (get_remaining_time() <= 0s) co_return false;
     }
   }
 

@@ -2,7 +2,8 @@
 //
 // The leader appends at least every `heartbeat_interval`; a successful append gives it a leader
 // lease of `leader_lease` from the moment it was sent. A standby that has seen no entry for
-// `leader_lease` plus drift appends the first entry of the next term at the next index.
+// `leader_lease` plus drift appends the first entry of the next term at the next index. After a
+// handover offer it may append that entry at once, and waits for the same time afterwards.
 #pragma once
 
 #include <functional>
@@ -28,6 +29,12 @@ class StateMachine {
   // Another node may lead. The state may contain records that were never stored, so restore_state()
   // follows. The callee must cancel every task that uses the Journal or the state.
   virtual void end_term() = 0;
+
+  // Called periodically during a term. Returns the number of waiting peers with which a standby
+  // should take over, or 0 if none should.
+  virtual uint32_t prepare_handover_offer() { return 0; }
+  // Called on a standby. Returns the number of peers that reach this node and look for a leader.
+  virtual size_t count_waiting_peers() { return 0; }
 };
 
 struct JournalOptions {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/cluster_clock.h"
+
 namespace leasefs::journal {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr size_t kFragmentOverhead = 4;
 
 constexpr Duration kAppendRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 5s;
+constexpr Duration kHandoverOfferInterval = 3s;
 // The waiters of one entry may need longer than the leader lease, which appends renew meanwhile.
 constexpr Duration kMaxResumeDuration = 10ms;
 // A capture pauses the process for a time that grows with the state. It gets one more leader lease
@@ -41,6 +44,34 @@ Task<Status> Leader::win_election() {
   return append_entry(build_entry());
 }
 
+// The first entry ends the renewals of the leader. Its own lease covers the wait, so that no other
+// standby starts a term early either.
+Task<Status> Leader::accept_handover() {
+  const Duration delay = position_.leader_lease + get_max_drift(position_.leader_lease);
+  Entry entry = build_entry();
+  entry.set_leader_lease_ns((delay + options_.leader_lease).count());
+  CO_RETURN_IF_ERROR(co_await append_entry(std::move(entry)));
+  spdlog::warn("taking over from a leader that fewer peers reach");
+  co_await sleep_for(runtime_, delay);
+  next_warning_time_ = runtime_.get_time() + options_.leader_lease;
+  co_return co_await win_election();
+}
+
+Task<Status> Leader::append_next_entry() {
+  uint32_t peer_count = 0;
+  if (runtime_.get_time() >= next_offer_time_) {
+    next_offer_time_ = runtime_.get_time() + kHandoverOfferInterval;
+    peer_count = state_machine_.prepare_handover_offer();
+  }
+  Entry entry = build_entry();
+  entry.set_handover_peer_count(peer_count);
+  CO_RETURN_IF_ERROR(co_await append_entry(std::move(entry)));
+  // A standby would lose every race for the next index against a busy leader.
+  const Duration delay = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
+  if (peer_count > 0 && delay > 0s) co_await sleep_for(runtime_, delay);
+  co_return {};
+}
+
 Task<Error> Leader::run_term() {
   while (true) {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
@@ -49,7 +80,7 @@ Task<Error> Leader::run_term() {
       if (Status status = co_await extend_lease_for_capture(); !status) co_return status.error();
       captured_state_ = {appended_record_count_, snapshotter_.capture_state(state_machine_)};
     }
-    if (Status status = co_await append_entry(build_entry()); !status) co_return status.error();
+    if (Status status = co_await append_next_entry(); !status) co_return status.error();
     if (captured_state_ && captured_state_->record_count == stored_record_count_) {
       snapshotter_.start_saving(position_, std::move(captured_state_->bytes));
       captured_state_.reset();

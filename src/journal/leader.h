@@ -9,12 +9,15 @@ namespace leasefs::journal {
 
 class Leader {
  public:
-  // `position` is the end of the log, and the leader lease of that entry has ended.
+  // `position` is the end of the log.
   Leader(Runtime& runtime, Store& store, StateMachine& state_machine, Snapshotter& snapshotter,
          const JournalOptions& options, const LogPosition& position);
 
-  // Appends the first entry of the term, or fails like run_term().
+  // Appends the first entry of the term, or fails like run_term(). The leader lease of the previous
+  // entry must have ended.
   Task<Status> win_election();
+  // Like win_election(), but first deposes the leader and waits for the end of its lease.
+  Task<Status> accept_handover();
   // Stores records, heartbeats and snapshots until another node has appended or the Store has been
   // unavailable for `resign_timeout`. Returns the cause.
   Task<Error> run_term();
@@ -47,6 +50,8 @@ class Leader {
   };
 
   Task<Status> extend_lease_for_capture();
+  // Adds a handover offer to the entry if one is due.
+  Task<Status> append_next_entry();
   Entry build_entry();
   Task<Status> append_entry(Entry entry);
   void warn_of_late_renewal(LocalTime start_time);
@@ -64,6 +69,7 @@ class Leader {
   uint64_t writer_id_;
   LocalTime last_append_time_;  // When the last stored entry was first sent.
   LocalTime next_warning_time_;
+  LocalTime next_offer_time_;
 
   std::deque<std::string> queue_;
   size_t front_offset_ = 0;  // The bytes of the first queued record that earlier entries hold.

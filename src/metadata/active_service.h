@@ -35,6 +35,7 @@ class ActiveService {
                 rpc::Dispatcher& dispatcher);
 
   Term& get_term() { return term_; }
+  [[nodiscard]] const DataServers& get_data_servers() const { return servers_; }
   void update_gauges() {
     status_.update_gauges();
     activity_.update_metrics();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/active_service.h"
+#include "metadata/servers/handover_policy.h"
 #include "metadata/state/snapshot.h"
 #include "protocol/link.pb.h"
 #include "rpc/server.h"
@@ -32,6 +33,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
         options_(std::move(options)),
         metrics_(metrics),
         activated_(runtime),
+        handover_policy_(runtime),
         journal_(runtime, store, *this, options_.journal),
         dispatcher_(std::in_place),
         server_(runtime, *dispatcher_, [this](rpc::Channel& channel) {
@@ -69,6 +71,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
 
   void end_term() override {
     spdlog::warn("{} is no longer active", options_.name);
+    handover_policy_.record_term_end();
     server_.close_channels();
     // Cancels every running request. The new dispatcher has the address that `server_` refers to.
     dispatcher_.emplace();
@@ -76,6 +79,12 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     metrics_.reset_gauges();
     add_link_handlers();
   }
+
+  uint32_t prepare_handover_offer() override {
+    if (!service_) return 0;
+    return handover_policy_.prepare_offer(service_->get_term(), service_->get_data_servers());
+  }
+  size_t count_waiting_peers() override { return handover_policy_.count_waiting_servers(); }
 
   void add_link_handlers() {
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::locate_server);
@@ -86,9 +95,12 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     return make_error(ErrorCode::kNotActive, "metadata server {} is a standby", options_.name);
   }
 
-  Task<Result<rpc::Response<pb::Locate>>> locate_server(rpc::Call<pb::Locate> /*call*/) {
+  Task<Result<rpc::Response<pb::Locate>>> locate_server(rpc::Call<pb::Locate> call) {
     if (!service_) co_await activated_.wait(kLocateTimeout);
-    if (!service_) co_return make_standby_error();
+    if (!service_) {
+      handover_policy_.record_failed_locate(call.channel);
+      co_return make_standby_error();
+    }
     co_await journal_.wait_until_durable();
     pb::Locate::Reply reply;
     reply.set_term(service_->get_term().number);
@@ -113,6 +125,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   Metrics metrics_;
   State state_;
   Condition activated_;
+  HandoverPolicy handover_policy_;
   journal::Journal journal_;
   std::optional<ActiveService> service_;
   std::optional<rpc::Dispatcher> dispatcher_;

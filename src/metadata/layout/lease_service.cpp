@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "metadata/layout/soft_layout_service.h"
+#include "metadata/servers/handover_policy.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -170,6 +171,7 @@ void LeaseService::remove_client(ClientId client_id) {
 }
 
 Task<> LeaseService::expire_leases() {
+  LocalTime last_contact_time = term_.runtime.get_time();
   while (true) {
     const ClusterTime due_time = term_.get_time() + kExpiryCheckInterval.count();
     co_await sleep_for(term_.runtime, kExpiryCheckInterval);
@@ -181,6 +183,12 @@ Task<> LeaseService::expire_leases() {
     for (auto& [client_id, session] : sessions_.get_sessions()) {
       session.deadline += stall;
       if (now > session.deadline) overdue_ids.push_back(client_id);
+    }
+    // If this server is isolated, its clients keep their leases until a standby has taken over.
+    if (!are_most_servers_silent(term_, servers_)) {
+      last_contact_time = term_.runtime.get_time();
+    } else if (term_.runtime.get_time() - last_contact_time < get_max_handover_delay(term_)) {
+      continue;
     }
     std::ranges::sort(overdue_ids);
     expire_clients(overdue_ids);

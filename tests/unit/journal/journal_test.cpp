@@ -66,6 +66,11 @@ class Server final : public StateMachine {
     term_ = 0;
     scope_.cancel_all();
   }
+  uint32_t prepare_handover_offer() override { return offered_peer_count; }
+  size_t count_waiting_peers() override { return waiting_peer_count; }
+
+  uint32_t offered_peer_count = 0;
+  size_t waiting_peer_count = 0;
 
  private:
   // Linearizability: all revealed states are prefixes of one history, and none is older than one
@@ -129,6 +134,37 @@ TEST(JournalTest, NewLogElectsOneLeaderAtOnce) {
   EXPECT_EQ(std::ranges::count(cluster.servers, 1, &Server::get_term), 1);
   cluster.simulator.run_for(60s);
   EXPECT_EQ(cluster.wait_for_leader().get_term(), 1);
+}
+
+TEST(JournalTest, HandoverNeedsEnoughWaitingPeers) {
+  Cluster cluster;
+  Server& leader = cluster.wait_for_leader();
+  Server& standby = cluster.get_standby_of(leader);
+  leader.offered_peer_count = 2;
+  standby.waiting_peer_count = 1;
+  cluster.simulator.run_for(60s);
+  EXPECT_EQ(leader.get_term(), 1);
+  standby.waiting_peer_count = 2;
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(standby.get_term(), 2);
+}
+
+TEST(JournalTest, HandoversOfBusyLeadersHonorTheLeaderLease) {
+  Cluster cluster;
+  for (Server& server : cluster.servers) server.waiting_peer_count = server.offered_peer_count = 1;
+  std::map<Server*, LocalTime> lease_ends;
+  for (int step = 0; step < 20'000; ++step) {
+    cluster.simulator.run_for(1ms);
+    for (Server& server : cluster.servers) {
+      if (server.get_term() == 0) continue;
+      for (const auto& [other, lease_end] : lease_ends) {
+        ASSERT_TRUE(other == &server || other->get_node().get_time() >= lease_end);
+      }
+      lease_ends[&server] = server.get_journal().get_leader_lease_end();
+      server.submit_request(std::to_string(step % 10));
+    }
+  }
+  EXPECT_GT(cluster.wait_for_leader().get_term(), 3);
 }
 
 TEST(JournalTest, ConcurrentRecordsShareOneEntry) {

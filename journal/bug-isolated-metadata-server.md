@@ -1,0 +1,24 @@
+# A metadata server that reached only etcd stayed active
+
+**Found by** an independent tester, a model (`reproducers/histories/isolated_metadata_server_stays_active.py`). The active server lost the network
+of the data servers and clients. Neither healthy standby took over, and `close` gave `ETIMEDOUT` after 120 s.
+
+**Cause.** Only a failed append ended a term. A server that still reached a few data servers, such as the one on its own machine, stayed active too.
+
+**Rejected.** Resigning while no data server is connected. The leader cannot tell its isolation from stopped data servers, so a cold start would
+depose one leader after another. A limit on resignations could leave the isolated server as the last leader.
+
+**Fix.** A leader that fewer than half of the data servers reach puts a handover offer into an entry every 3 s. A standby accepts it only if more data
+servers wait for it in LOCATE than the leader has. It appends the next entry at once, which deposes the leader, and waits for the end of
+the leader lease before its term starts. The lease of that entry covers the wait, so other standbys honor it too, also those of older versions.
+Against overload: no offer in the first 15 s of a term; servers count as unreachable only once the failure detector, which allows for congestion, has
+marked them down; and a deposed server accepts no offer for 30 s, twice as long after each further term that never had half of the data servers.
+
+**What failed.** With only that, the tester's `close` gave `EIO`: the isolated leader expired the client before the handover. So expiries now wait
+while most data servers are silent, for at most 15 s plus ten times `failure_timeout`.
+
+**Cost.** A dead client keeps its layouts and locks up to 30 s longer if most data servers fail with it.
+A new field of `Entry`, which older servers ignore; a handover needs a new leader and a new standby. It takes about 20 s.
+While most data servers are down, records wait up to 200 ms once in 3 s. A leader that half of the data servers reach stays active, even if no client does.
+
+**Tests.** `tests/cluster/test_isolated_metadata_server.py` and `JournalTest.Handover*`.

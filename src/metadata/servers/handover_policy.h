@@ -1,0 +1,39 @@
+// Decides when a standby replaces an active server that most data servers cannot reach. The active
+// server cannot tell that from stopped data servers, so it only makes an offer. A standby accepts
+// the offer if more data servers wait for it than the active server has.
+#pragma once
+
+#include "metadata/servers/data_servers.h"
+
+namespace leasefs::metadata {
+
+// True if more than half of the data servers have sent nothing for failure_timeout.
+bool are_most_servers_silent(const Term& term, const DataServers& servers);
+// Returns the time from the start of that silence within which a standby takes over, if one can.
+Duration get_max_handover_delay(const Term& term);
+
+class HandoverPolicy {
+ public:
+  explicit HandoverPolicy(Runtime& runtime) : runtime_(runtime) {}
+
+  // Returns the number of waiting data servers that a successor needs, or 0 for no offer.
+  uint32_t prepare_offer(const Term& term, const DataServers& servers);
+  void record_term_end();
+
+  // A LOCATE on `channel` has timed out. Its sender closes the channel once it has found a leader.
+  void record_failed_locate(const rpc::ChannelPointer& channel);
+  // Returns 0 during the backoff after a term that ended while this server made offers.
+  size_t count_waiting_servers();
+
+ private:
+  void remove_expired_locates();
+
+  Runtime& runtime_;
+  std::map<std::weak_ptr<rpc::Channel>, LocalTime, std::owner_less<>> locate_times_;
+  LocalTime next_expiry_time_;
+  bool is_offering_ = false;
+  Duration backoff_delay_{};
+  LocalTime backoff_end_time_;
+};
+
+}  // namespace leasefs::metadata
