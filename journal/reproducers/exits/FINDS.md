@@ -11,6 +11,6 @@ Finds 1 to 6 pass with `--control`.
 | 4 | Medium; Integrity | `cp` and `get` still copy a crashed writer's hole as zeros if others have overwritten as many bytes. So does `cp` of a small hole to another file system | `hole_bytes` is a lower bound (`file_usage.h:21`); `cp` then calls only `read` | Incomplete fix; 8280f62 has no such check | `copy_with_lost_writes.py` |
 | 5 | Medium; programs then write to the local directory | After `umount -l` and a new mount at that path, SIGTERM of the old daemon detaches the new mount | `fuse_session_unmount` goes by path (`mount.cpp:62`) | Both have it | `remount_before_exit.py` |
 | 6 | Low; the contract of `add_user` | If only bind mounts remain, that of the first writer stays busy until no bind mount has a writer | The reference to the working directory (`superblock_reference.cpp:53`) | Regression | `busy_bind_mount.py` |
-| 7 | Test; P5 | The rule `failed-handle` accepts four wrong histories | `list_reports_of_other_losses` counts every write without `is_saved` | Regression | `checker_strictness.py` |
+| 7 | Test; P5 | The rule `failed-handle` accepts two wrong histories | `list_reports_of_other_losses` counts every write without `is_saved` | Regression | `checker_strictness.py` |
 
 No find: `failover_load.py` in its four modes, and `unmount_under_load.py`.
