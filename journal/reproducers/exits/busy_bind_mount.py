@@ -1,11 +1,19 @@
-"""The daemon keeps a bind mount busy after its last user has exited, while another mount of it has a writer."""
-import os, subprocess, time
-from exits_support import *
-from harness import *
+"""The daemon keeps a bind mount busy after its last user has exited, while another mount of it
+has a writer."""
+import os
+import subprocess
+import time
+from exits_support import IS_CONTROL, add_mount, run_script, start_cluster
+from harness import format_result, log_line, run_command
 
 
 def start_writer(directory, name):
-    writer = subprocess.Popen(["sh", "-c", f"exec 3> {name}; echo; read line"], cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    writer = subprocess.Popen(
+        ["sh", "-c", f"exec 3> {name}; echo; read line"],
+        cwd=directory,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
     writer.stdout.readline()
     return writer
 

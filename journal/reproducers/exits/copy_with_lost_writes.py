@@ -1,7 +1,9 @@
-"""`cp` and `get` copy a crashed writer's hole as zeros if the surviving writer has overwritten as many bytes."""
-import json, os
-from exits_support import *
-from harness import *
+"""`cp` and `get` copy a crashed writer's hole as zeros if the surviving writer has overwritten
+as many bytes."""
+import json
+import os
+from exits_support import IS_CONTROL, add_mount, run_script, start_cluster
+from harness import MIB, format_result, log_line, run_command, wait_until
 
 
 def check_copies():
@@ -20,11 +22,23 @@ def check_copies():
         except OSError:
             pass
         os.close(survivor)
-        assert wait_until(lambda: json.loads(cluster.run_cli("stat", "--json", "/new").stdout).get("may_be_incomplete"), 30) is not None
+        assert (
+            wait_until(
+                lambda: json.loads(cluster.run_cli("stat", "--json", "/new").stdout).get(
+                    "may_be_incomplete"
+                ),
+                30,
+            )
+            is not None
+        )
         has_bug, local = False, f"{cluster.directory}/local"
-        for name, result, path in [("cp", run_command("cp", f"{second}/new", f"{second}/copy"), f"{second}/copy"),
-                                   ("get", cluster.run_cli("get", "/new", local), local)]:
-            has_zeros = result.returncode == 0 and open(path, "rb").read()[MIB:2 * MIB] == bytes(MIB)
+        for name, result, path in [
+            ("cp", run_command("cp", f"{second}/new", f"{second}/copy"), f"{second}/copy"),
+            ("get", cluster.run_cli("get", "/new", local), local),
+        ]:
+            has_zeros = result.returncode == 0 and open(path, "rb").read()[MIB:2 * MIB] == bytes(
+                MIB
+            )
             log_line(name, format_result(result), f"{has_zeros=}")
             has_bug |= has_zeros
         return has_bug

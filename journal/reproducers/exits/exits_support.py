@@ -1,5 +1,7 @@
 """Shared by the scripts of this directory."""
-import os, sys, traceback
+import os
+import sys
+import traceback
 from harness import Cluster
 
 IS_CONTROL = "--control" in sys.argv

@@ -41,7 +41,10 @@ static void* read_repeatedly(void* argument) {
   check_result(leasefs_open(client, argument, O_RDONLY, 0, NULL, &file), "open");
   while (!is_stopping) {
     long result = leasefs_pread(file, buffer, sizeof buffer, 8192);
-    if (result == -ENOMEM) ++enomem_count; else check_result(result, "pread");
+    if (result == -ENOMEM)
+      ++enomem_count;
+    else
+      check_result(result, "pread");
     ++call_count;
   }
   return NULL;
@@ -60,9 +63,13 @@ int main(int count, char** arguments) {
   check_result(leasefs_fsync(file), "fsync");
   check_result(leasefs_pread(file, data, 4096, 0), "pread");
   check_result(leasefs_close(file), "close");
-  if (is_start) { printf("mapped_mib=%ld\n", get_mapped_mib()); return leasefs_disconnect(client); }
+  if (is_start) {
+    printf("mapped_mib=%ld\n", get_mapped_mib());
+    return leasefs_disconnect(client);
+  }
   pthread_t thread;
-  for (int index = atoi(arguments[4]); index > 0; --index) pthread_create(&thread, NULL, read_repeatedly, path);
+  for (int index = atoi(arguments[4]); index > 0; --index)
+    pthread_create(&thread, NULL, read_repeatedly, path);
   sleep(1);
   long mapped_mib = get_mapped_mib();
   if (!strcmp(arguments[2], "locked") && mlockall(MCL_FUTURE)) _exit(2);
@@ -71,6 +78,7 @@ int main(int count, char** arguments) {
   sleep(3);
   is_stopping = 1;
   usleep(200000);
-  printf("calls=%ld enomem=%ld growth_mib=%ld\n", call_count, enomem_count, get_mapped_mib() - mapped_mib);
+  printf("calls=%ld enomem=%ld growth_mib=%ld\n", call_count, enomem_count,
+         get_mapped_mib() - mapped_mib);
   _exit(enomem_count > 0);
 }

@@ -1,7 +1,9 @@
-"""After `umount -l` and a new mount at the same path, the end of the old daemon must leave the new mount."""
-import os, subprocess
-from exits_support import *
-from harness import *
+"""After `umount -l` and a new mount at the same path, the end of the old daemon must leave the
+new mount."""
+import os
+import subprocess
+from exits_support import IS_CONTROL, add_mount, run_script, start_cluster
+from harness import log_line, wait_until
 
 
 def check_remount():
@@ -17,7 +19,8 @@ def check_remount():
             seconds = wait_until(lambda: daemon.poll() is not None, 10)
             log_line(method, f"{seconds=} is_mounted={os.path.ismount(path)}")
             has_bug |= seconds is None or not os.path.ismount(path)
-            if IS_CONTROL: break
+            if IS_CONTROL:
+                break
     return has_bug
 
 
