@@ -3,6 +3,7 @@
 import collections
 import errno
 import itertools
+import math
 
 from history.clock import MAX_DRIFT
 
@@ -106,7 +107,8 @@ def list_reports_of_other_losses(history):
     commit succeeds, the saved-write rule checks that the descriptor has lost no write of its own.
     """
     unsaved_writes = [write for write in history.writes.values()
-                      if write.interface == "mount" and not write.is_saved]
+                      if write.interface == "mount" and write.committed_by == math.inf
+                      and not write.has_errno(errno.ENOSPC)]
     for descriptor, calls in history.descriptors.items():
         report_count = 0
         failed_syncs = [call for call in calls if call.kind == "sync" and call.has_errno(errno.EIO)]
