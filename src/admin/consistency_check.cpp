@@ -1,6 +1,7 @@
 #include "admin/consistency_check.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -19,6 +20,7 @@ constexpr Duration kRecheckDelay = 500ms;
 // The requests of a batch are sent together.
 constexpr size_t kFilesPerBatch = 256;
 constexpr size_t kReplicasPerBatch = 2048;
+constexpr size_t kMaxNamedServerCount = 16;
 
 using Inspection = Result<rpc::Response<pb::InspectReplica>>;
 
@@ -38,11 +40,49 @@ std::string find_replica_problem(const Inspection& inspection, uint64_t version,
   return {};
 }
 
+// What is stored of a stripe of which no replica is in sync and up.
+struct ReplicaSearch {
+  std::vector<std::string>* problems = nullptr;
+  std::set<std::string> holder_names;
+  std::set<std::string> unavailable_names;  // Servers that may have a replica.
+
+  void add_result(const std::string& server_name, const Inspection& inspection) {
+    if (!inspection) {
+      unavailable_names.insert(server_name);
+    } else if (inspection->reply.exists()) {
+      holder_names.insert(server_name);
+    }
+  }
+
+  [[nodiscard]] std::string describe_result() const {
+    if (!holder_names.empty()) {
+      return fmt::format("no replica is in sync and up, but data is stored on {}",
+                         fmt::join(holder_names, ", "));
+    }
+    if (unavailable_names.empty()) return "no data server has its data";
+    std::vector<std::string_view> names(unavailable_names.begin(), unavailable_names.end());
+    if (names.size() > kMaxNamedServerCount) {
+      names.resize(kMaxNamedServerCount);
+      names.emplace_back("...");
+    }
+    return fmt::format("no replica is in sync and up, and {} cannot be inspected",
+                       fmt::join(names, ", "));
+  }
+};
+
+// True if `server` may store replicas that it cannot report.
+bool is_server_unavailable(const pb::DataServerStatus& server) {
+  if (server.state() == "drained") return false;
+  return server.state() == "down" ||
+         std::ranges::count(server.disks(), pb::DISK_FAILED, &pb::DiskStatus::state) > 0;
+}
+
 // Compares a batch of files with their replicas.
 class ReplicaComparison {
  public:
-  ReplicaComparison(AdminClient& admin_client, std::map<ServerId, pb::ServerAddress>& servers)
-      : admin_client_(admin_client), servers_(servers) {}
+  ReplicaComparison(AdminClient& admin_client, std::map<ServerId, pb::ServerAddress>& servers,
+                    const std::set<std::string>& unavailable_names)
+      : admin_client_(admin_client), servers_(servers), unavailable_names_(unavailable_names) {}
 
   // Adds the differences to `problems`, at the latest in finish_inspections(). Returns the number
   // of replicas that are inspected.
@@ -59,14 +99,16 @@ class ReplicaComparison {
       for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
         if (state != pb::REPLICA_IN_SYNC || !servers_[server_id].is_up()) continue;
         ++usable_count;
-        auto& call = calls_.emplace_back();
-        call.address = servers_[server_id].address();
-        call.request.set_file_id(layout.attributes().file_id());
-        call.request.set_stripe(stripe);
-        replicas_.push_back({&layout, &problems, stripe, server_id});
+        add_inspection({&layout, &problems, stripe, server_id});
       }
       replica_count += usable_count;
-      if (usable_count < layout.mirror_count()) {
+      if (usable_count == 0) {
+        // A retired or syncing replica may have the data, as after a restore.
+        searches_[{layout.attributes().file_id(), stripe}] = {&problems, {}, unavailable_names_};
+        for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
+          if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
+        }
+      } else if (usable_count < layout.mirror_count()) {
         problems.push_back(fmt::format("stripe {}: {} of {} replicas are in sync and up", stripe,
                                        usable_count, layout.mirror_count()));
       }
@@ -81,12 +123,16 @@ class ReplicaComparison {
     std::map<std::pair<FileId, uint32_t>, uint32_t> digests;
     for (size_t index = 0; const auto& [layout, problems, stripe, server_id] : replicas_) {
       const Inspection& inspection = inspections[index++];
+      const std::pair key(layout->attributes().file_id(), stripe);
+      if (const auto search = searches_.find(key); search != searches_.end()) {
+        search->second.add_result(servers_[server_id].name(), inspection);
+        continue;
+      }
       const pb::FileView& view = layout->view();
       std::string problem =
           find_replica_problem(inspection, view.stripe_versions()[stripe], view.size());
       if (problem.empty()) {
         const uint32_t digest = inspection->reply.index_digest();
-        const std::pair key(layout->attributes().file_id(), stripe);
         if (digests.emplace(key, digest).first->second == digest) continue;
         problem = "the extents differ from those of another replica";
       }
@@ -94,6 +140,10 @@ class ReplicaComparison {
           fmt::format("stripe {} on {}: {}", stripe, servers_[server_id].name(), problem));
     }
     replicas_.clear();
+    for (const auto& [key, search] : std::exchange(searches_, {})) {
+      search.problems->push_back(
+          fmt::format("stripe {}: {}", key.second, search.describe_result()));
+    }
   }
 
  private:
@@ -104,8 +154,18 @@ class ReplicaComparison {
     ServerId server_id;
   };
 
+  void add_inspection(const InspectedReplica& replica) {
+    auto& call = calls_.emplace_back();
+    call.address = servers_[replica.server_id].address();
+    call.request.set_file_id(replica.layout->attributes().file_id());
+    call.request.set_stripe(replica.stripe);
+    replicas_.push_back(replica);
+  }
+
   AdminClient& admin_client_;
   std::map<ServerId, pb::ServerAddress>& servers_;
+  const std::set<std::string>& unavailable_names_;
+  std::map<std::pair<FileId, uint32_t>, ReplicaSearch> searches_;  // By file and stripe.
   std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls_;
   std::vector<InspectedReplica> replicas_;  // One for each of `calls_`.
 };
@@ -159,6 +219,12 @@ class ConsistencyChecker {
   using Orphans = std::set<std::pair<std::string, FileId>>;
 
   Status refresh_servers() {
+    // The server map does not show which servers have yet to report after a restore.
+    ASSIGN_OR_RETURN(const auto status, admin_client_.call<pb::GetStatus>({}));
+    unavailable_names_.clear();
+    for (const pb::DataServerStatus& server : status.data_servers()) {
+      if (is_server_unavailable(server)) unavailable_names_.insert(server.name());
+    }
     ASSIGN_OR_RETURN(const auto server_map, admin_client_.call<pb::GetServers>({}));
     for (const auto& server : server_map.servers()) servers_[server.server_id()] = server;
     return {};
@@ -219,7 +285,7 @@ class ConsistencyChecker {
     const std::vector<FileId> file_ids = std::exchange(batch_ids_, {});
     std::vector<FileCheck> checks = std::exchange(batch_checks_, {});
     const auto layouts = admin_client_.describe_layouts(file_ids);
-    ReplicaComparison comparison(admin_client_, servers_);
+    ReplicaComparison comparison(admin_client_, servers_, unavailable_names_);
     for (size_t index = 0; index < checks.size(); ++index) {
       if (is_file_gone(layouts[index])) continue;
       RETURN_IF_ERROR(add_error_subject(checks[index].path, layouts[index]));
@@ -287,6 +353,7 @@ class ConsistencyChecker {
 
   AdminClient& admin_client_;
   std::map<ServerId, pb::ServerAddress> servers_;
+  std::set<std::string> unavailable_names_;
   const ConsistencyProgress& report_progress_;
   absl::flat_hash_set<FileId> existing_ids_;
   uint64_t inode_count_ = 0;

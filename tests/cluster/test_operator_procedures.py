@@ -43,8 +43,6 @@ def wait_until_copying(cluster: Cluster, node: str) -> None:
                             f"{node} is the target of a copy")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="fsck ignores the retired replicas that a restore has adopted")
 def test_fsck_tells_a_moved_file_from_a_deleted_one(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1, is_partitionable=True)
     for node in ("ds2", "ds3"):
@@ -66,10 +64,56 @@ def test_fsck_tells_a_moved_file_from_a_deleted_one(start_cluster: StartCluster)
         problems = cluster.run_json_command("fsck", check=False)["problems"]
     descriptions = {problem["subject"]: problem["description"] for problem in problems}
     assert descriptions.get("/moved") != descriptions["/deleted"]
+    assert descriptions["/deleted"] == "stripe 0: no data server has its data"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a restore infers lost writes from an abort only in a file with holes")
+def test_fsck_names_a_server_that_may_have_the_only_replica(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="saved")
+    stop_and_restore(cluster, take_backup(cluster))
+    cluster.wipe_disk("ds0")
+    start_data_servers(cluster, "ds0")
+    [problem] = cluster.run_json_command("fsck", check=False)["problems"]
+    assert problem["description"].endswith("ds1 cannot be inspected")
+
+
+@pytest.mark.parametrize("is_abort_in_backup", [False, True])
+def test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore(
+        start_cluster: StartCluster, is_abort_in_backup: bool) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="older")
+    backup_path = take_backup(cluster)
+    client = cluster.start_client()
+    client.open_file("/file", "w").write(0, b"newer")
+    client.process.kill()
+    wait_until(lambda: cluster.run_json_command("layout", "/file")["stripes"][0]["version"] == 2,
+               "the stripe has the abort record")
+    stop_and_restore(cluster, take_backup(cluster) if is_abort_in_backup else backup_path)
+    start_data_servers(cluster)
+    assert cluster.run_json_command("fsck", check=False)["incomplete_paths"] == ["/file"]
+    assert cluster.run_command("get", "/file", "-", check=False).stdout == ""
+    cluster.run_command("accept-loss", "/file")
+    assert cluster.run_command("get", "/file", "-").stdout == "older"
+
+
+def test_writer_in_the_backup_leaves_an_unreported_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/checkpoint", input="complete")
+    client = cluster.start_client()
+    file = client.open_file("/next", "w")
+    file.write(0, b"head")
+    file.sync()
+    for _ in range(2):  # The second restore must not turn the unreported loss into a mark.
+        backup_path = take_backup(cluster)
+        wait_until_fsck_passes(cluster)
+        stop_data_servers(cluster)
+        client.process.kill()
+        restore_backup(cluster, backup_path)
+        start_data_servers(cluster)
+        assert cluster.run_command("mv", "/next", "/checkpoint", check=False).returncode != 0
+        assert cluster.run_command("get", "/next", "-").stdout == "head"
+
+
 def test_file_of_an_evicted_writer_replaces_no_file_after_a_restore(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
@@ -174,8 +218,6 @@ def test_rebalance_outlasts_a_reboot_of_the_new_server(start_cluster: StartClust
         "the command has failed, or ds4 has over 2 replicas", timeout=15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a server that is drained in the backup counts as having reported")
 def test_restore_waits_for_servers_that_were_undrained(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
     client = cluster.start_client()

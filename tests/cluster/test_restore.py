@@ -391,6 +391,8 @@ def test_holes_of_a_file_with_an_aborted_writer_are_errors(start_cluster):
     start_in_turn(cluster, ["ds0", "ds1"])
     client = cluster.start_client()
     expect_lost_bytes(client, "/holed", MIB)
+    expect_lost_bytes(client, "/dense", MIB)  # Its replicas equal those after a lost overwrite.
+    cluster.run_command("accept-loss", "/dense")
     assert_same_bytes(client.read_file("/dense"), files.contents["/dense"], "/dense")
     assert client.get_attributes("/dense")["lost_transaction_count"] == 1
 

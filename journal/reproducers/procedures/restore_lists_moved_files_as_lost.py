@@ -40,7 +40,9 @@ def check_restore(cluster):
     cluster.start_nodes(*cluster.list_nodes("ds"), *cluster.list_nodes("mds"))
     assert wait_until(lambda: are_all_servers_up(cluster), 60) is not None
     problems = json.loads(cluster.run_cli("fsck", "--json").stdout)["problems"]
-    lost = {item["subject"]: item for item in problems if "0 of 2 replicas" in json.dumps(item)}
+    lost = {item["subject"]: item for item in problems
+            if "no data server has its data" in item["description"]
+            or "0 of 2 replicas" in item["description"]}
     log_line("deleted file:", lost.pop("/deleted"))
     log_line("intact files:", list(lost.values())[:2])
     assert not any(cluster.compare_file(path, path.encode() + content) for path in paths)

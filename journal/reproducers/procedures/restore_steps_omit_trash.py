@@ -2,6 +2,7 @@
 One trash entry expires between the backup and the restore. --control turns the trash off."""
 import json
 import os
+import re
 import time
 
 from harness import MIB, format_result, log_line, wait_until
@@ -24,7 +25,10 @@ def check_restore(cluster):
     assert wait_until(lambda: all(server["state"] == "up" for server
                                   in cluster.get_status()["data_servers"]), 30) is not None
     for problem in json.loads(cluster.run_cli("fsck", "--json").stdout)["problems"]:
-        log_line(problem, format_result(cluster.run_cli("rm", problem["subject"])))
+        entry = re.fullmatch(r"(.*) \(trash entry (\d+)\)", problem["subject"])
+        command = (("trash", "purge", "--id", entry[2], entry[1]) if entry
+                   else ("rm", problem["subject"]))
+        log_line(problem, format_result(cluster.run_cli(*command)))
     result = cluster.run_cli("fsck", "--json")
     return (result.returncode == 0, "fsck passes",
             f"{json.loads(result.stdout)['problems']}; "

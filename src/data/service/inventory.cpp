@@ -65,9 +65,6 @@ Task<Result<pb::InventoryEntry>> describe_replica(RoutedReplica source) {
         encode_summary(image.state.get_summary(), *entry);
         encode_uncommitted_batches(image, *entry);
         entry->set_end_offset(image.index->get_end_offset());
-        for (const StoredExtent& extent : *image.index) {
-          entry->set_visible_bytes(entry->visible_bytes() + extent.length);
-        }
       });
   co_return std::move(*entry);
 }

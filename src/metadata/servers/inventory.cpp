@@ -50,7 +50,6 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   restored.set_stripe(entry.stripe());
   restored.set_version(entry.version());
   restored.set_end_offset(std::max(entry.end_offset(), entry.growth().size()));
-  restored.set_visible_bytes(entry.visible_bytes());
   if (entry.truncate().epoch() > restoration.epoch()) {
     *restored.mutable_truncate() = entry.truncate();
   }

@@ -8,7 +8,6 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
 constexpr Duration kRestoreTimeGap = std::chrono::years(2);
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;
@@ -17,7 +16,10 @@ Status remove_all_clients(State& state) {
   stored::Record record;
   record.set_format_version(kFormatVersion);
   for (ClientId client_id : state.get_sorted_client_ids()) {
-    record.add_mutations()->mutable_end_lease()->set_client_id(client_id);
+    stored::EndLease& end_lease = *record.add_mutations()->mutable_end_lease();
+    end_lease.set_client_id(client_id);
+    // Writes that it never sent leave no trace on a replica, so its files get an unreported loss.
+    end_lease.set_abort_time(state.settings.time_ceiling());
     record.add_mutations()->set_remove_client(client_id);
   }
   RETURN_IF_ERROR(apply_record(state, record));
@@ -56,6 +58,7 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
   const absl::flat_hash_map<FileId, LayoutId> first_layout_ids = find_first_layouts(state);
   const uint64_t first_lost_id = state.next_id;
+  const uint64_t previous_id_boundary = get_restore_id_boundary(state);
   const bool is_old_format = state.format_version <= 2;
   RETURN_IF_ERROR(remove_all_clients(state));
   extend_trash_retention(state, wall_time_ns);
@@ -71,15 +74,17 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   const uint32_t gap_count = restore.number() - previous_number;
   state.next_id += gap_count * kRestoreIdGap;
   for (stored::Server& server : state.servers) {
-    server.set_inventory(state.is_drained(server.server_id()) ? stored::INVENTORY_COMPLETE
-                                                              : stored::INVENTORY_AWAITED);
+    // A drained server may have been undrained after the backup.
+    server.set_inventory(server.is_removed() ? stored::INVENTORY_COMPLETE
+                                             : stored::INVENTORY_AWAITED);
     server.set_boot_id(0);
     server.set_incarnation(state.next_id++);
   }
   for (auto& [file_id, file] : state.files) {
     // Its aborted writer may have marked the file after the backup, and cannot report again.
-    if (may_be_incomplete(file) && file.allocation.hole_bytes > 0) {
-      file.lost_ranges.add_range({0, file.size});
+    if (may_be_incomplete(file, previous_id_boundary)) {
+      file.lost_ranges.add_range({0, std::max<uint64_t>(file.size, 1)});
+      file.hides_lost_ranges = true;
     }
     const LayoutId* layout_id = find_value(first_layout_ids, file_id);
     start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,

@@ -55,7 +55,6 @@ RestoredView compute_restored_view(const File& file) {
                     .hides_lost_ranges = restoration.hides_lost_ranges()};
   pb::LastTruncate truncate;
   std::vector<ByteRange> uncertain_ranges;
-  uint64_t visible_bytes = 0;
   const bool ignores_batches =
       restoration.drops_open_writes() &&
       std::ranges::none_of(restoration.stripes(), &stored::RestoredStripe::version);
@@ -63,7 +62,6 @@ RestoredView compute_restored_view(const File& file) {
     if (stripe.truncate().epoch() > truncate.epoch()) truncate = stripe.truncate();
     view.size = std::max(view.size, stripe.end_offset());
     view.has_abort |= stripe.has_abort();
-    visible_bytes += stripe.visible_bytes();
     if (ignores_batches) continue;
     for (const pb::Range& range : stripe.uncommitted_ranges()) {
       view.size = std::max(view.size, uncertain_ranges.emplace_back(decode_range(range)).end);
@@ -80,9 +78,9 @@ RestoredView compute_restored_view(const File& file) {
     view.size = std::max(view.size, restoration.size());
     uncertain_ranges.push_back({0, view.size});
   }
+  // The aborted writer may have marked any hole, overwrite or tail as lost.
+  if (view.has_abort) uncertain_ranges.push_back({0, std::max<uint64_t>(view.size, 1)});
   view.hides_lost_ranges |= !uncertain_ranges.empty();
-  // The aborted writer may have marked the file, so its holes may be lost writes.
-  if (view.has_abort && visible_bytes < view.size) uncertain_ranges.push_back({0, view.size});
   const RangeSet uncertain(std::move(uncertain_ranges));
   for (const ByteRange range : uncertain.get_ranges()) view.lost_ranges.add_range(range);
   view.lost_ranges.fill_shortest_gaps(kMaxLostRangeCount);

@@ -8,6 +8,12 @@ namespace leasefs::metadata {
 
 // A restore advances every epoch by a multiple of this.
 constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
+// A restore advances the id counter by this for each step of the restore number.
+constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
+// Ids from before the last restore are lower than the result, and later ones are higher.
+inline uint64_t get_restore_id_boundary(const State& state) {
+  return state.settings.restore().number() * kRestoreIdGap;
+}
 // See pb::LastGrowth::generation.
 constexpr uint32_t get_generation(uint64_t epoch) {
   return static_cast<uint32_t>(epoch / kRestoreEpochGap) + 1;

@@ -41,9 +41,10 @@ bool has_unreported_loss(const File& file) {
   });
 }
 
-bool may_be_incomplete(const File& file) {
+bool may_be_incomplete(const File& file, uint64_t min_next_id) {
   return std::ranges::any_of(file.unreported_losses, [&](const auto& loss) {
-    return !loss.layout_ids().empty() && !is_replaced(loss, file.size);
+    return !loss.layout_ids().empty() && !is_replaced(loss, file.size) &&
+           loss.first_later_layout_id() >= min_next_id;
   });
 }
 

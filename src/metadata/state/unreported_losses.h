@@ -8,8 +8,9 @@ namespace leasefs::metadata {
 
 // True if the report of an aborted writer is outstanding, and no truncate to 0 has followed.
 bool has_unreported_loss(const File& file);
-// True if, in addition, the file has not been rewritten since that abort.
-bool may_be_incomplete(const File& file);
+// True if, in addition, the file has not been rewritten since that abort. Ignores aborts at
+// which the id counter was below `min_next_id`.
+bool may_be_incomplete(const File& file, uint64_t min_next_id = 0);
 bool is_report_outstanding(const File& file, LayoutId layout_id);
 // Returns a cluster time not before the abort of `layout_id`, or INT64_MAX if none is recorded.
 ClusterTime find_abort_time(const File& file, LayoutId layout_id);
