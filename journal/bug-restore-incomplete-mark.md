@@ -19,8 +19,8 @@ Another tester, a model, took the backup between the abort and the mark, so that
 
 ## Cost
 
-A sparse file whose writer was merely killed needs `accept-loss` too. A lost overwrite or a lost tail shows only as a
-lost transaction, which `fsck` lists.
+A sparse file whose writer was merely killed needs `accept-loss` too. A lost overwrite or a lost tail showed only as a
+lost transaction, until [a later fix](bug-restore-drops-mark-without-holes.md).
 
 ## Test
 

@@ -134,8 +134,6 @@ def test_file_of_an_evicted_writer_replaces_no_file_after_a_restore(
     assert cluster.run_command("get", "/checkpoint", "-").stdout == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the next id of an old snapshot is taken for the first id of its restore")
 def test_restore_keeps_a_file_that_was_open_in_a_snapshot_of_the_previous_release(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, snapshot_entries=200,

@@ -24,11 +24,12 @@ def check_restore(cluster):
     cluster.start_nodes(*cluster.list_nodes("ds"), *cluster.list_nodes("mds"))
     assert wait_until(lambda: all(server["state"] == "up" for server
                                   in cluster.get_status()["data_servers"]), 30) is not None
-    for problem in json.loads(cluster.run_cli("fsck", "--json").stdout)["problems"]:
-        entry = re.fullmatch(r"(.*) \(trash entry (\d+)\)", problem["subject"])
-        command = (("trash", "purge", "--id", entry[2], entry[1]) if entry
-                   else ("rm", problem["subject"]))
-        log_line(problem, format_result(cluster.run_cli(*command)))
+    for _ in range(2):  # `rm` moves a file to the trash.
+        for problem in json.loads(cluster.run_cli("fsck", "--json").stdout)["problems"]:
+            entry = re.fullmatch(r"(.*) \(trash entry (\d+)\)", problem["subject"])
+            command = (("trash", "purge", "--id", entry[2], entry[1]) if entry
+                       else ("rm", problem["subject"]))
+            log_line(problem, format_result(cluster.run_cli(*command)))
     result = cluster.run_cli("fsck", "--json")
     return (result.returncode == 0, "fsck passes",
             f"{json.loads(result.stdout)['problems']}; "

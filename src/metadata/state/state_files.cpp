@@ -90,7 +90,9 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
     // Format version 2 has only the flag.
     file.is_restored = false;
     file.allocation.hole_bytes = 0;
-    start_restoration(file, state_.next_id, state_.next_id, /*epoch_gap=*/0);
+    // Layouts below next_id may follow that restore too, and commit later.
+    const uint64_t first_id = get_restore_id_boundary(state_);
+    start_restoration(file, first_id, first_id, /*epoch_gap=*/0);
   }
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));

@@ -1,0 +1,23 @@
+# A restore dropped the mark of a lost tail or overwrite
+
+**Found by** an independent tester, a model. After the backup, a mount lost a file's tail or an overwrite, and marked the file or crashed. After the restore,
+`fsck` passed, `get` returned the short or half-old file, and a rename replaced the last good checkpoint.
+
+**Cause.** [The earlier fix](bug-restore-incomplete-mark.md) let an abort count only in a file with holes, and only for the holes.
+
+**Fix.** The replicas do not show which bytes were marked. An abort record from after the backup, or a report that is outstanding in the backup,
+therefore makes the whole file a lost range that hides its bytes. The inventory no longer counts visible bytes.
+
+The restore also ended the leases of the backup's writers without an [unreported loss](bug-unreported-loss.md). It now leaves one. A later restore
+does not turn that one into a mark, since those clients were stopped.
+
+**Cost.** Each file whose writer was aborted since the backup needs `accept-loss` after a restore, even if nothing was lost or it was rewritten; so does one with
+an unreported loss in the backup. A file that was open for writing in the backup cannot replace another until it is rewritten or accepted.
+
+**Not fixed.** A writer that opened an existing file after the backup, and still had unsent writes when etcd was lost, leaves no trace: the replicas
+store no record of an open or a close. The file has its last committed state.
+
+**Tests.** `test_file_of_an_evicted_writer_replaces_no_file_after_a_restore`, `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` and
+`test_writer_in_the_backup_leaves_an_unreported_loss` in `tests/cluster/test_operator_procedures.py`.
+`test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once, which is this bug. It now expects
+`EIO`, and the same bytes after `accept-loss`.
