@@ -73,7 +73,7 @@ def test_fsck_names_a_server_that_may_have_the_only_replica(start_cluster: Start
     stop_and_restore(cluster, take_backup(cluster))
     cluster.wipe_disk("ds0")
     start_data_servers(cluster, "ds0")
-    [problem] = cluster.run_json_command("fsck", check=False)["problems"]
+    problem = cluster.run_json_command("fsck", check=False)["problems"][-1]
     assert problem["description"].endswith("ds1 cannot be inspected")
 
 

@@ -26,6 +26,16 @@ Status remove_all_clients(State& state) {
   return {};
 }
 
+// An aborted writer may have marked its file after the backup, and cannot report again. One from
+// before the previous restore had been stopped by then.
+void mark_files_with_unreported_losses(State& state) {
+  for (auto& [file_id, file] : state.files) {
+    if (!may_be_incomplete(file, get_restore_id_boundary(state))) continue;
+    file.lost_ranges.add_range({0, std::max<uint64_t>(file.size, 1)});
+    file.hides_lost_ranges = true;
+  }
+}
+
 // By file, for those that have a layout.
 absl::flat_hash_map<FileId, LayoutId> find_first_layouts(const State& state) {
   absl::flat_hash_map<FileId, LayoutId> layout_ids;
@@ -58,8 +68,8 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
   const absl::flat_hash_map<FileId, LayoutId> first_layout_ids = find_first_layouts(state);
   const uint64_t first_lost_id = state.next_id;
-  const uint64_t previous_id_boundary = get_restore_id_boundary(state);
   const bool is_old_format = state.format_version <= 2;
+  mark_files_with_unreported_losses(state);
   RETURN_IF_ERROR(remove_all_clients(state));
   extend_trash_retention(state, wall_time_ns);
   const uint32_t previous_number = state.settings.restore().number();
@@ -81,11 +91,6 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
     server.set_incarnation(state.next_id++);
   }
   for (auto& [file_id, file] : state.files) {
-    // Its aborted writer may have marked the file after the backup, and cannot report again.
-    if (may_be_incomplete(file, previous_id_boundary)) {
-      file.lost_ranges.add_range({0, std::max<uint64_t>(file.size, 1)});
-      file.hides_lost_ranges = true;
-    }
     const LayoutId* layout_id = find_value(first_layout_ids, file_id);
     start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,
                       gap_count * kRestoreEpochGap);
