@@ -1,21 +1,16 @@
 #!/usr/bin/env python3
 """SP4: the space that df shows as available fits into a single file.
 
-The argument is a JSON list of each server's disk sizes in MiB. The file must reach 90% of df.
+Trigger: four servers have disks of 32 and 200 MiB. Expected: a file reaches 90% of what df showed.
+The control has one disk of 232 MiB.
 """
-import signal
-import time
-
-from capacity_support import (SPACE_REPORT_SECONDS, get_available_mib, print_free_space,
-                              start_disk_cluster, write_file)
+from capacity_support import get_available_mib, print_free_space, start_disk_cluster, write_file
 from harness import Library
-from placement_support import IS_CONTROL, catch_error, run_reproducer
-from spare_support import write_blocks
+from placement_support import IS_CONTROL, run_reproducer
 
 
 def check_promise():
-    import json, sys
-    cluster = start_disk_cluster(json.loads(sys.argv[1]))
+    cluster = start_disk_cluster([[232] if IS_CONTROL else [32, 200]] * 4)
     available_mib = get_available_mib(cluster)
     block_count, error = write_file(Library(cluster.config), "/file", 10000)
     print_free_space(cluster)

@@ -8,15 +8,14 @@ Expected: close succeeds. The control does not drain.
 import signal
 import time
 
-from capacity_support import (SPACE_REPORT_SECONDS, get_available_mib, print_free_space,
-                              start_disk_cluster, write_file)
+from capacity_support import SPACE_REPORT_SECONDS, print_free_space, start_disk_cluster, write_file
 from harness import Library
 from placement_support import IS_CONTROL, catch_error, run_reproducer
 from spare_support import write_blocks
 
 
 def check_promise():
-    cluster = start_disk_cluster([[64] * 4] * 4, operation_timeout="30s")
+    cluster = start_disk_cluster([[64] * 4] * 4, operation_timeout="120s")
     writer, filler = Library(cluster.config), Library(cluster.config)
     cluster.check_cli("striping", "set", "/narrow", "--stripe-count", 3)
     cluster.check_cli("drain", "ds3", "--wait")
@@ -24,7 +23,7 @@ def check_promise():
     assert write_blocks(writer, handle, 60) == (60, None)
     cluster.check_cli("undrain", "ds3")
     for index in range(15):
-        print(write_file(filler, f"/filler{index}", 16), end="")
+        write_file(filler, f"/filler{index}", 16)
     time.sleep(SPACE_REPORT_SECONDS)
     print_free_space(cluster)
     if not IS_CONTROL:

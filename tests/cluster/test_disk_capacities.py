@@ -1,0 +1,139 @@
+"""The accounting of space on servers with several disks, and during drains."""
+
+import errno
+import os
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from cluster.test_spare_servers import ONE_STRIPE, SPACE_REPORT_SECONDS, write_blocks
+from cluster.workloads import MIB
+from support.client import ClientError
+from support.cluster import Cluster
+from support.users import needs_root
+
+pytestmark = needs_root
+
+
+def expect_failure(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def start_disk_cluster(start_cluster: Callable[..., Cluster],
+                       request: pytest.FixtureRequest) -> Callable[..., Cluster]:
+    def start_servers(server_count: int, disk_sizes_mib: list[int]) -> Cluster:
+        cluster = start_cluster(data_servers=server_count, metadata_servers=1)
+        for node in cluster.list_nodes("ds"):
+            paths = [str(cluster.directory / node / f"disk{index}")
+                     for index in range(len(disk_sizes_mib))]
+            for path, size_mib in zip(paths, disk_sizes_mib):
+                os.mkdir(path)
+                subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}M,mode=700",
+                                "tmpfs", path], check=True)
+                request.addfinalizer(
+                    lambda path=path: subprocess.run(["umount", "--lazy", path], check=True))
+            cluster.reconfigure_node(node, data_dir=paths)
+        return cluster
+    return start_servers
+
+
+def start_client(cluster: Cluster):
+    return cluster.start_client(config_path=cluster.write_client_config(operation_timeout="20s"))
+
+
+def create_file(client, path: str, block_count: int, **options) -> None:
+    with client.open_file(path, "w", **options) as file:
+        write_blocks(file, block_count)
+
+
+def catch_error(error_number: int, function: Callable, *arguments, **options) -> ClientError | None:
+    try:
+        function(*arguments, **options)
+    except ClientError as error:
+        if error.errno != error_number:
+            raise
+        return error
+    return None
+
+
+def get_available_mib(cluster: Cluster) -> int:
+    time.sleep(SPACE_REPORT_SECONDS)
+    status = os.statvfs(cluster.mount().path)
+    return status.f_bavail * status.f_frsize // MIB
+
+
+@expect_failure("a drain keeps the room for a replacement on the server, but not on one disk")
+def test_drain_leaves_one_disk_with_room_for_a_replacement(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(4, [64] * 4)
+    client = start_client(cluster)
+    cluster.run_command("drain", "ds3", "--wait")
+    file = client.open_file("/file", "w", striping={"stripe_count": 3})
+    write_blocks(file, 60)
+    cluster.run_command("undrain", "ds3")
+    for index in range(15):
+        catch_error(errno.ENOSPC, create_file, client, f"/filler{index}", 16)
+    time.sleep(SPACE_REPORT_SECONDS)
+    cluster.run_command("drain", "ds3", "--wait", check=False)
+    cluster.kill_nodes("ds0")
+    assert catch_error(errno.ETIMEDOUT, file.close) is None
+
+
+@expect_failure("each disk keeps room for the largest open replica, and df does not subtract it")
+def test_idle_large_file_leaves_room_for_other_writers(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(6, [64] * 4)
+    client = start_client(cluster)
+    create_file(client, "/large", 276)
+    for index in range(5):
+        create_file(client, f"/filler{index}", 48)
+    client.open_file("/large", "w")
+    time.sleep(SPACE_REPORT_SECONDS)
+    assert catch_error(errno.ENOSPC, create_file, client, "/other", 1) is None
+
+
+@expect_failure("a spare offers only the free space of its fullest eligible disk")
+def test_file_with_one_stripe_fits_into_a_nearly_empty_cluster(start_disk_cluster) -> None:
+    client = start_client(start_disk_cluster(3, [64] * 8))
+    for index in range(6):
+        assert catch_error(errno.ENOSPC, create_file, client, f"/file{index}", 36,
+                           striping=ONE_STRIPE) is None
+
+
+@expect_failure("a small disk without replicas limits the size of the replicas on a large one")
+def test_available_space_fits_on_disks_of_different_sizes(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(4, [32, 200])
+    block_count = get_available_mib(cluster) * 3 // 4
+    client = start_client(cluster)
+    assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
+@expect_failure("df does not subtract the queued copies of a drain")
+def test_available_space_fits_during_a_drain(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(4, [256])
+    client = start_client(cluster)
+    for index in range(10):
+        create_file(client, f"/filler{index}", 32)
+    time.sleep(SPACE_REPORT_SECONDS)
+    cluster.run_command("drain", "ds3", "--rate", "1MiB")
+    block_count = get_available_mib(cluster) * 3 // 4
+    assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a spare's room is kept on each of its disks; placement is random")
+def test_open_files_with_one_stripe_do_not_block_a_drain(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(4, [64] * 8)
+    client = start_client(cluster)
+    cluster.run_command("drain", "ds3", "--wait")
+    for index in range(4):
+        create_file(client, f"/file{index}", 22, striping=ONE_STRIPE)
+    cluster.run_command("undrain", "ds3")
+    for index in range(4):
+        create_file(client, f"/filler{index}", 72)
+    for index in range(4):
+        client.open_file(f"/file{index}", "w")
+    time.sleep(SPACE_REPORT_SECONDS)
+    result = cluster.run_command("drain", "ds3", "--wait", check=False)
+    assert result.returncode == 0, result.stderr
