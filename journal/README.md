@@ -139,22 +139,20 @@ Some decisions have been [superseded](#superseded-decisions).
 
 Each entry says who found the bug, how it showed, its cause, the fix with its cost, and the test.
 [deletion-evidence](deletion-evidence.md) lists the places that delete data, [test-changes](test-changes.md) has the review of changed tests, and
-[fix-costs](fix-costs.md) the measured costs. `journal/reproducers` in the repository has the testers' reports and scripts.
+[fix-costs](fix-costs.md) the measured costs. [thread-sanitizer](thread-sanitizer.md) says what ran under that tool. `journal/reproducers` in the repository has the testers' reports and scripts.
 
 Open:
 
-- [Two space scenarios lose returned writes with rare seeds (open)](bug-commit-fails-in-rare-seeds.md)
-- [The end of a detached mount misjudges two kinds of file (open)](bug-detached-mount-end.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
+- [Writes at a memory limit aborted the program (partly fixed)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
-- [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
-- [A node acts on a stopped clock until its next message (open)](bug-stopped-clocks.md)
+- [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 
 Fixed; an entry names any part that remains:
@@ -165,19 +163,24 @@ Fixed; an entry names any part that remains:
 - [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
 - [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
 - [A forward step of the wall clock emptied the trash](bug-clock-step-empties-trash.md)
+- [Copies took the space of returned writes](bug-commit-fails-in-rare-seeds.md)
 - [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
 - [Documents that contradicted each other](bug-contradictions.md)
 - [`put` and `get` made a private file readable](bug-copy-widens-permissions.md)
+- [A daemon detached its successor, and kept a bind mount busy](bug-daemon-affects-other-mounts.md)
 - [A replica with missing segments counted as a mirror](bug-damaged-replica-counted.md)
 - [Programs wrote into the local directory while a dead mount was replaced](bug-dead-mount-replacement.md)
 - [A server whose only disk was dead counted as a mirror](bug-dead-single-disk.md)
 - [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
+- [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
 - [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
+- [`drain --wait` failed for a problem that did not block the drain](bug-drain-fails-for-unrelated-problem.md)
 - [A drain filled one disk of its target](bug-drain-fills-disk.md)
 - [A drain deleted a source that it could not read](bug-drain-of-unreadable-source.md)
 - [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
+- [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
 - [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
 - [An empty path named the root](bug-empty-path-names-root.md)
 - [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
@@ -193,6 +196,8 @@ Fixed; an entry names any part that remains:
 - [A process exited with 0 before its commit](bug-exit-before-commit.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
+- [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
+- [After a restore, fsck listed intact files like deleted ones](bug-fsck-lists-moved-files-as-lost.md)
 - [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
 - [fsync succeeded although another descriptor's commit had failed](bug-fsync-of-other-descriptor.md)
 - [Gaps in the first protection against lost checkpoints](bug-gaps-in-loss-protection.md)
@@ -209,6 +214,8 @@ Fixed; an entry names any part that remains:
 - [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
 - [An invalid compressed block was committed](bug-invalid-compressed-block.md)
 - [A new replica that could not reach its sources failed commits](bug-isolated-copy-target.md)
+- [A metadata server that reached only etcd stayed active](bug-isolated-metadata-server.md)
+- [The repair of a closed file never left a target that could not reach its source](bug-isolated-target-of-closed-files.md)
 - [A sole writer without any data server outlasted its timeout](bug-isolated-writer-never-times-out.md)
 - [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
@@ -218,7 +225,12 @@ Fixed; an entry names any part that remains:
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
 - [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
+- [A library writer's timeout let a half-written file replace a checkpoint](bug-library-abort-left-no-loss.md)
 - [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
+- [A library call in an exit handler corrupted the heap](bug-library-calls-in-exit-handlers.md)
+- [Library calls changed errno](bug-library-changed-errno.md)
+- [Loading the library again after dlclose aborted the program](bug-library-reload.md)
+- [The library reported a size that an eviction took back](bug-library-size-taken-back.md)
 - [`LINK/` named another tree](bug-link-with-trailing-slash.md)
 - [The listing of a data directory omitted a file on any error](bug-listing-omits-file.md)
 - [A lock broke the file lease of its own caller](bug-lock-breaks-file-lease.md)
@@ -229,6 +241,7 @@ Fixed; an entry names any part that remains:
 - [Stores that were lost with a lock marked nothing](bug-lost-stores-under-lock.md)
 - [A file with a lost tail was copied without an error](bug-lost-tail.md)
 - [`quota set` returned before the writers knew a lower limit](bug-lowered-limit-not-awaited.md)
+- [A buffer that mapped the same file deadlocked the library](bug-mapped-buffer-deadlock.md)
 - [Two replicas in one failure domain counted as two mirrors](bug-mirrors-in-one-domain.md)
 - [Some arguments meant something else than they said](bug-misleading-command-arguments.md)
 - [`munmap` ended a later record lock](bug-munmap-ends-later-lock.md)
@@ -241,12 +254,14 @@ Fixed; an entry names any part that remains:
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
 - [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
+- [A library client's own rename committed nothing](bug-own-rename-committed-nothing.md)
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
 - [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
 - [`put` left its temporary file](bug-put-leaves-temporary-file.md)
 - [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
 - [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
+- [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
 - [A relative path named, and removed, another file](bug-relative-path-names-other-entry.md)
@@ -256,6 +271,7 @@ Fixed; an entry names any part that remains:
 - [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
 - [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
 - [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
+- [The library's documented recovery ended in a refused rename](bug-repeated-writes-refused-rename.md)
 - [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
 - [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
 - [One unlink was executed twice](bug-request-of-forgotten-client.md)
@@ -265,11 +281,15 @@ Fixed; an entry names any part that remains:
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
 - [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
 - [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
+- [A restore dropped the mark of a lost tail or overwrite](bug-restore-drops-mark-without-holes.md)
 - [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
 - [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
 - [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
+- [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
+- [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
+- [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
 - [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
 - [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
 - [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
@@ -289,8 +309,12 @@ Fixed; an entry names any part that remains:
 - [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
+- [Spares kept too much room, and on several disks too little](bug-spare-room-is-miscounted.md)
+- [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
+- [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
+- [`status` counted a restarted server as a mirror of batches that it had lost](bug-status-misses-batches-of-wide-files.md)
 - [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
 - [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
@@ -300,13 +324,16 @@ Fixed; an entry names any part that remains:
 - [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
 - [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
 - [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
-- [`undelete --to` refused the chosen directory](bug-undelete-refuses-chosen-target.md)
+- [`undelete --to` answered "use --to"](bug-undelete-refuses-chosen-target.md)
+- [An unlock without a lock committed nothing](bug-unlock-without-lock.md)
 - [A server stored replicas below the mount point of its absent disk](bug-unmounted-data-disk.md)
 - [A checkpoint with lost writes replaced the last good one](bug-unreported-loss.md)
 - [Commands exited with 0 although their output was not written](bug-unwritten-output-exits-with-zero.md)
+- [A mount crashed after `fallocate` or `copy_file_range` and a last `close`](bug-use-after-reply.md)
 - [The watchdog waited for a caller that waited for the dead mount](bug-watchdog-waits-for-caller.md)
 - [A data server's restart with a wide written file deposed one metadata server after another](bug-wide-file-resync-deposes-leaders.md)
 - [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
+- [The first compressed write at a thread limit aborted the program](bug-worker-start-at-thread-limit.md)
 - [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
 - [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
 

@@ -78,12 +78,11 @@ The other new tests without an `assert` fail through an exception or a timeout.
 ## Later changes
 
 A second independent reviewer, a model, read the changes up to `6450133`. It found no weaker assertion and three narrower set-ups; see
-`reproducers/trashes/FINDS.md`. These came after both reviews:
+`reproducers/trashes/FINDS.md`. Two more read the changes up to `903bc1f`; see `reproducers/spares` and `reproducers/exits`.
 
-| Change | Reason |
-| --- | --- |
-| `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2. It flips the same bytes |
-| `test_write_waits_for_the_release_of_a_removed_file` has a smaller size, and its first size is an expected failure | [An open case](bug-enospc-after-unlink.md) |
-
-The checker's rule `failed-handle` failed one history that the manual allows: a mount's `fsync` reported another descriptor's loss once, and the `close` then succeeded.
-The rule now excuses one failed `fsync` for each other descriptor of that mount and file with an unsaved write. Two new scenarios show that it still fails otherwise.
+| Change | Reason | Verdict |
+| --- | --- | --- |
+| `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2 | As strict |
+| `test_write_waits_for_the_release_of_a_removed_file` made its first size an expected failure | [A bug](bug-enospc-after-unlink.md) | Weaker. The bug is now fixed, and both sizes must pass |
+| The checker's rule `failed-handle` excuses one failed `fsync` for each other descriptor of that mount and file with an uncommitted write | It failed a history that the manual allows: `fsync` reported another descriptor's loss once, and `close` succeeded | The old rule was wrong. The first replacement also counted committed and refused writes; it now has the reviewer's condition |
+| `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | It asserted [a bug](bug-restore-drops-mark-without-holes.md) | Not reviewed |

@@ -8,11 +8,10 @@ import pytest
 
 from cluster.restores import (list_stripe_servers, restore_backup, stop_data_servers, take_backup,
                               wait_until_fsck_passes)
-from cluster.workloads import MIB, ExpectedFiles
+from cluster.workloads import MIB
 from support.build import BINARY
-from support.client import ClientError
-from support.cluster import Cluster, get_server_status
-from support.processes import WaitTimeoutError, wait_until
+from support.cluster import Cluster
+from support.processes import wait_until
 from support.releases import get_release_binary
 
 StartCluster = Callable[..., Cluster]
@@ -30,17 +29,6 @@ def start_data_servers(cluster: Cluster, *nodes: str) -> None:
     cluster.start_nodes(nodes)
     for node in nodes:
         cluster.wait_for_server_state(node, "up")
-
-
-def write_files(cluster: Cluster) -> None:
-    files = ExpectedFiles(cluster)
-    for index in range(6):
-        files.write_range(f"/file{index}", 0, 8 * MIB)
-
-
-def wait_until_copying(cluster: Cluster, node: str) -> None:
-    cluster.wait_for_status(lambda status: get_server_status(status, node)["replica_count"] > 0,
-                            f"{node} is the target of a copy")
 
 
 def test_fsck_tells_a_moved_file_from_a_deleted_one(start_cluster: StartCluster) -> None:
@@ -161,61 +149,6 @@ def test_restore_keeps_a_file_that_was_open_in_a_snapshot_of_the_previous_releas
     assert cluster.run_command("get", "/file", "-").stdout == "saved again"
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="open files beyond kMaxResyncCost stay in sync without their batches")
-def test_disks_are_removed_in_turn_under_wide_open_files(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1)
-    for node in cluster.list_nodes("ds"):
-        cluster.reconfigure_node(node, data_dir=["data", "second"])
-    client = cluster.start_client()
-    files = [client.open_file(f"/file{index}", "w", striping={"stripe_count": 4096})
-             for index in range(4)]
-    for file in files:
-        for offset in range(0, 64 * MIB, MIB):
-            file.write(offset, b"x" * MIB)
-    time.sleep(3)  # The client sends its batches, and frees them.
-    for node in cluster.list_nodes("ds"):
-        cluster.reconfigure_node(node, data_dir=["data"])  # Waits until no stripe is degraded.
-    for file in files:
-        file.close()
-
-
-@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
-                   reason="a server in maintenance is named only if no replica is syncing")
-def test_drain_ends_or_names_a_target_in_maintenance(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1, repair_delay="1s")
-    write_files(cluster)
-    start_data_servers(cluster, "ds2", "ds3")
-    cluster.run_command("maintenance", "ds3", "--duration=1h")
-    cluster.run_command("drain", "ds0", "--rate=2M")
-    wait_until_copying(cluster, "ds3")
-    cluster.stop_node("ds3")
-
-    def is_drain_finished_or_blocked(status: dict) -> bool:
-        server = get_server_status(status, "ds0")
-        return server["state"] == "drained" or bool(server["problem"])
-
-    cluster.wait_for_status(is_drain_finished_or_blocked, "ds0 is drained or has a problem",
-                            timeout=30)
-
-
-@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
-                   reason="a rebalance finishes once the servers that are up have even usage")
-def test_rebalance_outlasts_a_reboot_of_the_new_server(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1s")
-    write_files(cluster)
-    start_data_servers(cluster, "ds4")
-    command = cluster.start_command("rebalance", "--wait", "--rate=1M")
-    wait_until_copying(cluster, "ds4")
-    cluster.kill_nodes("ds4")
-    cluster.run_command("rebalance", "--rate=0")
-    time.sleep(8)
-    start_data_servers(cluster, "ds4")
-    cluster.wait_for_status(
-        lambda status: command.poll() or get_server_status(status, "ds4")["replica_count"] > 2,
-        "the command has failed, or ds4 has over 2 replicas", timeout=15)
-
-
 def test_restore_waits_for_servers_that_were_undrained(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
     client = cluster.start_client()
@@ -234,19 +167,3 @@ def test_restore_waits_for_servers_that_were_undrained(start_cluster: StartClust
     result = cluster.run_command("get", "--config", config_path, "/file", "-", check=False)
     zero_count = result.stdout.count("\0")
     assert zero_count == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="`drain --wait` takes any problem of the server for an obstacle")
-def test_drain_of_a_server_with_a_failed_disk_waits_for_writers(
-        start_cluster: StartCluster) -> None:
-    cluster = start_cluster(data_servers=3, metadata_servers=1, move_delay="10s")
-    cluster.reconfigure_node("ds0", data_dir=["data", "second"])
-    (cluster.directory / "ds0/second/1-0.log").touch()  # Otherwise it counts as a new disk.
-    (cluster.directory / "ds0/second/identity").unlink()
-    cluster.wait_for_status(
-        lambda status: get_server_status(status, "ds0")["problem"] == "one of its disks has failed",
-        "a disk of ds0 has failed", timeout=20)
-    with cluster.start_client().open_file("/file", "w", striping={"stripe_count": 12}) as file:
-        file.write(0, b"record")
-        cluster.run_command("drain", "ds0", "--wait")

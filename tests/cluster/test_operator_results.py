@@ -3,16 +3,11 @@
 import time
 from collections.abc import Callable
 
+from cluster.test_operator_procedures import start_data_servers
 from cluster.workloads import MIB, ExpectedFiles
 from support.cluster import Cluster, get_server_status
 
 StartCluster = Callable[..., Cluster]
-
-
-def start_data_servers(cluster: Cluster, *nodes: str) -> None:
-    cluster.start_nodes(nodes)
-    for node in nodes:
-        cluster.wait_for_server_state(node, "up")
 
 
 def wait_for_replicas(cluster: Cluster, node: str, min_count: int = 1) -> None:
