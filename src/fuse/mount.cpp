@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -49,6 +50,16 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
+// True if the session is still connected, but its mount on `device` is not the one at
+// `mount_point`. libfuse would then unmount another file system, because it goes by the path.
+bool is_mount_displaced(fuse_session* session, const std::filesystem::path& mount_point,
+                        dev_t device) {
+  pollfd connection{.fd = fuse_session_fd(session)};
+  if (poll(&connection, 1, 0) == 1) return false;
+  const Result<FileIdentity> root = get_cached_identity(mount_point.c_str());
+  return root && root->device != device;
+}
+
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     Duration operation_timeout, const std::function<void()>& on_mounted) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
@@ -56,10 +67,13 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   fuse_session* session = create_kernel_session(file_system, options);
   if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
   file_system.kernel_session = session;
+  std::optional<dev_t> device;
   const absl::Cleanup destroy_session = [&] {
     file_system.crash_watchdog.stop_process();
-    attachment.detach_moved_mount();
-    fuse_session_unmount(session);
+    if (!device || !is_mount_displaced(session, options.mount_point, *device)) {
+      attachment.detach_moved_mount();
+      fuse_session_unmount(session);
+    }
     fuse_remove_signal_handlers(session);
     fuse_session_destroy(session);
   };
@@ -78,6 +92,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
+  device = root.device;
   file_system.unreleased_handles.set_mount(options.mount_point, root.device);
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);

@@ -46,13 +46,13 @@ Status detach_dead_mounts(const std::filesystem::path& mount_point) {
   return {};
 }
 
-// The descriptor is negative after an error. glibc 2.34 has no wrapper for the call.
+}  // namespace
+
+// glibc 2.34 has no wrapper for the call.
 system::FileDescriptor clone_mount(const std::filesystem::path& path) {
   return system::FileDescriptor(static_cast<int>(
       syscall(SYS_open_tree, AT_FDCWD, path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
 }
-
-}  // namespace
 
 Result<std::filesystem::path> resolve_mount_point(const std::filesystem::path& path) {
   // Unlike canonical(), realpath() does not access the last component unless a slash follows it.

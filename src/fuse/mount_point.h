@@ -8,11 +8,15 @@
 #include <optional>
 
 #include "common/result.h"
+#include "system/files.h"
 
 namespace leasefs::fuse {
 
 // Returns the canonical path. Fails unless it is a directory or a dead leasefs mount.
 Result<std::filesystem::path> resolve_mount_point(const std::filesystem::path& path);
+
+// Returns a detached copy of the mount at `path`. The descriptor is negative after an error.
+system::FileDescriptor clone_mount(const std::filesystem::path& path);
 
 // Mounts at a resolved path, in place of the dead mount of a crashed daemon if there is one. With
 // CAP_SYS_ADMIN on Linux 6.5 or later, the local directory below is never visible meanwhile.

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "fuse/mount_point.h"
 #include "fuse/process_inspection.h"
 
 namespace leasefs::fuse {
@@ -49,8 +50,14 @@ void SuperblockReference::drop_reference() {
 
 system::FileDescriptor SuperblockReference::open_reference(pid_t thread_id) const {
   const system::FileDescriptor root = open_on_device(mount_point_, device_);
-  // A detached mount has no path, and may be kept busy.
-  if (root.get_number() < 0) return open_on_device(fmt::format("/proc/{}/cwd", thread_id), device_);
+  if (root.get_number() < 0) {
+    system::FileDescriptor directory =
+        open_on_device(fmt::format("/proc/{}/cwd", thread_id), device_);
+    if (directory.get_number() < 0) return directory;
+    // A clone keeps no bind mount busy. A detached mount cannot be cloned, but may be kept busy.
+    system::FileDescriptor clone = clone_mount(directory.get_proc_path());
+    return clone.get_number() >= 0 ? std::move(clone) : std::move(directory);
+  }
   // Unlike an open file, this descriptor does not make the mount busy. It needs CAP_SYS_ADMIN.
   return system::FileDescriptor(static_cast<int>(
       syscall(SYS_fspick, root.get_number(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC)));

@@ -4,8 +4,6 @@ import os
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from applications.system_calls import open_descriptor
 from support.cluster import Cluster
 from support.users import needs_root
@@ -13,8 +11,6 @@ from support.users import needs_root
 pytestmark = needs_root
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="fuse_session_unmount() detaches any mount at the original path")
 def test_terminated_daemon_of_a_detached_mount_leaves_its_successor(cluster: Cluster) -> None:
     old_mount = cluster.mount(name="shared")
     with open_descriptor(old_mount.path, os.O_PATH):
@@ -25,8 +21,6 @@ def test_terminated_daemon_of_a_detached_mount_leaves_its_successor(cluster: Clu
     assert os.path.ismount(new_mount.path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the daemon holds the working directory of the first writer")
 def test_bind_mount_is_not_busy_after_its_writer_exits(cluster: Cluster,
                                                        work_directory: Path) -> None:
     original_path = cluster.mount().path
