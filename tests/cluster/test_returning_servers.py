@@ -15,10 +15,6 @@ from support.processes import wait_until
 from support.protocol import Protocol
 
 
-class AcceptedTicketError(AssertionError):
-    """Distinguishes the defect from a failed assertion of the set-up."""
-
-
 @pytest.mark.xfail(strict=True, raises=ClientError,
                    reason="a replica with an empty disk is complete if its only peer is down")
 def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[..., Cluster]) -> None:
@@ -41,9 +37,9 @@ def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[...
     assert client.read_file("/file") == data
 
 
-@pytest.mark.xfail(strict=True, raises=AcceptedTicketError,
-                   reason="the replacement acknowledges the fence for the old process")
-def test_replaced_server_refuses_a_recalled_ticket(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("has_new_term", [False, True])
+def test_replaced_server_refuses_a_recalled_ticket(start_cluster: Callable[..., Cluster],
+                                                   has_new_term: bool) -> None:
     cluster = start_cluster(metadata_servers=1, lease="20s", is_partitionable=True)
     client = cluster.start_client()
     protocol = Protocol(client)
@@ -58,9 +54,12 @@ def test_replaced_server_refuses_a_recalled_ticket(start_cluster: Callable[..., 
             "--listen-address", "127.0.0.1:19000", "--metrics-address", "127.0.0.1:19001")
         cluster.wait_for_server_state(node, "up")
         ticket = file.get_ticket()
+        if has_new_term:
+            metadata_node = cluster.get_active_metadata_server()
+            cluster.stop_node(metadata_node)
+            cluster.start_node(metadata_node)
         cluster.run_command("recall", "/file")
-        if 0 in (error_codes := protocol.replay_ticket(ticket, [[server]])):
-            raise AcceptedTicketError(f"READ and WRITE gave the error codes {error_codes}")
+        assert 0 not in protocol.replay_ticket(ticket, [[server]])
 
 
 @pytest.mark.xfail(strict=False, raises=ClientError,

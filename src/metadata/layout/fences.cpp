@@ -9,6 +9,10 @@ constexpr Duration kExpiryCheckInterval = 100ms;
 constexpr Duration kDeliveryTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
 
+bool is_server_fence(const stored::Fence& fence) {
+  return fence.file_id() == 0 && fence.client_id() == 0;
+}
+
 }  // namespace
 
 Fences::Fences(Term& term, const DataServers& servers)
@@ -16,6 +20,9 @@ Fences::Fences(Term& term, const DataServers& servers)
       servers_(servers),
       deliveries_(servers.get_servers().size()),
       completed_(term.runtime) {
+  if (std::ranges::any_of(term.state.fences, is_server_fence)) {
+    replaced_serve_until_ = term.get_inherited_expiry();
+  }
   term.add_observer([this](const Effects& effects) {
     if (!effects.has_new_fence) return;
     for (ServerId id = 1; id <= deliveries_.size(); ++id) start_delivery(id);
@@ -53,6 +60,17 @@ uint64_t Fences::fence_file(FileId file_id) {
   const uint64_t fence_id = term_.add_fence(record, scope);
   term_.write_record(std::move(record));
   return fence_id;
+}
+
+void Fences::fence_server(ServerId server_id) {
+  const ClusterTime serve_until = servers_.get_server(server_id).serve_until;
+  if (serve_until < term_.get_time() || serve_until <= replaced_serve_until_) return;
+  replaced_serve_until_ = serve_until;
+  stored::Record record;
+  stored::Fence& fence = *record.add_mutations()->mutable_add_fence();
+  fence.set_fence_id(term_.allocate_id(record));
+  fence.set_expiry(serve_until);
+  term_.write_record(std::move(record));
 }
 
 Task<> Fences::wait_until_complete(uint64_t fence_id) {
@@ -97,6 +115,7 @@ Task<> Fences::deliver_fences(ServerId server_id, rpc::ChannelPointer channel) {
 
 void Fences::update_completion() {
   const ClusterTime now = term_.get_time();
+  if (now <= replaced_serve_until_) return;
   uint64_t fence_id = get_last_id();
   for (ServerId id = 1; id <= deliveries_.size() && fence_id > complete_id_; ++id) {
     // A later serve_until reaches the server together with the fences that it lacks.

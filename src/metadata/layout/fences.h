@@ -19,6 +19,9 @@ class Fences {
   // Advances the epoch of the file, which may be deleted, and returns the id of the fence for its
   // earlier tickets.
   uint64_t fence_file(FileId file_id);
+  // Call it before another process takes the name of the server. The present one gets no further
+  // fences, so until its serve_until has passed, they complete only by expiry.
+  void fence_server(ServerId server_id);
   // True once no data server admits a ticket that the fence covers.
   [[nodiscard]] bool is_complete(uint64_t fence_id) const { return fence_id <= complete_id_; }
   Task<> wait_until_complete(uint64_t fence_id);
@@ -41,6 +44,7 @@ class Fences {
   const DataServers& servers_;
   std::deque<Delivery> deliveries_;  // Indexed by server id - 1.
   uint64_t complete_id_ = 0;
+  ClusterTime replaced_serve_until_ = 0;  // The latest of any process that has lost its name.
   Condition completed_;
   TaskScope scope_;
 };

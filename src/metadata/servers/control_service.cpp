@@ -30,6 +30,15 @@ Status check_new_owner(const pb::Register::Request& request) {
                     request.name(), request.address());
 }
 
+// Only a process with both the address and the disk of the previous one proves that it has ended:
+// a disk can be copied, and a host name can move while connections to the old machine persist.
+bool may_previous_process_run(const stored::Server& previous,
+                              const pb::Register::Request& request) {
+  return request.boot_id() != previous.boot_id() &&
+         (request.address() != previous.address() || request.cluster_id() == 0 ||
+          request.first_boot_id() != previous.first_boot_id());
+}
+
 }  // namespace
 
 Task<Status> ControlService::check_server_name(const pb::Register::Request& request) {
@@ -81,6 +90,10 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
   Result<ServerId> server_id = servers_.identify_server(*caller.channel);
   // A repeated REGISTER on one channel changes nothing.
   if (!server_id) {
+    if (const std::optional<ServerId> previous_id = servers_.find_server_id(request.name());
+        previous_id && may_previous_process_run(term_.state.get_server(*previous_id), request)) {
+      fences_.fence_server(*previous_id);
+    }
     server_id = servers_.register_server(caller.channel, request);
     CO_RETURN_IF_ERROR(server_id);
     fences_.restart_delivery(*server_id);
