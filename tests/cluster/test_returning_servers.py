@@ -62,8 +62,6 @@ def test_replaced_server_refuses_a_recalled_ticket(start_cluster: Callable[..., 
         assert 0 not in protocol.replay_ticket(ticket, [[server]])
 
 
-@pytest.mark.xfail(strict=False, raises=ClientError,
-                   reason="a server acknowledges the batches for the previous owner of its address")
 def test_writes_survive_an_exchange_of_addresses(start_cluster: Callable[..., Cluster]) -> None:
     """The retries of the batches race with the client's next fetch of the server map."""
     cluster = start_cluster(metadata_servers=1)

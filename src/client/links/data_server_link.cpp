@@ -96,6 +96,8 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
     first_failure_time_.reset();
   } else if (response.error().code != ErrorCode::kTimeout) {
     record_failure();
+    // It is still open if it leads to another server. A new one resolves the host name again.
+    used_channel->close();
   } else if (runtime_.get_time() - used_channel->get_last_receive_time() >= kCallTimeout) {
     used_channel->close();
   }
@@ -124,8 +126,9 @@ Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) 
   co_return Status();
 }
 
-Task<Result<pb::Write::Reply>> DataServerLink::write(const pb::Write::Request& request,
+Task<Result<pb::Write::Reply>> DataServerLink::write(pb::Write::Request& request,
                                                      BufferList payload, Duration ticket_lifetime) {
+  request.set_server_name(name_);
   start_write_call();
   ticket_lifetime_ = ticket_lifetime;
   const LocalTime start_time = runtime_.get_time();
@@ -163,7 +166,8 @@ Task<Status> DataServerLink::renew_ticket(std::string old_ticket, std::string ne
   co_return Status();
 }
 
-Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(const pb::Confirm::Request& request) {
+Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(pb::Confirm::Request& request) {
+  request.set_server_name(name_);
   start_write_call();
   CO_ASSIGN_OR_RETURN(auto response,
                       co_await call<pb::Confirm>(write_channel_, request, kCallTimeout));
@@ -171,6 +175,7 @@ Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(const pb::Confirm::Requ
 }
 
 Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(pb::Read::Request& request) {
+  request.set_server_name(name_);
   request.set_confirms_receipt(true);
   const Promise<Result<rpc::Response<pb::Read>>> promise(runtime_);
   scope_.spawn(run_read(request, promise));

@@ -63,10 +63,10 @@ class DataServerLink {
   [[nodiscard]] bool needs_ticket_renewal() const { return throttle_.is_serial(); }
   Task<Status> renew_ticket(std::string old_ticket, std::string new_ticket, Duration timeout);
 
-  // Each of these serializes `request` before it first suspends.
-  Task<Result<pb::Write::Reply>> write(const pb::Write::Request& request, BufferList payload,
+  // Each of these sets the server_name of `request`, and serializes it before it first suspends.
+  Task<Result<pb::Write::Reply>> write(pb::Write::Request& request, BufferList payload,
                                        Duration ticket_lifetime);
-  Task<Result<pb::Confirm::Reply>> confirm(const pb::Confirm::Request& request);
+  Task<Result<pb::Confirm::Reply>> confirm(pb::Confirm::Request& request);
   Task<Result<rpc::Response<pb::Read>>> read(pb::Read::Request& request);
 
   // Establishes the write channel, or gives up after a few seconds.

@@ -127,6 +127,14 @@ DiskReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& reques
   return plan;
 }
 
+// For the client this is a failure to reach `expected_name`, so it fetches the server map again.
+template <typename M>
+Task<Result<rpc::Response<M>>> refuse_misdirected_call(std::string expected_name,
+                                                       std::string own_name) {
+  co_return make_error(ErrorCode::kDisconnected, "the address of {} now belongs to {}",
+                       expected_name, own_name);
+}
+
 }  // namespace
 
 template <typename M>
@@ -140,6 +148,10 @@ template <typename M>
 void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
                                        Outcome<M> (ClientService::*function)(rpc::Call<M>)) {
   dispatcher.add_handler<M>(rpc::Role::kClient, [this, function](rpc::Call<M> call) {
+    if (const std::string& name = call.request.server_name();
+        !name.empty() && name != server_.options.name) {
+      return refuse_misdirected_call<M>(name, server_.options.name);
+    }
     return count_fenced_request<M>((this->*function)(std::move(call)));
   });
 }

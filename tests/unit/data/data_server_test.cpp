@@ -31,6 +31,24 @@ class DataServerTest : public ServerFixture {
   const TestBatch batch_{{1, 1, 0}, 10, "abc", 1};
 };
 
+TEST_F(DataServerTest, RefusesRequestsThatNameAnotherServer) {
+  const auto send_request = [&]<typename M>(M, auto request, size_t host, BufferList payload = {}) {
+    request.set_ticket(sign_ticket(make_ticket(1), kTicketKey));
+    request.set_server_name(get_name(host));
+    return simulator_.run_task(start_call<M>(0, request, std::move(payload)));
+  };
+  pb::Write::Request write;
+  *write.mutable_batch() = batch_.message;
+  pb::Confirm::Request confirm;
+  confirm.set_transaction(1);
+  constexpr ErrorCode kExpectedCode = ErrorCode::kDisconnected;
+  EXPECT_TRUE(has_error(send_request(pb::Write(), write, 1, {batch_.payload}), kExpectedCode));
+  EXPECT_TRUE(has_error(send_request(pb::Confirm(), confirm, 1), kExpectedCode));
+  EXPECT_TRUE(has_error(send_request(pb::Read(), pb::Read::Request(), 1), kExpectedCode));
+  EXPECT_FALSE(inspect_replica(0).exists());
+  EXPECT_TRUE(send_request(pb::Write(), write, 0, {batch_.payload}));
+}
+
 TEST_F(DataServerTest, BytesAreVisibleOnlyAfterCommitAndSurvivePowerLoss) {
   get_value(write_batch(0, batch_));
   get_value(write_batch(0, batch_));
