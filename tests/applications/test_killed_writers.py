@@ -3,20 +3,12 @@
 import signal
 from collections.abc import Callable
 
-import pytest
-
 from applications.interpreter import execute_successfully, send_line, start_interpreter
 from applications.test_signals import EXIT_TIMEOUT, wait_until_blocked
 from support.cluster import Cluster
 from support.processes import wait_until
 
 
-class LateWriteError(AssertionError):
-    """Distinguishes the defect from a failed assertion of the set-up."""
-
-
-@pytest.mark.xfail(strict=False, raises=LateWriteError,
-                   reason="the rest of a split write races with the truncate that has split it")
 def test_split_write_spares_the_next_job(start_cluster: Callable[..., Cluster]) -> None:
     """The writes are not aligned to the stripe unit, so the send window fills within one."""
     cluster = start_cluster(metadata_servers=1, lease="60s", is_partitionable=True)
@@ -37,5 +29,5 @@ def test_split_write_spares_the_next_job(start_cluster: Callable[..., Cluster]) 
         wait_until(
             lambda: cluster.run_json_command("stat", f"/{name}")["open_transaction_count"] == 0,
             f"{name} has no writer")
-        if (content := (other_root / name).read_bytes()) != b"saved":
-            raise LateWriteError(f"{name} has {len(content)} bytes; expected 5")
+        content = (other_root / name).read_bytes()
+        assert (len(content), content[:5]) == (5, b"saved"), name

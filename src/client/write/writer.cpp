@@ -140,9 +140,9 @@ bool Writer::must_append_yield() const {
 Task<Status> Writer::run_call(WriteCall& call) {
   while (!call.is_complete()) {
     if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
-    if (call.piece_index == 0 && call.piece_offset == 0) {
-      CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
-    }
+    // After a split, the rest of the call may follow another program's truncate.
+    const bool has_begun = call.piece_index > 0 || call.piece_offset > 0;
+    CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition(), has_begun));
     if (WritePiece* piece = call.appended_piece) {
       if (piece->offset != call.append_options.required_offset.value_or(piece->offset)) {
         co_return Status();
