@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import shutil
 import time
 from collections.abc import Callable
 
@@ -15,22 +16,35 @@ from support.processes import wait_until
 from support.protocol import Protocol
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="a replica with an empty disk is complete if its only peer is down")
-def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[..., Cluster]) -> None:
+def restart_metadata_server(cluster: Cluster) -> None:
+    node = cluster.get_active_metadata_server()
+    cluster.stop_node(node)
+    cluster.start_node(node)
+
+
+@pytest.mark.parametrize("variant", ["empty_disk", "new_term", pytest.param(
+    "old_disk", marks=pytest.mark.xfail(strict=True, raises=ClientError,
+                                        reason="an old disk counts as an intact one"))])
+def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[..., Cluster],
+                                                     variant: str) -> None:
     cluster = start_cluster(metadata_servers=1)
     client, data = cluster.start_client(), os.urandom(2 * MIB)
     file = client.open_file("/file", "w", striping={"stripe_count": 1})
     emptied, intact = mirrors = list_stripe_servers(cluster, "/file")[0]
+    if variant == "old_disk":
+        disk_path = cluster.get_disk_path(emptied)
+        shutil.copytree(disk_path, disk_path.with_suffix(".old"))
     file.write(0, data)
     wait_until(lambda: all(cluster.has_bytes_on_disk(node, data[:64]) for node in mirrors),
                "both mirrors have the first batch")
     time.sleep(1)  # The client frees the batch at its acknowledgements.
     cluster.kill_nodes(*mirrors)
-    cluster.wipe_disk(emptied)
+    (cluster.restore_disk if variant == "old_disk" else cluster.wipe_disk)(emptied)
     cluster.wait_for_server_state(intact, "down")
     cluster.start_node(emptied)
     time.sleep(3)  # A correct cluster stays degraded, so there is no state to wait for.
+    if variant == "new_term":
+        restart_metadata_server(cluster)
     cluster.start_node(intact)
     cluster.wait_until_healthy()
     file.close()
@@ -55,9 +69,7 @@ def test_replaced_server_refuses_a_recalled_ticket(start_cluster: Callable[..., 
         cluster.wait_for_server_state(node, "up")
         ticket = file.get_ticket()
         if has_new_term:
-            metadata_node = cluster.get_active_metadata_server()
-            cluster.stop_node(metadata_node)
-            cluster.start_node(metadata_node)
+            restart_metadata_server(cluster)
         cluster.run_command("recall", "/file")
         assert 0 not in protocol.replay_ticket(ticket, [[server]])
 

@@ -56,6 +56,22 @@ TEST_F(MirrorRestartScenario, ReplacementsThatCopiedFromNoMirrorDoNotSupersedeTh
   simulator.run_for(3s);
 }
 
+TEST_F(MirrorRestartScenario, EmptyMirrorDoesNotSupersedeAnAbsentOne) {
+  for (DataMachine* mirror : mirrors) mirror->crash_process();
+  mirrors[0]->get_disk().wipe_files();
+  for (DataMachine* mirror : mirrors) {
+    simulator.run_for(20s);
+    mirror->start_process();
+  }
+  simulator.run_for(5s);
+}
+
+TEST_F(MirrorRestartScenario, IntactMirrorSufficesIfTheOtherNeverReturns) {
+  for (DataMachine* mirror : mirrors) mirror->crash_process();
+  simulator.run_for(5s);
+  mirrors[0]->start_process();
+}
+
 TEST_F(MirrorRestartScenario, DisksCanBeReplacedInTurnBeforeTheFirstCommit) {
   for (DataMachine* mirror : mirrors) {
     mirror->crash_process();
