@@ -9,12 +9,18 @@ the requirement of the replacement.
 **Fix.** A mirror whose server has started with an empty disk since the file's oldest writer opened counts as a new replica until it is in
 sync: it needs another mirror as a source, and is itself no required source. The condition uses only journaled state.
 
-**Cost.** The stripe stays degraded, and its commits wait, until the other mirror returns or is removed, or the writers are gone.
+An old disk, the loss of one of several disks and a second restart look like an intact restart. So the metadata server also records each written
+stripe that had a restarted server and no replica that was in sync and up. Its other replicas stay, retired, as sources for CONFIRM, until the
+writers of that time are gone. A new term assumes this of every written stripe that has a restarted server and more replicas than mirrors.
 
-**Remains.** The metadata server cannot tell these from an intact restart: an old disk, the loss of one of several disks, a second restart of
-the emptied server, and an emptied server that sends no `first_boot_id`. Requiring the peer after every restart would lose the writes when the
-intact mirror returns and the other never does. A fix left to try: keep the retired replicas of such a stripe as sources for CONFIRM until its
-writers are gone.
+**Rejected.** Requiring the peer after every restart: the writes would be lost if the intact mirror returns and the other never does.
 
-**Tests.** `test_empty_mirror_does_not_replace_an_absent_one`, whose `old_disk` variant is an expected failure;
+**Cost.** With an empty disk, the stripe stays degraded and its commits wait until the other mirror returns or is removed, or the writers are
+gone. A retained replica uses its space until those writers close.
+
+**Remains.** With an old disk, only the retired replica has the batches until the next commit. `degraded_stripe_count` does not show that, and
+a drain of its server in that time discards it, after which the commit fails with `EIO`.
+
+**Tests.** `test_empty_mirror_does_not_replace_an_absent_one`, also with an old disk and a new term;
 `EmptyMirrorDoesNotSupersedeAnAbsentOne` and `IntactMirrorSufficesIfTheOtherNeverReturns` in `tests/simulation/scenarios/mirror_restart_test.cpp`.
+`ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expected the removal of the absent mirror beside an open writer. It now expects it after the writer has gone.

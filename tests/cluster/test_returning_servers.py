@@ -10,7 +10,6 @@ import pytest
 
 from cluster.restores import list_stripe_servers
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
 from support.protocol import Protocol
@@ -22,9 +21,7 @@ def restart_metadata_server(cluster: Cluster) -> None:
     cluster.start_node(node)
 
 
-@pytest.mark.parametrize("variant", ["empty_disk", "new_term", pytest.param(
-    "old_disk", marks=pytest.mark.xfail(strict=True, raises=ClientError,
-                                        reason="an old disk counts as an intact one"))])
+@pytest.mark.parametrize("variant", ["empty_disk", "new_term", "old_disk"])
 def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[..., Cluster],
                                                      variant: str) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -42,7 +39,7 @@ def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[...
     (cluster.restore_disk if variant == "old_disk" else cluster.wipe_disk)(emptied)
     cluster.wait_for_server_state(intact, "down")
     cluster.start_node(emptied)
-    time.sleep(3)  # A correct cluster stays degraded, so there is no state to wait for.
+    time.sleep(3)  # The intact replica must stay, so there is no state to wait for.
     if variant == "new_term":
         restart_metadata_server(cluster)
     cluster.start_node(intact)

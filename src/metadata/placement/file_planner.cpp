@@ -175,11 +175,19 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
     return find_target(stripe, placement, excluded_domains);
   };
   StripePlacement placement = file_.placement.stripes[stripe];
+  std::vector<ServerId> retained_ids;
+  if (tracker_.may_have_missed_batches(file_, stripe)) {
+    for (const ReplicaPlacement& replica : placement.replicas) {
+      const ServerId id = replica.server_id;
+      if (!term_.state.get_server(id).is_draining()) retained_ids.push_back(id);
+    }
+  }
   const StripePlan result =
       plan_stripe({.mirror_count = file_.mirror_count,
                    .is_empty = get_stripe_content(file_, stripe) == StripeContent::kNothing,
                    .needs_source = needs_source(stripe),
                    .may_start_move = options_.may_start_moves,
+                   .retained_ids = retained_ids,
                    .get_availability = get_stripe_availability,
                    .get_domain = get_domain,
                    .may_reinstate = may_reinstate,

@@ -218,7 +218,8 @@ bool Rebalancer::is_ready_to_plan() const {
     if (++file_count > kMaxCheckedFileCount) break;
     const File& file = term_.state.files.at(id);
     for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
-      if (stripe.replicas.size() > file.mirror_count &&
+      if (std::ranges::count_if(stripe.replicas, &ReplicaPlacement::is_writable) >
+              file.mirror_count &&
           servers_.count_available_replicas(stripe) >= file.mirror_count) {
         return false;
       }

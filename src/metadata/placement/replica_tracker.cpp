@@ -48,14 +48,20 @@ ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
   const State& state = term.state;
   state.file_ids_with_records.visit_ids([&](FileId file_id) { files_.try_emplace(file_id); });
   state.replicas.get_irregular_file_ids().visit_ids([&](FileId file_id) {
-    if (!is_fully_replicated(state.files.at(file_id))) files_.try_emplace(file_id);
+    const File& file = state.files.at(file_id);
+    if (!is_fully_replicated(file)) files_.try_emplace(file_id);
+    // The outages of earlier terms are unknown.
+    for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
+      if (stripe.replicas.size() > file.mirror_count) record_outage(file, index);
+    }
   });
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
   scope_.spawn(trim_records());
 }
 
 void ReplicaTracker::process_reports(
-    ServerId server_id, const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
+    const DataServers& servers, ServerId server_id,
+    const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
   stored::Record record;
   absl::flat_hash_set<std::pair<FileId, uint32_t>> changed_keys;
   const auto write_changes = [&] {
@@ -67,7 +73,7 @@ void ReplicaTracker::process_reports(
     const std::pair key(report.file_id(), report.stripe());
     // A second report of a replica must see the effect of the first.
     if (changed_keys.contains(key)) write_changes();
-    if (const auto state = process_report(server_id, report)) {
+    if (const auto state = process_report(servers, server_id, report)) {
       add_state_change(record, report.file_id(), report.stripe(), server_id, *state);
       changed_keys.insert(key);
     }
@@ -75,13 +81,17 @@ void ReplicaTracker::process_reports(
   write_changes();
 }
 
-std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_id,
+std::optional<pb::ReplicaState> ReplicaTracker::process_report(const DataServers& servers,
+                                                               ServerId server_id,
                                                                const pb::ReplicaReport& report) {
   const File* file = term_.state.find_file(report.file_id());
   if (file == nullptr || report.stripe() >= file->stripes.size()) return std::nullopt;
   const StripePlacement& stripe = file->placement.stripes[report.stripe()];
   const ReplicaPlacement* replica = find_replica(stripe, server_id);
   if (replica == nullptr || !replica->is_writable()) return std::nullopt;
+  if (replica->state == pb::REPLICA_SYNCING && servers.count_available_replicas(stripe) == 0) {
+    record_outage(*file, report.stripe());
+  }
   if (report.durable_version() > file->stripes[report.stripe()].version)
     adopt_version(report, server_id);
   const bool is_complete = !report.is_incomplete() && !report.has_failed();
@@ -115,6 +125,24 @@ bool ReplicaTracker::has_failed(FileId file_id, uint32_t stripe, ServerId server
   const ReplicaProgress* progress = find_value(*file, std::pair(stripe, server_id));
   return progress != nullptr && progress->has_failed &&
          progress->incarnation == term_.state.get_server(server_id).incarnation();
+}
+
+bool ReplicaTracker::may_have_missed_batches(const File& file, uint32_t stripe) const {
+  const Outage* outage = find_value(outages_, file.id);
+  return outage != nullptr && outage->has_open_writer(file) && outage->stripes.contains(stripe);
+}
+
+// Only a new incarnation can have an empty or old disk. Incarnations and layout ids come from one
+// counter.
+void ReplicaTracker::record_outage(const File& file, uint32_t stripe) {
+  if (file.writer_ids.empty()) return;
+  const auto has_restarted = [&](const ReplicaPlacement& replica) {
+    return term_.state.get_server(replica.server_id).incarnation() > *file.writer_ids.begin();
+  };
+  if (std::ranges::none_of(file.placement.stripes[stripe].replicas, has_restarted)) return;
+  Outage& outage = outages_[file.id];
+  outage.last_writer_id = *file.writer_ids.rbegin();
+  outage.stripes.insert(stripe);
 }
 
 void ReplicaTracker::handle_effects(const Effects& effects) {
@@ -177,6 +205,10 @@ void ReplicaTracker::trim_file(const File& file) {
 Task<> ReplicaTracker::trim_records() {
   while (true) {
     co_await sleep_for(term_.runtime, kTrimInterval);
+    std::erase_if(outages_, [this](const auto& entry) {
+      const File* file = term_.state.find_file(entry.first);
+      return file == nullptr || !entry.second.has_open_writer(*file);
+    });
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {
       if (!files_.contains(file_id)) continue;
       const File& file = term_.state.files.at(file_id);

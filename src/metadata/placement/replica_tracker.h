@@ -2,6 +2,7 @@
 // those replicas as syncing or in sync, and trims the records.
 #pragma once
 
+#include "metadata/servers/data_servers.h"
 #include "metadata/term.h"
 
 namespace leasefs::metadata {
@@ -30,21 +31,35 @@ class ReplicaTracker {
 
   // Journals the changes of replica states in one record, since a record costs a pass over the
   // stripes of each file that it changes.
-  void process_reports(ServerId server_id,
+  void process_reports(const DataServers& servers, ServerId server_id,
                        const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports);
 
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
   [[nodiscard]] bool has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const;
+  // True if the stripe's in-sync replicas may all lack batches that another replica has: while one
+  // of the present writers was open, a server of it restarted and none in sync was up.
+  [[nodiscard]] bool may_have_missed_batches(const File& file, uint32_t stripe) const;
   [[nodiscard]] const std::map<FileId, FileProgress>& get_replicating_files() const {
     return files_;
   }
 
  private:
+  // The stripes of one file for which may_have_missed_batches() holds.
+  struct Outage {
+    LayoutId last_writer_id = 0;
+    absl::btree_set<uint32_t> stripes;
+
+    [[nodiscard]] bool has_open_writer(const File& file) const {
+      return !file.writer_ids.empty() && *file.writer_ids.begin() <= last_writer_id;
+    }
+  };
+
+  void record_outage(const File& file, uint32_t stripe);
   void handle_effects(const Effects& effects);
   void reset_new_replicas(const Effects::ChangedStripe& change);
   // Returns the state to which the replica must change, if any.
-  std::optional<pb::ReplicaState> process_report(ServerId server_id,
+  std::optional<pb::ReplicaState> process_report(const DataServers& servers, ServerId server_id,
                                                  const pb::ReplicaReport& report);
   void adopt_version(const pb::ReplicaReport& report, ServerId server_id);
   void trim_file(const File& file);
@@ -53,6 +68,7 @@ class ReplicaTracker {
   Term& term_;
   std::map<FileId, FileProgress> files_;
   absl::btree_set<FileId> progressed_file_ids_;  // Since the last trim.
+  std::map<FileId, Outage> outages_;
   TaskScope scope_;
 };
 

@@ -112,6 +112,12 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
     }
   }
   if (domains.size() < input.mirror_count) return;
+  // The sources follow the full set, which must be the first replicas of a placement.
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (!is_in_sync(replica) && std::ranges::count(input.retained_ids, replica.server_id) > 0) {
+      kept.replicas.push_back({replica.server_id, pb::REPLICA_RETIRED});
+    }
+  }
   stripe = std::move(kept);
   plan.has_lost_writable_replica |= removes_writable_replica;
 }

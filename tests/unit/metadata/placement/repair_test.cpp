@@ -115,6 +115,15 @@ TEST_F(RepairTest, ReplacesDeadTargetAndNeverRetiresLastInSyncReplica) {
   get_data_server(replicas[0].server_id).start_process();
   set_copies_finishing(true);
   simulator_.run_for(3s);
+  // The absent mirror may alone hold batches of the writer.
+  const auto retained = get_replicas();
+  ASSERT_EQ(retained.size(), 5);
+  for (size_t index = 0; index < retained.size(); ++index) {
+    EXPECT_EQ(retained[index].state, index < 2 ? pb::REPLICA_IN_SYNC : pb::REPLICA_RETIRED);
+  }
+  EXPECT_EQ(std::ranges::count(retained, replicas[1].server_id, &ReplicaPlacement::server_id), 1);
+  get_value(client_.call<pb::Disconnect>());
+  simulator_.run_for(1s);
   expect_regular_placement("/file");
 }
 
