@@ -181,6 +181,7 @@ Fixed; an entry names any part that remains:
 - [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
 - [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
+- [A mirror with an empty disk superseded the absent, intact one](bug-emptied-mirror-replaces-absent-one.md)
 - [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
 - [An empty path named the root](bug-empty-path-names-root.md)
 - [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
@@ -193,8 +194,10 @@ Fixed; an entry names any part that remains:
 - [`etcd init` on an empty member lost closed files](bug-etcd-init-on-empty-member.md)
 - [An etcd member from before a restore stopped the restored cluster](bug-etcd-member-from-before-restore.md)
 - [A moved etcd member and its old machine displaced each other](bug-etcd-moved-member.md)
+- [A data server acknowledged the batches of the previous owner of its address](bug-exchanged-addresses.md)
 - [A process exited with 0 before its commit](bug-exit-before-commit.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
+- [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
 - [After a restore, fsck listed intact files like deleted ones](bug-fsck-lists-moved-files-as-lost.md)
@@ -312,6 +315,7 @@ Fixed; an entry names any part that remains:
 - [Spares kept too much room, and on several disks too little](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
+- [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
 - [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
 - [`status` counted a restarted server as a mirror of batches that it had lost](bug-status-misses-batches-of-wide-files.md)
