@@ -23,14 +23,15 @@ A forced listing is not enough after a restore: the process still has assignment
 in memory.
 
 At first only the address counted. Servers that had been given new addresses were then marked down before they could register, which
-`test_strided_overload_is_sent_once_and_fails_no_server` showed in each run. The directories now keep the boot id with which they joined.
+`test_strided_overload_is_sent_once_and_fails_no_server` showed in each run. Next, the boot id with which the directories had joined counted.
+An independent tester, a model, showed that an old copy of them has it too. Now the boot id of their last registration counts.
 
 ## Cost
 
-A server whose directories an earlier release created, and that restarts at another address during a failover waits up to four seconds.
+A server that restarts at another address during a failover waits up to four seconds if it last ran an earlier release, or had registered less than a second before it stopped.
 
 ## Test
 
-`tests/cluster/test_restore.py`: `test_server_that_was_paused_during_a_restore_is_no_mirror`.
+`tests/cluster/test_restore.py`: `test_server_that_was_paused_during_a_restore_is_no_mirror`. `tests/cluster/test_copied_data_directory.py`.
 `tests/unit/metadata/placement/placement_safety_test.cpp`: `ReplacedProcessNeverGetsItsNameBack`,
 `OldMachineDoesNotOvertakeItsReplacementAfterAFailover`, `RemovedProcessStaysRemovedAfterAChangeOfDisks`.

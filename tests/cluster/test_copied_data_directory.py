@@ -6,13 +6,9 @@ import signal
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster, get_server_status
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="both copies have the same first_boot_id")
 def test_other_copy_of_a_directory_does_not_take_the_name_after_a_failover(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, failure_timeout="10s")

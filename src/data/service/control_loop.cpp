@@ -87,6 +87,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
                                                             : options.failure_domain);
   request.set_boot_id(boot_id_);
   request.set_first_boot_id(identity.cluster_id() == 0 ? boot_id_ : identity.first_boot_id());
+  request.set_last_boot_id(identity.last_boot_id());
   request.set_cluster_id(identity.cluster_id());
   *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
@@ -106,6 +107,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
     co_return tl::unexpected(error);
   }
   last_refusal_.clear();
+  disks_.set_last_boot_id(request.boot_id());
   incarnation_ = response->reply.incarnation();
   CO_RETURN_IF_ERROR(co_await join_cluster(std::move(channel), response->reply));
   server_.heartbeat_urgent.notify_all();

@@ -205,6 +205,8 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
   identity_.set_cluster_id(stored.cluster_id());
   if (is_started_) return {};
   if (identity_.first_boot_id() == 0) identity_.set_first_boot_id(stored.first_boot_id());
+  if (stored.generation() >= identity_.generation())
+    identity_.set_last_boot_id(stored.last_boot_id());
   identity_.set_generation(std::max(identity_.generation(), stored.generation()));
   if (stored.completed_scrub_id() > identity_.completed_scrub_id()) {
     identity_.set_completed_scrub_id(stored.completed_scrub_id());
@@ -300,6 +302,11 @@ Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   }
   durable_identity_ = identity_;
   co_return Status();
+}
+
+void DiskManager::set_last_boot_id(uint64_t boot_id) {
+  identity_.set_last_boot_id(boot_id);
+  durable_identity_.set_last_boot_id(boot_id);
 }
 
 Task<bool> DiskManager::verify_disks() {

@@ -25,6 +25,8 @@ class DiskManager {
   [[nodiscard]] bool has_replaced_disk() const { return has_replaced_disk_; }
   // Durably overwrites the fields of the identity that are not zero in `changes`.
   Task<Status> update_identity(pb::DiskIdentity changes);
+  // The next probe of each disk stores it, so a full or stalled disk does not delay a registration.
+  void set_last_boot_id(uint64_t boot_id);
 
   // Returns true if every disk that is in use is in its place and readable now.
   Task<bool> verify_disks();

@@ -62,7 +62,7 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
       // failover. It may be the one that the owner has replaced.
       const bool is_restart =
           request.address() == stored.address() ||
-          (request.first_boot_id() != 0 && request.first_boot_id() == stored.first_boot_id());
+          (request.last_boot_id() != 0 && request.last_boot_id() == stored.boot_id());
       if (is_restart || server.health != Health::kConnecting) co_return check_new_owner(request);
       co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
                            request.name(), stored.address());
