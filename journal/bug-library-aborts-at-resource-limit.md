@@ -6,7 +6,7 @@
 name, and both throw. So does `std::thread`. Two `timerfd_create` calls were checked as invariants.
 
 **Fix.** `leasefs_connect` creates all contexts and threads and returns their errno. The runtime starts its threads after its
-construction, so that the destructor joins those that did start. A resolver thread that cannot start fails that connection attempt.
+construction, so that the destructor joins those that did start. If a resolver thread cannot start, the I/O thread resolves the address.
 
 **Remains.** Exhausted memory still aborts.
 

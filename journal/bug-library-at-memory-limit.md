@@ -1,4 +1,4 @@
-# Writes at a memory limit aborted the program (partly fixed)
+# Writes at a memory limit abort the program (open; the fix was withdrawn)
 
 ## Found
 
@@ -6,30 +6,49 @@ By an independent tester, a model. Writes under `RLIMIT_AS` ended in `SIGABRT`, 
 
 ## Cause
 
-The client handles no failed allocation: neither the `mmap` of the buffer pool nor `std::bad_alloc`.
+The client handles no failed allocation: neither the `mmap` of the buffer pool nor `std::bad_alloc`. The effect on files
+is that of a killed client.
 
-## Fix
+## Failed attempts
 
-Under `RLIMIT_AS` or `RLIMIT_DATA`, a connect, read, write or append first checks with a trial mapping that its buffers
-and a margin fit. Otherwise it returns `ENOMEM` and has no effect. The margin lets a sync or close save the earlier
-writes. Worker threads, whose stacks and malloc arenas would take that margin, start only with 256 MiB free.
+**A check before each call** (6321760, 903bc1f). A connect, read or write made a trial mapping of its buffers and a margin
+of 16 MiB, and returned `ENOMEM` if that failed. To protect the margin, the connect started the resolver threads, and each
+thread mapped its malloc arena at its start. Another independent tester, a model, found two regressions (finds 1 and 2 of
+`reproducers/exits/FINDS.md`):
 
-The check alone failed in a sweep of the free address space: with about 76 MiB, the late start of a resolver thread and
-a new malloc arena took the margin. The connect now starts those threads, and each thread allocates when it starts.
+1. Small transfers got `ENOMEM` with 200 to 900 MiB free before the connect. glibc maps a 64 MiB arena for each thread
+   while one fits, so the remainder was often less than the 48 MiB that a read required.
+2. Eight threads that read 4 KiB got `ENOMEM` with 128 MiB free, because their trial mappings existed concurrently.
+   Under `mlockall(MCL_FUTURE)`, reads were 100 times slower.
 
-An allocation that fails nevertheless still aborts: if the program itself takes the margin, if concurrent large calls
-together exceed it, or under `vm.overcommit_memory=2`. The effect on files is that of a killed client. Catching
-`std::bad_alloc` was rejected without a trial: it would unwind through the runtime lock and half-built batches, which a
-later commit could save.
+**The same check without side effects.** A prototype around `leasefs_pread` and `leasefs_pwrite` compared
+`/proc/self/statm` with the limit, and started threads and arenas on demand. Find 1 remained, and so did some aborts.
 
-## Cost
+Results of `memory_probe.c` in mode `start`, one run for each of 200 limits from 20 to 1015 MiB free:
 
-A call near the limit is refused even if idle buffers of the pool would have sufficed. Each read and write reads the
-clock, and calls `getrlimit` twice per millisecond or 512 KiB; with a limit, also `mmap` and `munmap`. The time was not
-measured.
+| Library | Success | Error | Abort | Still running after 5 s |
+| --- | --- | --- | --- | --- |
+| a2f51fa, before the check | 165 | 5 | 22 | 8 |
+| 903bc1f, trial mapping | 88 | 112 | 0 | 0 |
+| Prototype with `statm` | 97 | 101 | 2 | 0 |
+| Check removed | 180 | 5 | 15 | 0 |
+
+A check in advance must assume the worst case, and cannot see the free memory inside the arenas, so it refuses programs
+that fit. Not tried: `mallopt(M_ARENA_MAX)`, which changes the allocator of the whole program, and catching
+`std::bad_alloc`, which would unwind through the runtime lock and half-built batches that a later commit could save. A fix
+needs buffer allocation that can fail before a write has any effect, and reserved memory for the commit.
+
+## Fix of the regressions
+
+The check, the early arenas and the early resolver threads are removed, so the abort is back. It also occurs in narrow
+ranges of higher limits, where the arenas leave almost nothing: from 400 to 599 MiB free in steps of 1 MiB, 43 of 800 runs
+aborted, the highest at 548 MiB. With a2f51fa, 31 aborted and 19 were still running after 2 s. The ranges differ slightly:
+421 and 485 MiB now abort in each run. The probe maps 562 MiB instead of 561, and rounds its limit down to whole MiB.
 
 ## Test
 
-`tests/unit/api/test_process_scenarios.py`: `test_write_at_a_memory_limit_does_not_abort`,
-`test_transfers_near_a_memory_limit_succeed_or_return_enomem`, and the expected failure
-`test_close_with_an_exhausted_heap_does_not_abort`.
+In `tests/unit/api/`. Find 1: `test_small_transfer_succeeds_under_a_high_address_space_limit`. Find 2:
+`test_concurrent_reads_under_a_memory_limit_succeed`. Both fail with the check.
+
+Expected failures for the abort: `test_write_at_a_memory_limit_does_not_abort`,
+`test_transfers_near_a_memory_limit_succeed_or_return_enomem` and `test_close_with_an_exhausted_heap_does_not_abort`.

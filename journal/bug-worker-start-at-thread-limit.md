@@ -15,12 +15,12 @@ Servers and mounts share that code.
 A job uses the workers that could start, or an I/O thread if there is none. Each later job tries to start the others.
 
 The resolver threads of Asio also started late, with the first connection to a data server. Writes that had returned
-then timed out. `leasefs_connect` now starts these threads, or fails.
+then timed out. If that thread cannot start, the I/O thread now resolves the address itself. Starting the threads at
+connect (903bc1f) was withdrawn with the memory check (`bug-library-at-memory-limit.md`).
 
 ## Cost
 
-A connect starts one resolver thread per I/O thread, also if the client never transfers data.
-Without a worker, the job delays the connections of that I/O thread.
+Without a worker or resolver thread, the job or name resolution delays the connections of that I/O thread.
 
 ## Test
 

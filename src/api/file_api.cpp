@@ -159,7 +159,6 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   const ErrnoGuard errno_guard;
   const int64_t total_size = check_pieces(file, pieces, piece_count);
   if (total_size < 0) return total_size;
-  RETURN_IF_NEGATIVE(check_write_memory(*file->client, total_size));
   absl::InlinedVector<client::WritePiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
@@ -176,7 +175,6 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const leasefs_write_piece piece{0, data, size};
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
-  RETURN_IF_NEGATIVE(check_write_memory(*file->client, total_size));
   prepare_source(file, piece);
   const auto appended =
       run_modification(file, file->file->append({static_cast<const char*>(data), size}));
@@ -192,9 +190,7 @@ int64_t leasefs_pread(leasefs_file* file, void* data, size_t size, uint64_t offs
 
 int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, size_t piece_count) {
   const ErrnoGuard errno_guard;
-  const int64_t total_size = check_pieces(file, pieces, piece_count);
-  if (total_size < 0) return total_size;
-  RETURN_IF_NEGATIVE(check_read_memory(*file->client, total_size));
+  if (const int64_t result = check_pieces(file, pieces, piece_count); result < 0) return result;
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {

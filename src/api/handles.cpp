@@ -2,19 +2,10 @@
 
 #include <pthread.h>
 
-#include "common/memory_limit.h"
 #include "common/thread_instance.h"
 
 namespace leasefs::api {
 namespace {
-
-// Covers heap objects, partly used slabs, and the calls that share one check.
-constexpr uint64_t kMemoryMarginBytes = 16 * kMiB;
-// A check costs system calls, so a thread's small calls share one, up to these limits.
-constexpr uint64_t kMaxUncheckedBytes = kMiB;
-constexpr Duration kMaxMemoryCheckAge = 1ms;
-// The most memory for reads in flight, and also for read-ahead.
-constexpr uint64_t kMaxReadWindowBytes = 32 * kMiB;
 
 struct LastError {
   std::string message;
@@ -24,24 +15,6 @@ std::atomic<uint64_t> fork_count = 0;
 // At load time: the child of a fork() during a lazy initialization would wait for it forever.
 [[maybe_unused]] const int kForkHandlerRegistration =
     pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
-
-// Data may be buffered both compressed and uncompressed, hence twice `byte_count`.
-int check_transfer_memory(uint64_t byte_count, uint64_t read_ahead_bytes) {
-  thread_local constinit uint64_t unchecked_bytes = 0;
-  thread_local constinit uint64_t checked_read_ahead_bytes = 0;
-  thread_local constinit std::chrono::steady_clock::time_point expiry_time;
-  const auto now = std::chrono::steady_clock::now();
-  unchecked_bytes += 2 * byte_count;
-  if (unchecked_bytes <= kMaxUncheckedBytes && read_ahead_bytes <= checked_read_ahead_bytes &&
-      now < expiry_time) {
-    return 0;
-  }
-  RETURN_IF_NEGATIVE(check_memory(2 * byte_count + read_ahead_bytes));
-  unchecked_bytes = 0;
-  checked_read_ahead_bytes = read_ahead_bytes;
-  expiry_time = now + kMaxMemoryCheckAge;
-  return 0;
-}
 
 }  // namespace
 
@@ -77,25 +50,6 @@ int check_call(const leasefs_client* client, std::initializer_list<Argument> arg
 int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments) {
   if (file == nullptr) return report_error(EBADF, "file is null");
   return check_call(file->client, arguments);
-}
-
-int check_memory(uint64_t buffer_bytes) {
-  const uint64_t required_bytes = kMemoryMarginBytes + buffer_bytes;
-  if (has_memory_headroom(required_bytes)) return 0;
-  return report_error(
-      ENOMEM,
-      fmt::format("the call needs {} free bytes under RLIMIT_AS and RLIMIT_DATA", required_bytes));
-}
-
-int check_write_memory(const leasefs_client& client, uint64_t byte_count) {
-  const uint64_t capacity = client.context.get_config().session.write_buffer_bytes;
-  return check_transfer_memory(std::min(byte_count, capacity), 0);
-}
-
-int check_read_memory(const leasefs_client& client, uint64_t byte_count) {
-  const uint64_t window_bytes =
-      std::min(client.context.get_config().session.write_buffer_bytes / 2, kMaxReadWindowBytes);
-  return check_transfer_memory(std::min(byte_count, window_bytes), window_bytes);
 }
 
 leasefs_attributes convert_attributes(const pb::Attributes& attributes) {

@@ -71,13 +71,6 @@ int check_arguments(std::initializer_list<Argument> arguments);
 int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments = {});
 int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments = {});
 
-// The client cannot recover from a failed allocation, so calls that need buffers are refused in
-// advance. Each of these returns 0, or reports ENOMEM if a memory limit of the process is too
-// close.
-int check_memory(uint64_t buffer_bytes);
-int check_write_memory(const leasefs_client& client, uint64_t byte_count);
-int check_read_memory(const leasefs_client& client, uint64_t byte_count);
-
 leasefs_attributes convert_attributes(const pb::Attributes& attributes);
 pb::Location make_location(const char* path, bool follow_symlink);
 

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <csignal>
-#include <cstdlib>
 #include <optional>
 
 #include "common/result.h"
@@ -51,13 +50,7 @@ std::thread start_background_thread(const char* name, Callback function) {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
-  std::thread thread([function = std::move(function)]() mutable {
-    // A thread's first allocation may map a 64 MiB malloc arena. Later, that could take the address
-    // space that has_memory_headroom() has found for a call.
-    void* volatile allocation = std::malloc(1);
-    std::free(allocation);
-    function();
-  });
+  std::thread thread(std::move(function));
   pthread_setname_np(thread.native_handle(), name);
   return thread;
 }

@@ -12,9 +12,6 @@
 #include <random>
 #include <thread>
 
-#include "common/memory_limit.h"
-#include "common/units.h"
-
 namespace leasefs {
 namespace {
 
@@ -23,8 +20,6 @@ constexpr Duration kMaxTimerSlack = 10ms;
 // Due timers run for at most this long at a time, so that frames are sent and received in between.
 constexpr Duration kMaxTimerSectionDuration = 10ms;
 constexpr size_t kBackgroundThreadCount = 4;
-// A thread's stack and malloc arena must not take the address space that buffers need.
-constexpr size_t kMinHeadroomForThread = 256 * kMiB;
 
 using TimerQueue = absl::btree_map<Runtime::TimerId, Callback>;
 
@@ -174,11 +169,10 @@ class RealRuntime::Implementation {
   }
 
   bool try_start_worker_thread() {
-    if (!has_memory_headroom(kMinHeadroomForThread)) return false;
     try {
       start_io_thread(background_context_, "leasefs-worker");
       return true;
-    } catch (const std::system_error&) {  // At a limit on threads.
+    } catch (const std::system_error&) {  // At a limit on threads or memory.
       return false;
     }
   }

@@ -45,14 +45,18 @@ void TcpHandshake::start_as_client(const Key& key, const std::string& address) {
   const auto parts = split_address(address);
   if (!parts) return report_failure({ErrorCode::kDisconnected, parts.error().message});
   auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+  constexpr auto kFlags = tcp::resolver::numeric_service;
+  auto on_resolved = continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
+    connect_to_endpoint(endpoints.begin());
+  });
   try {
-    resolver->async_resolve(
-        parts->first, parts->second, tcp::resolver::numeric_service,
-        continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
-          connect_to_endpoint(endpoints.begin());
-        }));
-  } catch (const std::system_error& error) {  // The first resolution starts a thread.
-    report_failure({ErrorCode::kDisconnected, error.what()});
+    resolver->async_resolve(parts->first, parts->second, kFlags, on_resolved);
+  } catch (const std::system_error&) {
+    // Asio cannot start its resolver thread at a limit on threads or memory. Buffered writes need
+    // the connection, so the I/O thread resolves the address synchronously.
+    std::error_code error;
+    auto endpoints = resolver->resolve(parts->first, parts->second, kFlags, error);
+    on_resolved(error, std::move(endpoints));
   }
 }
 

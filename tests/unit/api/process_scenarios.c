@@ -16,6 +16,7 @@
 #include <unistd.h>
 
 enum { kValueCount = 1 << 17, kHeaderSize = 4096, kChildTimeoutSeconds = 20 };
+enum { kReaderCount = 8, kReadsPerThread = 1000 };
 
 static bool has_trigger;
 static const char* config_path;
@@ -247,6 +248,39 @@ static void transfer_near_memory_limit(void) {
   check_result(leasefs_disconnect(client), "disconnect");
 }
 
+static void* read_header_repeatedly(void* barrier) {
+  char header[kHeaderSize];
+  leasefs_file* reader;
+  check_setup(leasefs_open(client, file_path, O_RDONLY, 0, NULL, &reader) == 0, "open");
+  check_setup(leasefs_pread(reader, header, kHeaderSize, 0) == kHeaderSize, "pread");
+  pthread_barrier_wait(barrier); /* The main thread sets RLIMIT_AS between these two calls. */
+  pthread_barrier_wait(barrier);
+  for (int index = 0; index < kReadsPerThread; ++index) {
+    check_result(leasefs_pread(reader, header, kHeaderSize, 0), "pread");
+    if (memcmp(header, (char*)values, kHeaderSize) != 0) _exit(1);
+  }
+  check_result(leasefs_close(reader), "close");
+  return NULL;
+}
+
+/* `extra_path` is the free address space in MiB. */
+static void read_concurrently_under_memory_limit(void) {
+  open_file();
+  write_values(0);
+  close_file();
+  pthread_barrier_t barrier;
+  check_setup(pthread_barrier_init(&barrier, NULL, kReaderCount + 1) == 0, "pthread_barrier_init");
+  pthread_t threads[kReaderCount];
+  for (int index = 0; index < kReaderCount; ++index) {
+    check_setup(pthread_create(&threads[index], NULL, read_header_repeatedly, &barrier) == 0,
+                "pthread_create");
+  }
+  pthread_barrier_wait(&barrier);
+  if (has_trigger) limit_address_space(strtoull(extra_path, NULL, 10) << 20);
+  pthread_barrier_wait(&barrier);
+  for (int index = 0; index < kReaderCount; ++index) pthread_join(threads[index], NULL);
+}
+
 static void close_with_exhausted_heap(void) {
   static void* volatile allocation;
   open_file();
@@ -304,6 +338,7 @@ int main(int argument_count, char** arguments) {
                     {"save_records_at_thread_exit", save_records_at_thread_exit},
                     {"preserve_errno", preserve_errno},
                     {"transfer_near_memory_limit", transfer_near_memory_limit},
+                    {"read_concurrently_under_memory_limit", read_concurrently_under_memory_limit},
                     {"close_with_exhausted_heap", close_with_exhausted_heap},
                     {"compress_at_thread_limit", compress_at_thread_limit},
                     {"write_from_mapping", write_from_mapping},

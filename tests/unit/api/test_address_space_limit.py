@@ -1,9 +1,7 @@
-"""A process that fits under one RLIMIT_AS also fits under every higher one."""
+"""A small transfer succeeds under an RLIMIT_AS that is far above its memory use."""
 
 import subprocess
 import sys
-
-import pytest
 
 from support.build import LIBRARY_BUILD_DIRECTORY
 
@@ -23,9 +21,6 @@ os._exit(bool(
 """
 
 
-# Not strict, because the number of malloc arenas depends on the core count.
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the malloc arenas of the library's threads take the free address space")
 def test_small_transfer_succeeds_under_a_high_address_space_limit(cluster):
     command = [sys.executable, "-c", SOURCE, LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so",
                cluster.config_path]

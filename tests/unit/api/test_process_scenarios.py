@@ -60,10 +60,13 @@ def test_first_write_at_a_thread_limit_is_saved(run_scenario):
     assert run_scenario("write_at_thread_limit") == 0
 
 
+@expect_failure("the library handles no failed allocation")
 def test_write_at_a_memory_limit_does_not_abort(run_scenario):
     assert run_scenario("write_at_memory_limit") in (0, CALL_FAILED)
 
 
+# Not strict, because the peak size of the buffers and malloc arenas depends on thread scheduling.
+@expect_failure("the library handles no failed allocation", strict=False)
 @pytest.mark.parametrize("free_mebibytes", [4, 16, 24, 40, 80, 160])
 def test_transfers_near_a_memory_limit_succeed_or_return_enomem(run_scenario, free_mebibytes):
     assert run_scenario("transfer_near_memory_limit", str(free_mebibytes)) == 0
@@ -72,6 +75,11 @@ def test_transfers_near_a_memory_limit_succeed_or_return_enomem(run_scenario, fr
 @expect_failure("the client's coroutines and callbacks cannot unwind std::bad_alloc")
 def test_close_with_an_exhausted_heap_does_not_abort(run_scenario):
     assert run_scenario("close_with_exhausted_heap") in (0, CALL_FAILED)
+
+
+@pytest.mark.parametrize("free_mebibytes", [56, 128])
+def test_concurrent_reads_under_a_memory_limit_succeed(run_scenario, free_mebibytes):
+    assert run_scenario("read_concurrently_under_memory_limit", str(free_mebibytes)) == 0
 
 
 def test_calls_preserve_errno(run_scenario):
