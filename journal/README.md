@@ -147,7 +147,7 @@ Open:
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
-- [Writes at a memory limit aborted the program (partly fixed)](bug-library-at-memory-limit.md)
+- [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)

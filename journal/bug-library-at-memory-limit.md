@@ -1,4 +1,4 @@
-# Writes at a memory limit abort the program (open; the fix was withdrawn)
+# Writes at a memory limit abort the program (open)
 
 ## Found
 
