@@ -4,10 +4,12 @@ import errno
 import os
 import subprocess
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 import pytest
 
+from cluster.restores import list_stripe_servers
 from cluster.test_spare_servers import ONE_STRIPE, SPACE_REPORT_SECONDS, write_blocks
 from cluster.workloads import MIB
 from support.client import ClientError
@@ -81,7 +83,29 @@ def test_drain_leaves_one_disk_with_room_for_a_replacement(start_disk_cluster) -
     assert catch_error(errno.ETIMEDOUT, file.close) is None
 
 
-@expect_failure("each disk keeps room for the largest open replica, and df does not subtract it")
+@expect_failure("a server keeps room for half of its own replicas, but receives whole ones")
+def test_files_with_two_stripes_survive_a_server_failure_on_a_full_cluster(
+        start_disk_cluster) -> None:
+    cluster = start_disk_cluster(3, [128])
+    client, filler_client = start_client(cluster), start_client(cluster)
+    files_by_server = defaultdict(list)  # The key is the server with two replicas of the file.
+    for index in range(18):
+        file = client.open_file(f"/file{index}", "w", striping={"stripe_count": 2})
+        replica_counts = Counter(sum(list_stripe_servers(cluster, f"/file{index}"), []))
+        files_by_server[max(replica_counts, key=replica_counts.get)].append(file)
+    server_name = max(files_by_server, key=lambda name: len(files_by_server[name]))
+    files = files_by_server[server_name][:6]
+    for file in files:
+        write_blocks(file, 10)
+    time.sleep(SPACE_REPORT_SECONDS)
+    for index in range(100):
+        if catch_error(errno.ENOSPC, create_file, filler_client, f"/filler{index}", 6):
+            break
+    cluster.kill_nodes(min(set(cluster.list_nodes("ds")) - {server_name}))
+    for file in files:
+        assert catch_error(errno.ETIMEDOUT, file.close) is None
+
+
 def test_idle_large_file_leaves_room_for_other_writers(start_disk_cluster) -> None:
     cluster = start_disk_cluster(6, [64] * 4)
     client = start_client(cluster)
@@ -93,7 +117,6 @@ def test_idle_large_file_leaves_room_for_other_writers(start_disk_cluster) -> No
     assert catch_error(errno.ENOSPC, create_file, client, "/other", 1) is None
 
 
-@expect_failure("a spare offers only the free space of its fullest eligible disk")
 def test_file_with_one_stripe_fits_into_a_nearly_empty_cluster(start_disk_cluster) -> None:
     client = start_client(start_disk_cluster(3, [64] * 8))
     for index in range(6):
@@ -101,7 +124,6 @@ def test_file_with_one_stripe_fits_into_a_nearly_empty_cluster(start_disk_cluste
                            striping=ONE_STRIPE) is None
 
 
-@expect_failure("a small disk without replicas limits the size of the replicas on a large one")
 def test_available_space_fits_on_disks_of_different_sizes(start_disk_cluster) -> None:
     cluster = start_disk_cluster(4, [32, 200])
     block_count = get_available_mib(cluster) * 3 // 4
@@ -109,7 +131,6 @@ def test_available_space_fits_on_disks_of_different_sizes(start_disk_cluster) ->
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
-@expect_failure("df does not subtract the queued copies of a drain")
 def test_available_space_fits_during_a_drain(start_disk_cluster) -> None:
     cluster = start_disk_cluster(4, [256])
     client = start_client(cluster)
@@ -121,8 +142,6 @@ def test_available_space_fits_during_a_drain(start_disk_cluster) -> None:
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a spare's room is kept on each of its disks; placement is random")
 def test_open_files_with_one_stripe_do_not_block_a_drain(start_disk_cluster) -> None:
     cluster = start_disk_cluster(4, [64] * 8)
     client = start_client(cluster)

@@ -211,23 +211,20 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   std::map<uint32_t, uint64_t> free_bytes;
   std::map<uint32_t, uint64_t> unreserved_bytes;
   std::vector<uint32_t> domain_indexes;
-  size_t max_target_count = SIZE_MAX;
   for (const RegisteredServer& server : servers_.get_servers()) {
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
     domain_indexes.push_back(server.domain_index);
     capacity_bytes[server.domain_index] += server.report.capacity_bytes();
     const SpaceLedger::ServerSpace share = term_.space_ledger.get_share(server.id);
-    if (share.has_divided_space) max_target_count = 1;  // As in get_grantable_bytes().
     const uint64_t byte_count = server.report.is_full() ? 0 : share.free_bytes;
     free_bytes[server.domain_index] += byte_count;
     unreserved_bytes[server.domain_index] +=
-        subtract_saturating(byte_count, share.get_total_spare_bytes());
+        subtract_saturating(byte_count, share.copy_bytes + share.spare_bytes);
   }
   pb::StatFileSystem::Reply reply;
   reply.set_capacity_bytes(compute_mirrored_bytes(capacity_bytes, term_.options.mirror_count));
   reply.set_free_bytes(compute_mirrored_bytes(free_bytes, term_.options.mirror_count));
-  const size_t target_count = std::min(
-      max_target_count, count_replacement_targets(domain_indexes, term_.options.mirror_count));
+  const size_t target_count = count_replacement_targets(domain_indexes, term_.options.mirror_count);
   const uint64_t usable_bytes = get_usable_bytes(
       compute_mirrored_bytes(unreserved_bytes, term_.options.mirror_count), target_count);
   reply.set_reserved_bytes(subtract_saturating(reply.free_bytes(), usable_bytes));

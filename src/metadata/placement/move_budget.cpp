@@ -20,7 +20,7 @@ uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server,
   const SpaceLedger::ServerSpace& space = term.space_ledger.get_server(server.id);
   const uint64_t reserve_bytes =
       std::max((server.report.used_bytes() + free_bytes) / 100 * kReservePercent,
-               space.replacement_bytes + space.get_total_spare_bytes() + extra_kept_bytes);
+               space.replacement_bytes + space.spare_bytes + extra_kept_bytes);
   return free_bytes - std::min(free_bytes, reserve_bytes);
 }
 

@@ -20,8 +20,6 @@ constexpr uint64_t kTargetBytesPerMovedByte = 3;
 constexpr uint64_t kMinBatchBytes = 12 * kKiB;
 // Besides its first file, a replica creates one for at least this many bytes.
 constexpr uint64_t kMinSegmentBytes = 4 * kMiB;
-// As in DiskRouter: a disk gets no new replica while another has this many times its free space.
-constexpr uint64_t kMaxFreeSpaceRatio = 4;
 constexpr Duration kShortageDuration = 2s;
 // For this long after a recall, a server's space is granted only where it is required.
 constexpr Duration kRecallDuration = 1s;
@@ -52,17 +50,6 @@ pb::SpaceAmount get_total_amount(const SpaceLedger::FileSpace& file) {
 uint64_t get_stored_bytes(const SpaceLedger::FileSpace& file, uint32_t stripe) {
   const uint64_t* byte_count = find_value(file.stored_bytes, stripe);
   return byte_count != nullptr ? *byte_count : 0;
-}
-
-uint64_t get_target_disk_bytes(const pb::Heartbeat::Request& request) {
-  const pb::SpaceReport& report = request.space();
-  if (!report.has_min_disk_free_bytes()) return UINT64_MAX;
-  if (!report.is_unbalanced()) return report.min_disk_free_bytes();
-  absl::btree_set<uint64_t> sizes = {report.min_disk_free_bytes()};
-  for (const pb::DiskStatus& disk : request.disks()) {
-    if (disk.state() == pb::DISK_UP) sizes.insert(disk.free_bytes());
-  }
-  return *sizes.lower_bound(*sizes.rbegin() / kMaxFreeSpaceRatio);
 }
 
 // Returns the largest of `values` afterwards. They omit zeros.
@@ -150,7 +137,6 @@ void SpaceLedger::charge_spares(const FileSpace& space, uint64_t old_bytes, uint
   if (old_bytes == new_bytes) return;
   for (const ServerId id : space.spare_ids) {
     ServerEntry& spare = get_entry(id);
-    spare.largest_spare_bytes = replace_value(spare.spare_sizes, old_bytes, new_bytes);
     for (const ReplicaCount mirror : space.replica_counts) {
       uint64_t& sum = spare.spare_sums_by_mirror[mirror.server_id];
       const uint64_t old_sum = std::exchange(sum, sum - old_bytes + new_bytes);
@@ -163,7 +149,6 @@ void SpaceLedger::charge_spares(const FileSpace& space, uint64_t old_bytes, uint
 SpaceLedger::ServerSpace SpaceLedger::get_spare_share(ServerId id, const FileSpace& file) const {
   ServerSpace share = get_share(id);
   if (file.has_spare(id)) return share;
-  share.largest_spare_bytes = std::max(share.largest_spare_bytes, file.spare_bytes);
   for (const ReplicaCount mirror : file.replica_counts) {
     const uint64_t* sum = id < servers_.size()
                               ? find_value(servers_[id].spare_sums_by_mirror, mirror.server_id)
@@ -296,7 +281,6 @@ void SpaceLedger::presume_replica_sizes(const File& file, FileSpace& space) {
       // The next heartbeat adds the server's share of the other replicas.
       if (space.target_count > 0) {
         server.replacement_bytes = std::max(server.replacement_bytes, byte_count);
-        server.largest_replacement_bytes = std::max(server.largest_replacement_bytes, byte_count);
       }
     }
   }
@@ -341,8 +325,6 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
                                 ? std::min(request.space().free_inode_count(), kMaxInodeCount)
                                 : kMaxInodeCount;
   server.is_reclaiming = request.space().is_reclaiming();
-  server.target_disk_bytes = get_target_disk_bytes(request);
-  server.has_divided_space = server.target_disk_bytes < server.free_bytes / 3 * 2;
   const ClusterTime sample_time =
       request.has_space() ? request.space().sample_time() : now - kUnreportedSampleAge.count();
   if (server.reclaim_request && server.reclaim_request->reply_time <= sample_time &&
@@ -501,7 +483,6 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
     largest_bytes = std::max(largest_bytes, byte_count);
     share_bytes += byte_count / file->target_count;
   }
-  server.largest_replacement_bytes = largest_bytes + largest_bytes / kReplacementBytesPerMarginByte;
   server.replacement_bytes = std::max(largest_bytes, share_bytes);
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
 }
@@ -512,33 +493,9 @@ uint64_t SpaceLedger::ServerSpace::get_inode_limit_bytes() const {
 }
 
 uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
-  // With one replica on a disk, each written byte adds one to the room that the disk keeps.
-  if (has_divided_space) target_count = std::min<size_t>(target_count, 1);
   const uint64_t byte_count =
       subtract_saturating(free_bytes, copy_bytes + replacement_bytes + spare_bytes);
   return std::min(get_usable_bytes(byte_count, target_count), get_inode_limit_bytes());
-}
-
-// Copies and replacements spread over all disks, so the disk keeps its share of the space for them.
-// A server may put a replica on any disk, so each keeps all the space for the largest.
-void SpaceLedger::ServerSpace::limit_to_disk(uint64_t disk_free_bytes) {
-  if (disk_free_bytes >= free_bytes) return;
-  const double fraction = static_cast<double>(disk_free_bytes) / free_bytes;
-  free_bytes = disk_free_bytes;
-  copy_bytes = static_cast<uint64_t>(copy_bytes * fraction);
-  replacement_bytes =
-      std::max(largest_replacement_bytes, static_cast<uint64_t>(replacement_bytes * fraction));
-  spare_bytes =
-      largest_spare_bytes + static_cast<uint64_t>((spare_bytes - largest_spare_bytes) * fraction);
-}
-
-uint64_t SpaceLedger::ServerSpace::get_total_spare_bytes() const {
-  if (spare_bytes == 0 || target_disk_bytes >= free_bytes) return spare_bytes;
-  ServerSpace disk = *this;
-  disk.limit_to_disk(target_disk_bytes);
-  if (disk.spare_bytes >= disk.free_bytes) return std::max(spare_bytes, free_bytes);
-  return static_cast<uint64_t>(static_cast<double>(disk.spare_bytes) / disk.free_bytes *
-                               free_bytes);
 }
 
 uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
@@ -547,8 +504,7 @@ uint64_t SpaceLedger::get_placeable_bytes(ServerId id) const {
 }
 
 uint64_t SpaceLedger::get_max_move_bytes(ServerId id) const {
-  ServerSpace server = get_share(id);
-  server.spare_bytes = server.get_total_spare_bytes();
+  const ServerSpace server = get_share(id);
   return subtract_saturating(server.get_grantable_bytes(0), server.get_charged_bytes()) /
          kTargetBytesPerMovedByte;
 }

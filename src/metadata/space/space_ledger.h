@@ -27,22 +27,17 @@ class SpaceLedger {
   struct ServerSpace {
     bool has_report = false;
     bool is_reclaiming = false;
-    bool has_divided_space = false;  // Among several disks that get new replicas.
     // The server has freed all the space that it can after the changes before this time.
     ClusterTime reclaimed_time = 0;
     ClusterTime shortage_end_time = 0;  // Until then, the server is told to reclaim space.
     ClusterTime last_grant_time = 0;    // An upper bound while grants are being recalled.
     ClusterTime recall_end_time = 0;    // Until then, only required bytes are granted.
     uint64_t free_bytes = 0;
-    // With several disks, the least free space of those that get new replicas.
-    uint64_t target_disk_bytes = UINT64_MAX;
     uint64_t granted_bytes = 0;
     uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
     uint64_t copy_bytes = 0;         // What moves and written syncing replicas still lack.
     uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
-    uint64_t largest_replacement_bytes = 0;  // The part for the largest replica.
     uint64_t spare_bytes = 0;  // Likewise, for the files whose spare it is; see SpareSelector.
-    uint64_t largest_spare_bytes = 0;  // The part for the largest file, which needs a single disk.
     uint64_t free_inode_count = kMaxInodeCount;
     // The replicas of files with grants, and of those whose grants have ended since the sample.
     uint64_t charged_replica_count = 0;
@@ -53,10 +48,6 @@ class SpaceLedger {
     // The upper limit of get_charged_bytes() for a further grant. `target_count` is that of the
     // file's FileSpace.
     [[nodiscard]] uint64_t get_grantable_bytes(size_t target_count) const;
-    // The free_bytes at which each disk still has its part of spare_bytes; see limit_to_disk().
-    [[nodiscard]] uint64_t get_total_spare_bytes() const;
-    // Reduces the free space, and the space that is kept, to those of one disk.
-    void limit_to_disk(uint64_t disk_free_bytes);
   };
   struct ReplicaCount {
     ServerId server_id = 0;
@@ -168,8 +159,7 @@ class SpaceLedger {
     // release.
     std::deque<std::pair<ClusterTime, Release>> releases;
     absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
-    // The spare_bytes of the files whose spare it is, and their sums by mirror.
-    absl::btree_multiset<uint64_t> spare_sizes;
+    // The spare_bytes of the files whose spare it is, summed by mirror.
     absl::flat_hash_map<ServerId, uint64_t> spare_sums_by_mirror;
     absl::btree_multiset<uint64_t> spare_sums;  // The values of spare_sums_by_mirror.
   };

@@ -277,19 +277,20 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   return reply;
 }
 
+// Copies and replacements spread over all disks, so the disk keeps its share of the space for them.
 SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId file_id) const {
   SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
   const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
   if (!report.has_min_disk_free_bytes()) return share;
   const uint64_t free_bytes =
       find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
-  SpaceLedger::ServerSpace full_disk = share;
-  share.limit_to_disk(std::max(free_bytes, share.target_disk_bytes));
-  if (free_bytes >= share.target_disk_bytes) return share;
-  // A disk below target_disk_bytes gets no new replica, but the file may use the others too.
-  full_disk.largest_spare_bytes = full_disk.largest_replacement_bytes = 0;
-  full_disk.limit_to_disk(free_bytes);
-  return share.get_grantable_bytes(0) < full_disk.get_grantable_bytes(0) ? share : full_disk;
+  if (free_bytes >= share.free_bytes) return share;
+  const double fraction = static_cast<double>(free_bytes) / share.free_bytes;
+  share.free_bytes = free_bytes;
+  share.copy_bytes = static_cast<uint64_t>(share.copy_bytes * fraction);
+  share.replacement_bytes = static_cast<uint64_t>(share.replacement_bytes * fraction);
+  share.spare_bytes = static_cast<uint64_t>(share.spare_bytes * fraction);
+  return share;
 }
 
 uint64_t SpaceService::get_available_bytes(ServerId server_id, FileId file_id) const {

@@ -45,7 +45,6 @@ bool SpareSelector::is_replica_too_large(FileId file_id, ServerId server_id) con
 
 int64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const {
   SpaceLedger::ServerSpace share = ledger_.get_spare_share(server_id, space);
-  share.limit_to_disk(share.target_disk_bytes);
   const uint64_t missing_bytes = subtract_saturating(
       share.copy_bytes + share.replacement_bytes + share.spare_bytes, share.free_bytes);
   return static_cast<int64_t>(share.get_grantable_bytes(0)) -
