@@ -8,6 +8,7 @@
 
 **Cost.** None; the grants are unchanged.
 
-**Remains.** Copies that are not yet planned do not count, so the available space can fall further during a drain.
+**Remains.** Copies that are not yet planned do not count, so the available space can fall further during a drain. In the tester's script, `df` now shows 44 MiB and a file gets
+36 to 38, which is below the script's 90%: the copies leave the servers with [unequal free space](bug-df-ignores-unequal-free-space.md).
 
 **Test.** `test_available_space_fits_during_a_drain` in `tests/cluster/test_disk_capacities.py`.

@@ -142,6 +142,15 @@ def test_available_space_fits_during_a_drain(start_disk_cluster) -> None:
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
+@expect_failure("df sums the free space, but the fullest server limits a file with equal shares")
+def test_available_space_fits_on_servers_with_unequal_free_space(start_cluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
+    cluster.reconfigure_node("ds2", capacity="80MiB")
+    block_count = get_available_mib(cluster) * 9 // 10
+    client = start_client(cluster)
+    assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
 def test_open_files_with_one_stripe_do_not_block_a_drain(start_disk_cluster) -> None:
     cluster = start_disk_cluster(4, [64] * 8)
     client = start_client(cluster)
