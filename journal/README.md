@@ -143,6 +143,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
+- [`df` shows more than fits into a file if the servers' free space differs (open)](bug-df-ignores-unequal-free-space.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
@@ -152,6 +153,7 @@ Open:
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
+- [The room for a replacement can be too small (open)](bug-replacement-room-is-too-small.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 
@@ -173,6 +175,7 @@ Fixed; an entry names any part that remains:
 - [A server whose only disk was dead counted as a mirror](bug-dead-single-disk.md)
 - [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
 - [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
+- [`df` showed the space of a drain's queued copies as available](bug-df-ignores-queued-copies.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
 - [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
 - [`drain --wait` failed for a problem that did not block the drain](bug-drain-fails-for-unrelated-problem.md)
@@ -302,6 +305,7 @@ Fixed; an entry names any part that remains:
 - [`rm -r` followed a new link out of its tree](bug-rm-follows-new-symlink.md)
 - [`rm -rf` stopped at a file that had vanished](bug-rm-force-stops-at-vanished-file.md)
 - [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
+- [Replacement room on each disk refused writes and drains](bug-room-on-each-disk-refuses-writes.md)
 - [Root kept opening a private file after the squash](bug-root-squash-misses-cached-handles.md)
 - [A scrub skipped the descriptors of a busy replica](bug-scrub-of-busy-replica.md)
 - [A scrub verified the page cache](bug-scrub-reads-cache.md)
@@ -312,7 +316,7 @@ Fixed; an entry names any part that remains:
 - [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
-- [Spares kept too much room, and on several disks too little](bug-spare-room-is-miscounted.md)
+- [Spares kept too much room](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
