@@ -1,6 +1,6 @@
 # The room for a replacement can be too small (open)
 
-**Found by** independent testers, both models: find 1 in [the report on spares](reproducers/spares/FINDS.md), and finds 3 and 4 in [that on capacities](reproducers/capacities/FINDS.md).
+**Found by** independent testers, both models: find 1 in the report on spares (`reproducers/spares/FINDS.md`), and finds 3 and 4 in that on capacities (`reproducers/capacities/FINDS.md`).
 
 A file has uncommitted writes, other files fill the cluster, and one of its servers fails. No server can take the replica. Unless that server returns or space
 is freed within `operation_timeout`, `close` gives `ETIMEDOUT` and the writes are lost.
