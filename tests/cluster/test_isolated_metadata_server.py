@@ -3,6 +3,9 @@
 import time
 from collections.abc import Callable
 
+import pytest
+
+from support.client import ClientError
 from support.cluster import Cluster
 
 
@@ -45,3 +48,14 @@ def test_uncommitted_writes_survive_an_isolated_server(
     with cluster.firewall.partition([active], ["client0", *cluster.list_nodes("ds")]):
         handle.close()
         assert client.read_file("/file") == b"uncommitted"
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="only the connections of data servers count for a handover")
+def test_standby_replaces_a_server_that_no_client_reaches(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(is_partitionable=True)
+    client = cluster.start_client("client0", cluster.write_client_config(operation_timeout="40s"))
+    client.write_file("/file", b"saved")
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+        assert client.read_file("/file") == b"saved"

@@ -116,6 +116,18 @@ def test_repeated_writes_do_not_hide_the_loss_of_another_client(cluster):
     expect_refused_rename(client)
 
 
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="only the client that lost the writes knows their ranges")
+def test_writes_that_another_client_repeats_allow_the_rename(cluster):
+    client = cluster.start_client()
+    client.write_file("/state", b"old")
+    client.write_file("/state.tmp", b"head")
+    lose_writes(cluster.start_client("other"), [(4, b"tail")])
+    client.write_file("/state.tmp", b"tail", 4)
+    client.rename_file("/state.tmp", "/state")
+    assert client.read_file("/state") == b"headtail"
+
+
 def test_library_listing_commits_the_writes_that_extend_a_file(cluster):
     writer = cluster.start_client("writer")
     writer.open_file("/file", "w").write(0, b"data")

@@ -167,3 +167,41 @@ def test_restore_waits_for_servers_that_were_undrained(start_cluster: StartClust
     result = cluster.run_command("get", "--config", config_path, "/file", "-", check=False)
     zero_count = result.stdout.count("\0")
     assert zero_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="replicas store no record of an open or a close")
+def test_writer_from_after_the_backup_leaves_an_unreported_loss(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/checkpoint", input="complete")
+    cluster.run_command("put", "-", "/next", input="head")
+    backup_path = take_backup(cluster)
+    wait_until_fsck_passes(cluster)
+    client = cluster.start_client()
+    file = client.open_file("/next", "w")
+    stop_data_servers(cluster)
+    file.write(4, b"tail")
+    client.process.kill()
+    restore_backup(cluster, backup_path)
+    start_data_servers(cluster)
+    assert cluster.run_command("mv", "/next", "/checkpoint", check=False).returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the backup does not name the servers that were added later")
+def test_restore_waits_for_servers_that_were_added(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    client = cluster.start_client()
+    client.open_file("/file", "w", striping={"stripe_count": 1}).close()
+    backup_path = take_backup(cluster)
+    start_data_servers(cluster, "ds2", "ds3")
+    for node in ("ds0", "ds1"):
+        cluster.run_command("drain", node, "--wait")
+    client.write_file("/file", b"saved")
+    client.disconnect()
+    stop_and_restore(cluster, backup_path)
+    start_data_servers(cluster, "ds0", "ds1")
+    config_path = cluster.write_client_config(operation_timeout="15s")
+    result = cluster.run_command("get", "--config", config_path, "/file", "-", check=False)
+    assert result.returncode != 0 or result.stdout == "saved"

@@ -94,14 +94,19 @@ def test_unreported_bytes_do_not_cause_an_early_refusal(
         client.remove_file("/file")
 
 
-def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="512MiB")
-    client = cluster.start_client()
+def write_file_and_add_spares(cluster: Cluster, client) -> None:
+    """Only ds2 is large enough for /file."""
     with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
         write_blocks(file, 100)
     for node in ("ds2", "ds3"):
         cluster.start_node(node)
     cluster.reconfigure_node("ds3", capacity="64MiB")
+
+
+def test_write_succeeds_while_the_spare_is_stopped(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="512MiB")
+    client = cluster.start_client()
+    write_file_and_add_spares(cluster, client)
     cluster.stop_node("ds2")
     client.write_file("/file", b"tail", 100 * MIB)
 
@@ -110,11 +115,7 @@ def test_write_succeeds_after_a_mirror_has_moved_to_the_only_spare(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="160MiB")
     client = cluster.start_client()
-    with client.open_file("/file", "w", striping=ONE_STRIPE) as file:
-        write_blocks(file, 100)
-    for node in ("ds2", "ds3"):
-        cluster.start_node(node)
-    cluster.reconfigure_node("ds3", capacity="64MiB")
+    write_file_and_add_spares(cluster, client)
     cluster.stop_node("ds0")
     for index in range(100, 103):
         client.write_file("/file", os.urandom(MIB), index * MIB)
