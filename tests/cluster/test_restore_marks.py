@@ -1,0 +1,118 @@
+"""A restore marks the bytes that may be lost, and fsck identifies the files without data."""
+
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
+                              stop_data_servers, take_backup, wait_until_fsck_passes)
+from cluster.workloads import MIB, expect_error
+from support.cluster import Cluster
+from support.processes import wait_until
+
+StartCluster = Callable[..., Cluster]
+
+
+def restore_cluster(cluster: Cluster, backup_path: Path) -> None:
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+
+
+def crash_writer(cluster: Cluster, offset: int) -> None:
+    client = cluster.start_client()
+    client.open_file("/file", "w").write(offset, b"lost")
+    client.process.kill()
+    wait_until(lambda: cluster.run_json_command("layout", "/file")["stripes"][0]["version"] == 2,
+               "the stripe has the abort record")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the mark for an unreported loss ends at the size in the backup")
+def test_mark_covers_a_file_that_grew_after_the_backup(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="header")
+    crash_writer(cluster, offset=4096)
+    backup_path = take_backup(cluster)
+    client = cluster.start_client()
+    client.write_file("/file", b"tail", offset=8192)
+    client.disconnect()
+    restore_cluster(cluster, backup_path)
+    with cluster.start_client().open_file("/file") as file, expect_error():
+        file.read(4096, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the adoption of a newer replica resets hole_bytes")
+def test_get_refuses_a_restored_file_with_holes_and_an_unreported_loss(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    idle_client, client = cluster.start_client(), cluster.start_client()
+    idle_client.open_file("/file", "w")
+    backup_path = take_backup(cluster)
+    client.write_file("/file", b"tail", offset=3 * MIB)
+    client.disconnect()
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    idle_client.process.kill()
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    exit_status = cluster.run_command("get", "/file", "-", check=False).returncode
+    assert exit_status != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a second restore keeps first_open_layout_id of the first backup")
+def test_loss_that_was_accepted_before_the_backup_marks_no_file(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="older")
+    backup_path = take_backup(cluster)
+    crash_writer(cluster, offset=0)
+    restore_cluster(cluster, backup_path)
+    cluster.run_command("accept-loss", "/file")
+    backup_path = take_backup(cluster)
+    client = cluster.start_client()
+    client.write_file("/file", b"rewritten")
+    client.disconnect()
+    restore_cluster(cluster, backup_path)
+    assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="fsck ignores the version of a retired replica")
+def test_fsck_ignores_a_stale_replica_of_a_deleted_file(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"older", striping={"stripe_count": 1})
+    wait_until_fsck_passes(cluster)
+    node = list_stripe_servers(cluster, "/file")[0][0]
+    cluster.stop_node(node)
+    cluster.run_command("drain", node, "--wait")
+    client.write_file("/file", b"newer")
+    client.disconnect()
+    time.sleep(8)  # The metadata server trims the records.
+    backup_path = take_backup(cluster)
+    cluster.run_command("rm", "/file")
+    restore_cluster(cluster, backup_path)
+    [problem] = cluster.run_json_command("fsck", check=False)["problems"]
+    assert "data is stored on" not in problem["description"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="each abort record marks the file, also one before a truncate to 0")
+def test_rewritten_file_of_a_killed_process_is_readable(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="older")
+    backup_path = take_backup(cluster)
+    mount = cluster.mount()
+    subprocess.run(["sh", "-c", "exec 3>>$0; echo x >&3; kill -9 $$", mount.path / "file"])
+    time.sleep(2)  # The abort record is appended.
+    (mount.path / "file").write_text("rewritten")
+    mount.unmount()
+    restore_cluster(cluster, backup_path)
+    assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
