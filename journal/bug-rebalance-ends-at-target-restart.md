@@ -13,3 +13,6 @@
 **Cost.** A server that is lost for good must be drained before a rebalance finishes. An older `rebalance --wait` waits for that without naming it.
 
 **Tests.** `test_rebalance_outlasts_a_reboot_of_the_new_server` and `test_rebalance_ends_once_a_lost_server_is_drained` in `tests/cluster/test_operator_results.py`.
+
+**A regression of that fix**, found by another tester: a waiting rebalance made no new plan, and so finished unbalanced if files had changed meanwhile. It now plans
+every 30 s while it waits, and when the wait ends. Test: `tests/cluster/test_repeated_rebalance.py`.

@@ -2,15 +2,11 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from cluster.restores import list_stripe_servers
 from cluster.workloads import MIB, generate_bytes
 from support.cluster import Cluster, get_server_status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a waiting rebalance plans again only after a change of health")
 def test_second_rebalance_plans_again(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=5, metadata_servers=1, repair_delay="1s")
     cluster.kill_nodes("ds4")

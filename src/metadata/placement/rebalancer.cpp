@@ -10,6 +10,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kStepInterval = 100ms;
+constexpr Duration kWaitingPlanInterval = 30s;
 constexpr SizeLimit kQueuedFileCount{"queued_rebalance_files", 100'000};
 // Bounds the search for interrupted moves. With more irregular files, repairs distort the plan
 // anyway.
@@ -167,6 +168,7 @@ Task<> Rebalancer::run_rebalance() {
   bool has_made_progress = true;
   size_t target_count = 0;  // When the last plan started.
   LocalTime plan_time;
+  bool has_waited = false;  // For a server, while the files may have changed.
   const auto has_changed_health = [&](const RegisteredServer& server) {
     return server.health_change_time > plan_time;
   };
@@ -196,6 +198,12 @@ Task<> Rebalancer::run_rebalance() {
       if (std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
             return is_awaited(term_, server);
           })) {
+        has_waited = true;
+        has_made_progress = term_.runtime.get_time() - plan_time >= kWaitingPlanInterval;
+        continue;
+      }
+      if (std::exchange(has_waited, false)) {
+        has_made_progress = true;
         continue;
       }
       stored::Settings settings = term_.state.settings;
