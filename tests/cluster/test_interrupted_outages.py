@@ -14,7 +14,7 @@ from support.client import ClientError
 from support.cluster import Cluster, get_server_status
 
 
-class NameTakenError(AssertionError):
+class DefectError(AssertionError):
     """Distinguishes the defect from a failed assertion of the set-up."""
 
 
@@ -81,7 +81,7 @@ def test_clients_survive_an_isolation_that_ends_before_the_handover(
         file.close()
 
 
-@pytest.mark.xfail(strict=False, raises=NameTakenError,
+@pytest.mark.xfail(strict=False, raises=DefectError,
                    reason="a copy from the owner's current boot has its last_boot_id")
 def test_snapshot_of_a_running_server_does_not_take_its_name(
         start_cluster: Callable[..., Cluster]) -> None:
@@ -100,4 +100,32 @@ def test_snapshot_of_a_running_server_does_not_take_its_name(
     os.kill(cluster.get_pid("ds0"), signal.SIGCONT)
     actual_address = get_server_status(cluster.wait_until_healthy(), "ds0")["address"]
     if actual_address != address:
-        raise NameTakenError(f"expected ds0 at {address}, got {actual_address}")
+        raise DefectError(f"expected ds0 at {address}, got {actual_address}")
+
+
+@pytest.mark.xfail(strict=True, raises=DefectError,
+                   reason="a move with a stalled target takes any other, and is planned again")
+def test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(metadata_servers=1, is_partitionable=True)
+    client, nodes = cluster.start_client(), cluster.list_nodes("ds")
+    paths = [f"/{index}" for index in range(20)]
+    for path in paths:
+        client.write_file(path, os.urandom(4 * MIB), striping={"stripe_count": 1})
+    cluster.run_command("rebalance", "--wait")
+    cluster.start_node("ds4")
+    cluster.wait_until_healthy()
+
+    def list_replicas() -> set[tuple[str, str]]:
+        return {(path, node) for path in paths for node in list_stripe_servers(cluster, path)[0]
+                if node in nodes}
+
+    replicas, move_count = list_replicas(), 0
+    with cluster.firewall.partition(["ds4"], nodes):
+        cluster.run_command("rebalance")
+        for _ in range(10):
+            time.sleep(5)
+            previous_replicas, replicas = replicas, list_replicas()
+            move_count += len(replicas - previous_replicas)
+    if move_count > 16:  # Twice the share of ds4.
+        raise DefectError(f"{move_count} replicas moved between balanced servers")

@@ -1,6 +1,7 @@
 """Runs one fault scenario with default timeouts: NAME [--control] [OPTION...].
 
-Needs LEASEFS_BUILD and root. Exits with 1 if the bug shows, and with 2 if the set-up failed.
+Needs root, LEASEFS_BUILD, and the directory ../histories in PYTHONPATH.
+Exits with 1 if the bug shows, and with 2 if the set-up failed.
 """
 import contextlib
 import os
@@ -8,9 +9,7 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "histories"))
 from histories_support import IS_CONTROL, MIB, get_outcome, run_check, start_cluster
 from cluster.restores import list_stripe_servers
 from support.cluster import get_server_status
@@ -57,6 +56,8 @@ def refill_mirror():
             cluster.start_node(node)
             cluster.wait_until_healthy()
         file.write(0, data)
+        if "--committed" in sys.argv:
+            file.sync()
         time.sleep(12)
         assert cluster.has_bytes_on_disk(refilled, data[:64])
         print_layout(cluster, "refilled")
@@ -70,6 +71,14 @@ def refill_mirror():
         os.kill(cluster.get_pid(refilled), signal.SIGCONT)
         time.sleep(5)
         print_layout(cluster, "resumed")
+        if "--committed" in sys.argv:
+            print("readable:", cluster.start_client().read_file("/file") == data)
+            time.sleep(45)
+            print_layout(cluster, "after repair_delay")
+            count = cluster.get_status()["degraded_stripe_count"]
+            file.close()
+            cluster.wait_until_healthy()
+            return ["saved data had one copy until its idle writer closed"] * (count > 0)
         if "--remove" in sys.argv:
             for command in ("drain", "remove"):
                 print(command, cluster.run_command(command, peer, check=False))
@@ -78,7 +87,7 @@ def refill_mirror():
 
 
 def roll_back_last_mirror():
-    """The intact mirror stops first. The other one returns with an old disk, then the intact one."""
+    """The intact mirror stops first, and returns after the other one has got an old disk."""
     with start_cluster(metadata_servers=1) as cluster:
         client, file, data = open_written_file(cluster)
         old, intact = list_stripe_servers(cluster, "/file")[0]
@@ -188,9 +197,32 @@ def drain_at_low_rate():
             client.write_file(f"/{index}", os.urandom(int(get_option("mib", 8)) * MIB),
                               striping={"stripe_count": 1})
         start = time.monotonic()
-        cluster.run_command("drain", "ds0", "--wait", "--rate", get_option("rate", "1M"), timeout=200)
+        cluster.run_command("drain", "ds0", "--wait", "--rate", get_option("rate", "1M"))
         print(f"the drain took {time.monotonic() - start:.1f} s")
         return [line for line in cluster.read_log("mds0").splitlines() if "copies nothing" in line]
+
+
+def rebalance_beside_writer():
+    """24 healthy targets share two sources, which a writer throttles. --control has no writer."""
+    with start_cluster(data_servers=2, metadata_servers=1) as cluster:
+        client, file, data = open_written_file(cluster)
+        for index in range(60):
+            client.write_file(f"/{index}", os.urandom(8 * MIB), striping={"stripe_count": 1})
+        for index in range(2, 26):
+            cluster.start_node(f"ds{index}")
+        cluster.wait_until_healthy()
+        process, start = cluster.start_command("rebalance", "--wait"), time.monotonic()
+        while process.poll() is None and time.monotonic() - start < 55:
+            if not IS_CONTROL:
+                file.write(0, data[:MIB])
+                file.sync()
+            time.sleep(0.05)
+        stripes = [cluster.run_json_command("layout", f"/{index}")["stripes"][0]
+                   for index in range(60)]
+        print(cluster.get_client_log_path("rebalance").read_text()[-130:],
+              sum(stripe["states"].count("retired") for stripe in stripes), "retired replicas")
+        lines = [line for line in cluster.read_log("mds0").splitlines() if "copies nothing" in line]
+        return [f"{len(lines)} reports of healthy targets: {lines[0]}"] if lines else []
 
 
 def operate_on_retained_replicas():
