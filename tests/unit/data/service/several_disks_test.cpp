@@ -85,7 +85,11 @@ TEST_F(SeveralDisksTest, RefusesReadOfLostReplicaUntilItsDiskReturns) {
   disks_.get_disk(index).get_options().error_probability = 0;
   ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
   ASSERT_TRUE(wait_until_complete(0));
-  EXPECT_EQ(get_value(read_content(0)), content_);
+  // The server admits reads only from the reply to its first ready heartbeat, which one can
+  // overtake.
+  Result<std::string> content = read_content(0);
+  if (has_error(content, ErrorCode::kNotReady)) content = read_content(0);
+  EXPECT_EQ(get_value(std::move(content)), content_);
 }
 
 TEST_F(SeveralDisksTest, RemovesOldCopyOfReturningDisk) {
