@@ -22,3 +22,6 @@ A new field of `Entry`, which older servers ignore; a handover needs a new leade
 While most data servers are down, records wait up to 200 ms once in 3 s. A leader that half of the data servers reach stays active, even if no client does.
 
 **Tests.** `tests/cluster/test_isolated_metadata_server.py` and `JournalTest.Handover*`.
+
+**A gap in that fix**, found by another tester: if the isolation ended before the handover, the postponed expiries ran before the clients had reconnected. The leases are now
+extended by the length of the isolation, so a dead client expires that much later. Test: `test_clients_survive_an_isolation_that_ends_before_the_handover`.

@@ -65,8 +65,6 @@ def test_last_mirror_with_an_old_disk_does_not_replace_an_absent_one(
     assert client.read_file("/file") == data
 
 
-@pytest.mark.xfail(strict=False, raises=ClientError,
-                   reason="postponed expiries run as soon as half of the data servers are back")
 def test_clients_survive_an_isolation_that_ends_before_the_handover(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(is_partitionable=True)

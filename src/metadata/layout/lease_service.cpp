@@ -172,24 +172,29 @@ void LeaseService::remove_client(ClientId client_id) {
 
 Task<> LeaseService::expire_leases() {
   LocalTime last_contact_time = term_.runtime.get_time();
+  bool is_postponing = false;
   while (true) {
     const ClusterTime due_time = term_.get_time() + kExpiryCheckInterval.count();
     co_await sleep_for(term_.runtime, kExpiryCheckInterval);
     co_await term_.wait_until_durable();
     // Clients could not renew while this process or the journal was stalled.
     const ClusterTime now = term_.get_time();
-    const ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
+    ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
+    // If this server is isolated, its clients keep their leases until a standby has taken over.
+    // If the isolation ends first, it counts as a stall.
+    const Duration silence = term_.runtime.get_time() - last_contact_time;
+    const bool is_silent = are_most_servers_silent(term_, servers_);
+    if (!is_silent) {
+      last_contact_time = term_.runtime.get_time();
+      if (is_postponing) stall = std::max<ClusterTime>(stall, silence.count());
+    }
+    is_postponing = is_silent && silence < get_max_handover_delay(term_);
     std::vector<ClientId> overdue_ids;
     for (auto& [client_id, session] : sessions_.get_sessions()) {
       session.deadline += stall;
       if (now > session.deadline) overdue_ids.push_back(client_id);
     }
-    // If this server is isolated, its clients keep their leases until a standby has taken over.
-    if (!are_most_servers_silent(term_, servers_)) {
-      last_contact_time = term_.runtime.get_time();
-    } else if (term_.runtime.get_time() - last_contact_time < get_max_handover_delay(term_)) {
-      continue;
-    }
+    if (is_postponing) continue;
     std::ranges::sort(overdue_ids);
     expire_clients(overdue_ids);
   }
