@@ -24,4 +24,4 @@ While most data servers are down, records wait up to 200 ms once in 3 s. A leade
 **Tests.** `tests/cluster/test_isolated_metadata_server.py` and `JournalTest.Handover*`.
 
 **A gap in that fix**, found by another tester: if the isolation ended before the handover, the postponed expiries ran before the clients had reconnected. The leases are now
-extended by the length of the isolation, so a dead client expires that much later. Test: `test_clients_survive_an_isolation_that_ends_before_the_handover`.
+extended by the length of the isolation, to at most one lease after its end, which delays the expiry of a dead client. Test: `test_clients_survive_an_isolation_that_ends_before_the_handover`.

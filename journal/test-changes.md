@@ -78,11 +78,13 @@ The other new tests without an `assert` fail through an exception or a timeout.
 ## Later changes
 
 A second independent reviewer, a model, read the changes up to `6450133`. It found no weaker assertion and three narrower set-ups; see
-`reproducers/trashes/FINDS.md`. Two more read the changes up to `903bc1f`; see `reproducers/spares` and `reproducers/exits`.
+`reproducers/trashes/FINDS.md`. Others read these later changes:
 
 | Change | Reason | Verdict |
 | --- | --- | --- |
 | `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2 | As strict |
 | `test_write_waits_for_the_release_of_a_removed_file` made its first size an expected failure | [A bug](bug-enospc-after-unlink.md) | Weaker. The bug is now fixed, and both sizes must pass |
 | The checker's rule `failed-handle` excuses one failed `fsync` for each other descriptor of that mount and file with an uncommitted write | It failed a history that the manual allows: `fsync` reported another descriptor's loss once, and `close` succeeded | The old rule was wrong. The first replacement also counted committed and refused writes; it now has the reviewer's condition |
-| `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | It asserted [a bug](bug-restore-drops-mark-without-holes.md) | Not reviewed |
+| `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | The replicas cannot tell that file from [one with a lost overwrite](bug-restore-drops-mark-without-holes.md) | The old test was not wrong; its assertion is now an expected failure |
+| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` checks the final placement after the writer has left | It required [dropping the holder of uncommitted writes](bug-emptied-mirror-replaces-absent-one.md) | The old test was wrong; as strict |
+| `wait_for_state` in `several_disks_test.cpp` also waits for the heartbeat's reply | A read overtook that reply with half of all seeds, and a change of the random sequence made the test's seed one of them | The old test was wrong. A repeated read was weaker; this is the reviewer's version, which also checks the error |

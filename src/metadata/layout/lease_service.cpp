@@ -179,19 +179,19 @@ Task<> LeaseService::expire_leases() {
     co_await term_.wait_until_durable();
     // Clients could not renew while this process or the journal was stalled.
     const ClusterTime now = term_.get_time();
-    ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
+    const ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
     // If this server is isolated, its clients keep their leases until a standby has taken over.
-    // If the isolation ends first, it counts as a stall.
+    // If the isolation ends first, they get its length back, up to one lease from now.
     const Duration silence = term_.runtime.get_time() - last_contact_time;
     const bool is_silent = are_most_servers_silent(term_, servers_);
-    if (!is_silent) {
-      last_contact_time = term_.runtime.get_time();
-      if (is_postponing) stall = std::max<ClusterTime>(stall, silence.count());
-    }
+    const ClusterTime isolation = is_postponing && !is_silent ? silence.count() : 0;
+    if (!is_silent) last_contact_time = term_.runtime.get_time();
     is_postponing = is_silent && silence < get_max_handover_delay(term_);
     std::vector<ClientId> overdue_ids;
     for (auto& [client_id, session] : sessions_.get_sessions()) {
-      session.deadline += stall;
+      session.deadline = std::max<ClusterTime>(
+          session.deadline + stall,
+          std::min<ClusterTime>(session.deadline + isolation, now + term_.options.lease.count()));
       if (now > session.deadline) overdue_ids.push_back(client_id);
     }
     if (is_postponing) continue;

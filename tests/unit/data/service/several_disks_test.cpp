@@ -27,11 +27,13 @@ class SeveralDisksTest : public ServerFixture {
     return get_state(0).heartbeat.disks(static_cast<int>(index));
   }
   [[nodiscard]] bool wait_for_state(size_t index, pb::DiskState state) {
-    return simulator_.run_until(
+    const bool has_state = simulator_.run_until(
         [&] {
           return get_state(0).heartbeat.is_ready() && get_disk_status(index).state() == state;
         },
         60s);
+    simulator_.run_for(1ms);  // The server admits I/O only once the heartbeat's reply has arrived.
+    return has_state;
   }
   // Returns the index of the disk that had the replica.
   size_t fail_disk_with_log() {
@@ -81,15 +83,13 @@ TEST_F(SeveralDisksTest, RefusesReadOfLostReplicaUntilItsDiskReturns) {
   cut_power(1);
   const size_t index = fail_disk_with_log();
   EXPECT_TRUE(get_state(0).report->is_incomplete());
-  EXPECT_FALSE(read_content(0));
+  const Result<std::string> refused = read_content(0);
+  ASSERT_FALSE(refused);
+  EXPECT_NE(refused.error().message.find("min_version"), std::string::npos);
   disks_.get_disk(index).get_options().error_probability = 0;
   ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
   ASSERT_TRUE(wait_until_complete(0));
-  // The server admits reads only from the reply to its first ready heartbeat, which one can
-  // overtake.
-  Result<std::string> content = read_content(0);
-  if (has_error(content, ErrorCode::kNotReady)) content = read_content(0);
-  EXPECT_EQ(get_value(std::move(content)), content_);
+  EXPECT_EQ(get_value(read_content(0)), content_);
 }
 
 TEST_F(SeveralDisksTest, RemovesOldCopyOfReturningDisk) {
