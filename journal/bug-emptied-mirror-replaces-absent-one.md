@@ -7,7 +7,7 @@ with its data. By then `degraded_stripe_count` was 0 and the only holder had lef
 the requirement of the replacement.
 
 **Fix.** A mirror whose server has started with an empty disk since the file's oldest writer opened counts as a new replica until it is in
-sync: it needs another mirror as a source, and is itself no required source. The condition uses only journaled state.
+sync: it needs another mirror as a source, and is itself no required source.
 
 An old disk, the loss of one of several disks and a second restart look like an intact restart. So the metadata server also records each written
 stripe that had a restarted server and no replica that was in sync and up. Its other replicas stay, retired, as sources for CONFIRM, until the
@@ -24,3 +24,9 @@ a drain of its server in that time discards it, after which the commit fails wit
 **Tests.** `test_empty_mirror_does_not_replace_an_absent_one`, also with an old disk and a new term;
 `EmptyMirrorDoesNotSupersedeAnAbsentOne` and `IntactMirrorSufficesIfTheOtherNeverReturns` in `tests/simulation/scenarios/mirror_restart_test.cpp`.
 `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expected the removal of the absent mirror beside an open writer. It now expects it after the writer has gone.
+
+**Regression**, found by an independent tester, a model (`refill_mirror` in `reproducers/handovers/scenarios.py`). The condition tested
+"not in sync now", so a refilled mirror counted as empty again after a pause. If its peer had died, it stayed syncing with every batch, and
+`close` gave `ETIMEDOUT`. `ReplicaTracker` now records each replica that comes into sync on such an incarnation, until the file has no writers.
+The record is not journaled: if a new term starts after the refill, that mirror still waits for its peer.
+Test: `test_refilled_mirror_suffices_after_a_pause`.

@@ -107,6 +107,10 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(const DataServers
     if (!is_complete) return pb::REPLICA_SYNCING;
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
+    const stored::Server& server = term_.state.get_server(server_id);
+    if (!file->writer_ids.empty() && server.boot_id() == server.first_boot_id()) {
+      refills_[file->id].emplace(report.stripe(), server.incarnation());
+    }
     return pb::REPLICA_IN_SYNC;
   }
   return std::nullopt;
@@ -130,6 +134,12 @@ bool ReplicaTracker::has_failed(FileId file_id, uint32_t stripe, ServerId server
 bool ReplicaTracker::may_have_missed_batches(const File& file, uint32_t stripe) const {
   const Outage* outage = find_value(outages_, file.id);
   return outage != nullptr && outage->has_open_writer(file) && outage->stripes.contains(stripe);
+}
+
+bool ReplicaTracker::is_refilled(FileId file_id, uint32_t stripe, ServerId server_id) const {
+  const auto* refills = find_value(refills_, file_id);
+  return refills != nullptr &&
+         refills->contains({stripe, term_.state.get_server(server_id).incarnation()});
 }
 
 // Only a new incarnation can have an empty or old disk. Incarnations and layout ids come from one
@@ -208,6 +218,9 @@ Task<> ReplicaTracker::trim_records() {
     std::erase_if(outages_, [this](const auto& entry) {
       const File* file = term_.state.find_file(entry.first);
       return file == nullptr || !entry.second.has_open_writer(*file);
+    });
+    std::erase_if(refills_, [this](const auto& entry) {
+      return !term_.state.written_file_ids.contains(entry.first);
     });
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {
       if (!files_.contains(file_id)) continue;

@@ -40,6 +40,9 @@ class ReplicaTracker {
   // True if the stripe's in-sync replicas may all lack batches that another replica has: while one
   // of the present writers was open, a server of it restarted and none in sync was up.
   [[nodiscard]] bool may_have_missed_batches(const File& file, uint32_t stripe) const;
+  // True if, in this term and while the file had writers, the replica has come into sync on the
+  // server's present incarnation, which started with an empty disk.
+  [[nodiscard]] bool is_refilled(FileId file_id, uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] const std::map<FileId, FileProgress>& get_replicating_files() const {
     return files_;
   }
@@ -69,6 +72,8 @@ class ReplicaTracker {
   std::map<FileId, FileProgress> files_;
   absl::btree_set<FileId> progressed_file_ids_;  // Since the last trim.
   std::map<FileId, Outage> outages_;
+  // The stripes and incarnations for which is_refilled() holds. Incarnations are unique.
+  std::map<FileId, absl::btree_set<std::pair<uint32_t, uint64_t>>> refills_;
   TaskScope scope_;
 };
 

@@ -56,7 +56,7 @@ StripeList list_stripes_in_state(const File& file, ServerId server_id, pb::Repli
 }
 
 // True if the server has started with an empty disk after a writer of `file` opened it, and
-// `replica` has not come into sync since. Incarnations and layout ids come from one counter.
+// `replica` is not in sync. Incarnations and layout ids come from one counter.
 bool has_lost_batches(const State& state, const File& file, const ReplicaPlacement& replica) {
   const stored::Server& server = state.get_server(replica.server_id);
   return replica.state != pb::REPLICA_IN_SYNC && server.boot_id() == server.first_boot_id() &&
@@ -64,13 +64,15 @@ bool has_lost_batches(const State& state, const File& file, const ReplicaPlaceme
 }
 
 // New replicas are appended to a placement, so its first ones are the last full set. One that has
-// lost its batches counts as a new replica, as long as another of that set can return.
-void add_required_sources(const State& state, const File& file, const StripePlacement& stripe,
-                          ServerId server_id, pb::ReplicaUpdate& update) {
+// lost its batches counts as a new replica until it is refilled, if another of that set can return.
+void add_required_sources(const State& state, const ReplicaTracker& tracker, const File& file,
+                          const StripePlacement& stripe, ServerId server_id,
+                          pb::ReplicaUpdate& update) {
   auto holders = stripe.replicas;
   holders.resize(std::min<size_t>(file.mirror_count, holders.size()));
   const auto is_emptied = [&](const ReplicaPlacement& holder) {
-    return has_lost_batches(state, file, holder);
+    return has_lost_batches(state, file, holder) &&
+           !tracker.is_refilled(file.id, update.stripe(), holder.server_id);
   };
   if (std::ranges::any_of(holders, [&](const ReplicaPlacement& holder) {
         return !is_emptied(holder) && !state.get_server(holder.server_id).is_removed();
@@ -459,7 +461,7 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
       address.set_is_up(false);
     }
     if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {
-      add_required_sources(term_.state, *file, stripe, server_id, message);
+      add_required_sources(term_.state, tracker_, *file, stripe, server_id, message);
     }
     record_count += encode_records(*file, server_id, message);
   }
