@@ -13,3 +13,8 @@ copy budget for 10 s meanwhile, so a large repair is slower until the target is 
 each target in turn. The log names the target; `status` does not.
 
 **Test.** `test_repair_of_closed_files_leaves_an_isolated_target`.
+
+**Regression**, found by an independent tester, a model (`rebalance_to_isolated_target` in `reproducers/handovers/scenarios.py`). A stalled
+rebalance move took any other target and was planned again, so replicas moved between balanced servers without end. The detector now skips a
+stripe of a closed file that has all its mirrors and no draining server. Such a rebalance waits, and holds its share of the budget for moves,
+until the target is fixed or stopped. Test: `test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged`.

@@ -34,9 +34,17 @@ std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& fi
   const auto is_source = [&](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
   };
+  const auto is_draining = [&](const ReplicaPlacement& replica) {
+    return term_.state.get_server(replica.server_id).is_draining();
+  };
   std::map<ServerId, Duration> timeouts;
   for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
     if (std::ranges::none_of(stripe.replicas, is_source)) continue;
+    // The rebalance of a closed file keeps its target: another one would not improve the balance.
+    if (file.writer_ids.empty() && servers_.count_available_replicas(stripe) >= file.mirror_count &&
+        std::ranges::none_of(stripe.replicas, is_draining)) {
+      continue;
+    }
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
