@@ -29,4 +29,4 @@ a drain of its server in that time discards it, after which the commit fails wit
 "not in sync now", so a refilled mirror counted as empty again after a pause. If its peer had died, it stayed syncing with every batch, and
 `close` gave `ETIMEDOUT`. `ReplicaTracker` now records each replica that comes into sync on such an incarnation, until the file has no writers.
 The record is not journaled: if a new term starts after the refill, that mirror still waits for its peer.
-Test: `test_refilled_mirror_suffices_after_a_pause`.
+Tests: `test_refilled_mirror_suffices_after_a_pause`; `test_refilled_mirror_suffices_in_a_new_term` is an expected failure.
