@@ -154,6 +154,7 @@ Open:
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
 - [The room for a replacement can be too small (open)](bug-replacement-room-is-too-small.md)
+- [An old disk of the last mirror, and a snapshot of a running server, are trusted (open)](bug-returning-servers-open.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 

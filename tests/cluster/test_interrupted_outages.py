@@ -18,8 +18,6 @@ class DefectError(AssertionError):
     """Distinguishes the defect from a failed assertion of the set-up."""
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="a refilled mirror counts as emptied whenever it is not in sync")
 def test_refilled_mirror_suffices_after_a_pause(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, is_partitionable=True)
     client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="20s"))
@@ -101,8 +99,6 @@ def test_snapshot_of_a_running_server_does_not_take_its_name(
         raise DefectError(f"expected ds0 at {address}, got {actual_address}")
 
 
-@pytest.mark.xfail(strict=True, raises=DefectError,
-                   reason="a move with a stalled target takes any other, and is planned again")
 def test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(metadata_servers=1, is_partitionable=True)
