@@ -14,6 +14,7 @@ when the disks are replaced or the servers drained. While disks are missing, `fs
 because the stripe may have moved after the backup.
 
 **Cost.** After such a double loss, a sparse file that was written after the backup needs `accept-loss` too.
+So does a dense one that ends at the boundary of a stripe without data, deliberately: its tail may be on the servers that have not reported.
 
 **Remains.** If every stripe that was written after the backup is lost, nothing shows the write, and the file has the backup's content.
 

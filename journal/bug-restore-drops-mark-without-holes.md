@@ -19,5 +19,6 @@ store no record of an open or a close. The file has its last committed state.
 
 **Tests.** `test_file_of_an_evicted_writer_replaces_no_file_after_a_restore`, `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` and
 `test_writer_in_the_backup_leaves_an_unreported_loss` in `tests/cluster/test_operator_procedures.py`.
-`test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once, which is this bug. It now expects
-`EIO`, and the same bytes after `accept-loss`.
+`test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once. That was right: the file
+had lost nothing, and this fix [marks it falsely](bug-restore-marks-intact-file.md). The test now expects `EIO`, and the same bytes after `accept-loss`.
+Its old assertion is `test_dense_file_with_an_aborted_writer_is_readable`, which is expected to fail.

@@ -45,11 +45,13 @@ struct ReplicaSearch {
   std::vector<std::string>* problems = nullptr;
   std::set<std::string> holder_names;
   std::set<std::string> unavailable_names;  // Servers that may have a replica.
+  uint64_t trimmed_version = 0;  // A replica below it lacks records that nobody can send again.
 
   void add_result(const std::string& server_name, const Inspection& inspection) {
     if (!inspection) {
       unavailable_names.insert(server_name);
-    } else if (inspection->reply.exists()) {
+    } else if (inspection->reply.exists() &&
+               inspection->reply.readable_version() >= trimmed_version) {
       holder_names.insert(server_name);
     }
   }
@@ -104,7 +106,12 @@ class ReplicaComparison {
       replica_count += usable_count;
       if (usable_count == 0) {
         // A retired or syncing replica may have the data, as after a restore.
-        searches_[{layout.attributes().file_id(), stripe}] = {&problems, {}, unavailable_names_};
+        const auto trimmed = layout.trimmed_versions().find(stripe);
+        searches_[{layout.attributes().file_id(), stripe}] = {
+            &problems,
+            {},
+            unavailable_names_,
+            trimmed == layout.trimmed_versions().end() ? 0 : trimmed->second};
         for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
           if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
         }

@@ -239,6 +239,11 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   *reply.mutable_view() = encode_view(*file, is_compact);
   reply.set_mirror_count(file->mirror_count);
   reply.set_problem(describe_file_problem(state, servers_, *file));
+  if (file->is_restored) {
+    for (const auto& [index, stripe] : file->stripes.get_entries()) {
+      (*reply.mutable_trimmed_versions())[index] = stripe.get_trimmed_version();
+    }
+  }
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
   for (const Layout* layout : layouts) {

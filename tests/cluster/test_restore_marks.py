@@ -9,7 +9,8 @@ import pytest
 
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
                               stop_data_servers, take_backup, wait_until_fsck_passes)
-from cluster.workloads import MIB, expect_error
+from cluster.workloads import MIB, assert_same_bytes, expect_error, generate_bytes
+from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
 
@@ -31,8 +32,6 @@ def crash_writer(cluster: Cluster, offset: int) -> None:
                "the stripe has the abort record")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the mark for an unreported loss ends at the size in the backup")
 def test_mark_covers_a_file_that_grew_after_the_backup(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     cluster.run_command("put", "-", "/file", input="header")
@@ -46,8 +45,6 @@ def test_mark_covers_a_file_that_grew_after_the_backup(start_cluster: StartClust
         file.read(4096, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the adoption of a newer replica resets hole_bytes")
 def test_get_refuses_a_restored_file_with_holes_and_an_unreported_loss(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -65,8 +62,6 @@ def test_get_refuses_a_restored_file_with_holes_and_an_unreported_loss(
     assert exit_status != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a second restore keeps first_open_layout_id of the first backup")
 def test_loss_that_was_accepted_before_the_backup_marks_no_file(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -83,8 +78,6 @@ def test_loss_that_was_accepted_before_the_backup_marks_no_file(
     assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="fsck ignores the version of a retired replica")
 def test_fsck_ignores_a_stale_replica_of_a_deleted_file(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
     client = cluster.start_client()
@@ -100,7 +93,7 @@ def test_fsck_ignores_a_stale_replica_of_a_deleted_file(start_cluster: StartClus
     cluster.run_command("rm", "/file")
     restore_cluster(cluster, backup_path)
     [problem] = cluster.run_json_command("fsck", check=False)["problems"]
-    assert "data is stored on" not in problem["description"]
+    assert "no data server has its data" in problem["description"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -116,3 +109,44 @@ def test_rewritten_file_of_a_killed_process_is_readable(start_cluster: StartClus
     mount.unmount()
     restore_cluster(cluster, backup_path)
     assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="each abort record marks the file, also if its writer lost nothing")
+def test_dense_file_with_an_aborted_writer_is_readable(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    data = generate_bytes(2 * MIB)
+    client = cluster.start_client()
+    client.write_file("/dense", data[:MIB], striping={"stripe_count": 2, "stripe_unit": MIB})
+    client.disconnect()
+    backup_path = take_backup(cluster)
+    client = cluster.start_client()
+    file = client.open_file("/dense", "w")
+    file.write(MIB, generate_bytes(MIB))
+    file.abort()
+    client.write_file("/dense", data[MIB:], offset=MIB)
+    wait_until(lambda: sum(stripe["version"] for stripe
+                           in cluster.run_json_command("layout", "/dense")["stripes"]) == 4,
+               "both stripes have the abort record")
+    client.disconnect()
+    restore_cluster(cluster, backup_path)
+    assert_same_bytes(cluster.start_client().read_file("/dense"), data, "/dense")
+
+
+def test_get_copies_a_dense_restored_file_with_an_unreported_loss(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    idle_client, client = cluster.start_client(), cluster.start_client()
+    client.write_file("/file", b"a" * MIB, striping={"stripe_count": 2, "stripe_unit": MIB})
+    idle_client.open_file("/file", "w")
+    backup_path = take_backup(cluster)
+    client.write_file("/file", b"tail", offset=MIB)
+    client.disconnect()
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    idle_client.process.kill()
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    assert cluster.run_json_command("stat", "/file")["may_be_incomplete"]
+    assert_same_bytes(cluster.run_command("get", "/file", "-").stdout.encode(),
+                      b"a" * MIB + b"tail", "/file")

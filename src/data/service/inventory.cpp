@@ -65,6 +65,9 @@ Task<Result<pb::InventoryEntry>> describe_replica(RoutedReplica source) {
         encode_summary(image.state.get_summary(), *entry);
         encode_uncommitted_batches(image, *entry);
         entry->set_end_offset(image.index->get_end_offset());
+        uint64_t visible_bytes = 0;
+        for (const StoredExtent& extent : *image.index) visible_bytes += extent.length;
+        entry->set_visible_bytes(visible_bytes);
       });
   co_return std::move(*entry);
 }

@@ -43,6 +43,14 @@ void add_uncommitted_ranges(const stored::Restoration& restoration, const Stripe
   ranges.encode_ranges(*restored.mutable_uncommitted_ranges());
 }
 
+// True if the last abort of `entry` is accepted, and a commit after a later restore has followed
+// it.
+bool is_abort_accepted(const stored::Restoration& restoration, const pb::InventoryEntry& entry) {
+  const LayoutId accepted_id = restoration.accepted_layout_id();
+  return accepted_id != 0 && entry.last_aborted_layout_id() == accepted_id &&
+         entry.last_committed_layout_id() / kRestoreIdGap > accepted_id / kRestoreIdGap;
+}
+
 stored::RestoredStripe describe_newer_replica(const stored::Restoration& restoration,
                                               const Stripe& stripe,
                                               const pb::InventoryEntry& entry) {
@@ -53,7 +61,10 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   if (entry.truncate().epoch() > restoration.epoch()) {
     *restored.mutable_truncate() = entry.truncate();
   }
-  restored.set_has_abort(entry.last_aborted_layout_id() >= restoration.first_open_layout_id());
+  restored.set_has_abort(entry.last_aborted_layout_id() >= restoration.first_open_layout_id() &&
+                         !is_abort_accepted(restoration, entry));
+  restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
+  if (entry.has_visible_bytes()) restored.set_visible_bytes(entry.visible_bytes());
   add_uncommitted_ranges(restoration, stripe, entry, restored);
   return restored;
 }

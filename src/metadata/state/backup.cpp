@@ -1,5 +1,7 @@
 #include "metadata/state/backup.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/state/restoration.h"
 #include "metadata/state/snapshot.h"
 #include "metadata/state/state.h"
@@ -27,13 +29,16 @@ Status remove_all_clients(State& state) {
 }
 
 // An aborted writer may have marked its file after the backup, and cannot report again. One from
-// before the previous restore had been stopped by then.
-void mark_files_with_unreported_losses(State& state) {
+// before the previous restore had been stopped by then. Returns the marked files.
+absl::flat_hash_set<FileId> mark_files_with_unreported_losses(State& state) {
+  absl::flat_hash_set<FileId> file_ids;
   for (auto& [file_id, file] : state.files) {
     if (!may_be_incomplete(file, get_restore_id_boundary(state))) continue;
     file.lost_ranges.add_range({0, std::max<uint64_t>(file.size, 1)});
     file.hides_lost_ranges = true;
+    file_ids.insert(file_id);
   }
+  return file_ids;
 }
 
 // By file, for those that have a layout.
@@ -69,7 +74,7 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   const absl::flat_hash_map<FileId, LayoutId> first_layout_ids = find_first_layouts(state);
   const uint64_t first_lost_id = state.next_id;
   const bool is_old_format = state.format_version <= 2;
-  mark_files_with_unreported_losses(state);
+  const absl::flat_hash_set<FileId> marked_file_ids = mark_files_with_unreported_losses(state);
   RETURN_IF_ERROR(remove_all_clients(state));
   extend_trash_retention(state, wall_time_ns);
   const uint32_t previous_number = state.settings.restore().number();
@@ -95,6 +100,7 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
     start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,
                       gap_count * kRestoreEpochGap);
     file.restorations.back().set_drops_open_writes(is_old_format && layout_id != nullptr);
+    if (marked_file_ids.contains(file_id)) file.restorations.back().set_has_unreported_loss(true);
     // An abort record would take a version that one mirror may have given to a later commit.
     file.aborted_layout_ids.clear();
   }

@@ -90,7 +90,8 @@ class RecordApplier {
   void fork_file(File& file);
   Status adopt_replica(const stored::AdoptReplica& change);
   Status mark_diverged(const stored::MarkDiverged& change);
-  void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges);
+  void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges,
+                         uint64_t hole_bytes);
 
   // lost_ranges.cpp: the mark of incomplete files.
   Status set_lost_ranges(const stored::SetLostRanges& change);

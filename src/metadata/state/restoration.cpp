@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
+#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -70,6 +71,8 @@ RestoredView compute_restored_view(const File& file) {
   const bool is_truncated = truncate.epoch() > 0;
   view.size = std::min(std::max(view.size, is_truncated ? truncate.size() : restoration.size()),
                        kMaxFileSize);
+  if (restoration.has_unreported_loss() && view.size > 0)
+    view.lost_ranges.add_range({0, view.size});
   if (is_truncated) {
     const bool is_size_known = truncate.stripe_count() > 0;
     view.lost_ranges = view.lost_ranges.intersect({0, is_size_known ? truncate.size() : view.size});
@@ -87,6 +90,44 @@ RestoredView compute_restored_view(const File& file) {
   return view;
 }
 
+// Returns a lower bound of the holes of an unforked `file` whose size becomes `size`.
+uint64_t compute_hole_bytes(const File& file, uint64_t size) {
+  const stored::Restoration& restoration = file.restorations.back();
+  const uint64_t unit = file.placement.stripe_unit;
+  const uint64_t row_bytes = unit * file.stripes.size();
+  uint64_t adopted_bytes = 0;
+  uint64_t unchanged_bytes = 0;
+  for (const auto& [index, stripe] : file.stripes.get_entries()) {
+    if (stripe.version == 0) continue;
+    const uint64_t start = index * unit;
+    const uint64_t capacity =
+        (size / row_bytes * unit) + std::clamp(size % row_bytes, start, start + unit) - start;
+    const stored::RestoredStripe& restored = find_restored_stripe(restoration, index);
+    if (restored.version() == 0) {
+      unchanged_bytes += capacity;
+    } else {
+      adopted_bytes +=
+          restored.has_visible_bytes() ? std::min(restored.visible_bytes(), capacity) : capacity;
+    }
+  }
+  const uint64_t backup_bytes =
+      restoration.size() - std::min(restoration.hole_bytes(), restoration.size());
+  return size - adopted_bytes - std::min(unchanged_bytes, backup_bytes);
+}
+
+// The owner has accepted the loss, so the same evidence must not mark the file again.
+void record_accepted_loss(stored::Restoration& restoration) {
+  restoration.clear_lost_ranges();
+  restoration.clear_hides_lost_ranges();
+  restoration.clear_has_unreported_loss();
+  for (stored::RestoredStripe& stripe : *restoration.mutable_stripes()) {
+    if (!stripe.has_abort()) continue;
+    stripe.clear_has_abort();
+    restoration.set_accepted_layout_id(
+        std::max(restoration.accepted_layout_id(), stripe.last_aborted_layout_id()));
+  }
+}
+
 }  // namespace
 
 void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
@@ -99,6 +140,9 @@ void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first
     restoration.set_first_open_layout_id(first_open_layout_id);
     file.lost_ranges.encode_ranges(*restoration.mutable_lost_ranges());
     restoration.set_hides_lost_ranges(file.hides_lost_ranges);
+    restoration.set_hole_bytes(file.allocation.hole_bytes);
+  } else if (file.lost_ranges.is_empty()) {
+    record_accepted_loss(file.restorations.back());
   }
   file.placement.epoch += epoch_gap;
   file.restorations.back().set_first_id(first_id);
@@ -198,15 +242,22 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     update_modify_time(inode);
   }
   store_stripe(file->restorations.back(), change.newer());
+  // Copies of a file with an unreported loss are refused if it has holes. Others count as dense.
+  const bool counts_holes = may_be_incomplete(*file);
   if (!file->is_restored) {
-    set_restored_view(*file,
-                      std::max(file->size, std::min(change.newer().end_offset(), kMaxFileSize)),
-                      file->lost_ranges, file->hides_lost_ranges);
+    const stored::RestoredStripe& newer = change.newer();
+    const uint64_t size = std::max(file->size, std::min(newer.end_offset(), kMaxFileSize));
+    Allocation allocation = file->allocation;
+    allocation.record_change(file->size, size,
+                             newer.has_visible_bytes() ? newer.visible_bytes() : size);
+    set_restored_view(*file, size, file->lost_ranges, file->hides_lost_ranges,
+                      counts_holes ? allocation.hole_bytes : 0);
     return {};
   }
   RestoredView view = compute_restored_view(*file);
   if (view.has_abort) file->lost_transaction_count = std::max(file->lost_transaction_count, 1U);
-  set_restored_view(*file, view.size, std::move(view.lost_ranges), view.hides_lost_ranges);
+  set_restored_view(*file, view.size, std::move(view.lost_ranges), view.hides_lost_ranges,
+                    counts_holes ? compute_hole_bytes(*file, view.size) : 0);
   return {};
 }
 
@@ -218,15 +269,16 @@ Status RecordApplier::mark_diverged(const stored::MarkDiverged& change) {
   RangeSet ranges = file->lost_ranges;
   ranges.add_range(
       {0, std::clamp<uint64_t>(std::max(change.end_offset(), file->size), 1, kMaxFileSize)});
-  set_restored_view(*file, file->size, std::move(ranges), /*hides_lost_ranges=*/true);
+  set_restored_view(*file, file->size, std::move(ranges), /*hides_lost_ranges=*/true,
+                    /*hole_bytes=*/0);
   return {};
 }
 
 void RecordApplier::set_restored_view(File& file, uint64_t size, RangeSet lost_ranges,
-                                      bool hides_lost_ranges) {
+                                      bool hides_lost_ranges, uint64_t hole_bytes) {
   const UsageUpdate update(state_, file.id);
-  // The lost history may have filled the holes.
-  state_.replicas.resize_file(file, size, {0, std::min(file.allocation.saved_bytes, size)});
+  state_.replicas.resize_file(
+      file, size, {hole_bytes, std::min(file.allocation.saved_bytes, size - hole_bytes)});
   file.hides_lost_ranges = hides_lost_ranges;
   replace_lost_ranges(file, std::move(lost_ranges));
   ++file.change_count;
