@@ -154,6 +154,8 @@ Open:
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
 - [The room for a replacement can be too small (open)](bug-replacement-room-is-too-small.md)
+- [A restore marks an intact file whose writer was killed (open)](bug-restore-marks-intact-file.md)
+- [A second restore marked a file again after `accept-loss` (open)](bug-restore-repeats-accepted-loss.md)
 - [An old disk of the last mirror, and a snapshot of a running server, are trusted (open)](bug-returning-servers-open.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
@@ -204,6 +206,7 @@ Fixed; an entry names any part that remains:
 - [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
+- [`fsck` counted a stale replica of a deleted file as its data](bug-fsck-counts-stale-replica.md)
 - [After a restore, fsck listed intact files like deleted ones](bug-fsck-lists-moved-files-as-lost.md)
 - [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
 - [fsync succeeded although another descriptor's commit had failed](bug-fsync-of-other-descriptor.md)
@@ -292,9 +295,11 @@ Fixed; an entry names any part that remains:
 - [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
 - [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
 - [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
+- [A restore's mark ended at the size in the backup](bug-restore-mark-ends-at-backup-size.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
+- [`get` copied the holes of a restored file with an unreported loss](bug-restore-resets-hole-count.md)
 - [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
 - [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
 - [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
