@@ -322,6 +322,7 @@ Fixed; an entry names any part that remains:
 - [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
+- [A create gave `ENOSPC` just after a snapshot](bug-snapshot-peak-refuses-creates.md)
 - [Spares kept too much room](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)

@@ -28,6 +28,9 @@ inline constexpr uint64_t kMaxStoreCapacity = 8 * kGiB;
 struct StoreUsage {
   uint64_t capacity_bytes = kMaxStoreCapacity;
   uint64_t used_bytes = 0;
+  // The part of used_bytes that is only seconds old. It may be a snapshot whose predecessor the
+  // Store has yet to report as free.
+  uint64_t recent_bytes = 0;
 
   // At its peak, a Store holds two snapshots and the entries of two intervals between snapshots.
   // An interval may be three times overdue. These limits keep a Store below 70% of its capacity.

@@ -3,6 +3,8 @@
 // Several servers may do so at the same time.
 #pragma once
 
+#include <array>
+
 #include "etcd/store/client.h"
 #include "journal/store.h"
 
@@ -42,6 +44,8 @@ class QuotaMonitor {
   EtcdClient& client_;
   std::vector<Member> members_;  // As EtcdClient::get_addresses().
   journal::StoreUsage usage_;
+  std::array<uint64_t, 5> used_byte_samples_{};  // Of the latest polls.
+  size_t poll_count_ = 0;
 };
 
 }  // namespace leasefs::etcd

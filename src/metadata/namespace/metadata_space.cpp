@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kWarningPercentage = 80;
 constexpr Duration kWarningInterval = 10min;
-// etcd gets this full only if snapshots fail or lag, or if it holds other keys.
+// etcd stays this full only if snapshots fail or lag, or if it holds other keys.
 constexpr uint64_t kMaxStorePercentage = 75;
 
 }  // namespace
@@ -21,7 +21,7 @@ Status check_metadata_space(const Term& term) {
                       term.state.inodes.size(), format_size(term.state.namespace_bytes),
                       format_size(usage.get_state_limit()));
   }
-  if (usage.used_bytes > usage.capacity_bytes / 100 * kMaxStorePercentage) {
+  if (usage.used_bytes - usage.recent_bytes > usage.capacity_bytes / 100 * kMaxStorePercentage) {
     term.metrics.space_refusals.Increment();
     return make_error(ErrorCode::kNoSpace, "the metadata is full: etcd uses {} of its quota of {}",
                       format_size(usage.used_bytes), format_size(usage.capacity_bytes));
