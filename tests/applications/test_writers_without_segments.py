@@ -1,0 +1,58 @@
+"""A mount that ends while a program has a file open for writing, but no write segment."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import pytest
+
+from applications.marks import needs_shared_mappings
+from support.processes import wait_until
+
+STORE_AND_WAIT = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[:] = b"N" * len(mapping)
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+@needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only a layout with a write segment leaves an unreported loss")
+def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster):
+    client, mount = cluster.start_client(), cluster.mount()
+    client.write_file("/state", b"old")
+    client.write_file("/state.tmp", bytes(4096))
+    writer = cluster.start_process([sys.executable, "-c", STORE_AND_WAIT, mount.path / "state.tmp"],
+                                   "job", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    writer.stdout.readline()
+    with client.open_file("/state.tmp", "w") as file:
+        file.append(b"trailer")
+    mount.process.kill()
+    wait_until(lambda: client.get_attributes("/state.tmp")["open_transaction_count"] == 0,
+               "the mount's lease ends")
+    with contextlib.suppress(OSError):
+        client.rename_file("/state.tmp", "/state")
+    assert client.read_file("/state").count(0) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="after its empty report, a handle has no layout until its next call")
+def test_file_of_a_crashed_writer_replaces_no_other_after_an_earlier_expiry(start_cluster):
+    cluster = start_cluster(lease="4s")
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/state", b"old")
+    file = writer.open_file("/state.tmp", "w")
+    file.write(0, b"first half")
+    file.sync()
+    cluster.run_command("evict", writer.client_id)
+    wait_until(lambda: not client.get_attributes("/state.tmp")["may_be_incomplete"],
+               "the writer reports that it has lost nothing")
+    time.sleep(1)  # Time for the writer to reopen the file.
+    writer.process.kill()
+    with contextlib.suppress(OSError):
+        client.rename_file("/state.tmp", "/state")
+    assert client.read_file("/state") == b"old"
