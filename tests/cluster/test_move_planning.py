@@ -1,5 +1,6 @@
 """The results of rebalances and drains with racks, sparse files and lost stripes."""
 
+import contextlib
 import subprocess
 from collections.abc import Callable
 
@@ -106,3 +107,21 @@ def test_drain_after_a_disk_replacement_finishes_or_names_its_obstacle(
     result = cluster.run_command("drain", node, "--wait", check=False, timeout=30)
     state = get_server_status(cluster.get_status(), node)["state"]
     assert state == "drained" or "cannot proceed" in result.stderr
+
+
+@pytest.mark.parametrize("is_isolated", [
+    False, mark_known_issue(True, "the stalled moves of a rebalance use the whole copy budget")])
+def test_drain_during_a_rebalance_finishes_or_names_its_obstacle(
+        start_cluster: StartCluster, is_isolated: bool) -> None:
+    cluster = start_cluster(metadata_servers=1, is_partitionable=True)
+    cluster.start_client().write_file("/wide", generate_bytes(128 * MIB),
+                                      striping={"stripe_count": 2048, "stripe_unit": MIB // 16})
+    cluster.start_nodes(["ds4", "ds5"])
+    cluster.wait_until_healthy()
+    with cluster.partition_from_group("ds5", "ds") if is_isolated else contextlib.nullcontext():
+        cluster.run_command("rebalance")
+        cluster.wait_for_status(
+            lambda status: get_server_status(status, "ds4")["used_bytes"] > 32 * MIB,
+            "ds4 has received replicas")
+        result = cluster.run_command("drain", "ds4", "--wait", check=False, timeout=60)
+    assert result.returncode == 0 or "cannot proceed" in result.stderr

@@ -56,6 +56,11 @@ src/admin/consistency_check.cpp:54 accepts a replica at the trimmed version, alt
 A file with one mirror has lost its disk. `drain --wait` of that server neither ends nor gives a reason (30 s observed), and `status` shows no problem.
 `describe_drain_obstacle` (src/metadata/status_service.cpp) has no case for a copy without a source.
 
+### 12. test_drain_during_a_rebalance_finishes_or_names_its_obstacle (OP10, OP11). 8280f62 too
+One target of a rebalance reaches no other data server. That the rebalance waits is a known issue. But the drain of another server then moves nothing, and neither
+`--wait` nor `status` gives a reason (100 s observed). The stalled moves, which d4eb5de keeps, fill `all_copies_` (src/metadata/placement/repair.cpp).
+By the code, that lasts for `kCopyAccountingTimeout`, ten minutes. A drain that shares stripes with the stalled moves finishes.
+
 ## What held
 The checkers were not tested against planted faults.
 - restore_model_fuzzer.py, seeds 1 to 3 and 6 to 8, with combinations of `--aborts`, `--racks` and `--late`: 57 restores of 40 files. No wrong byte or size, no
@@ -63,8 +68,10 @@ The checkers were not tested against planted faults.
 - rotation_fuzzer.py, seeds 1 (`--release=abdb37c`), 2 and 4 (`--release=8280f62`): 2,148 checkpoints through mounts and commands, during rolling upgrades, drains,
   rebalances, scrubs and disk replacements with kills, pauses and partitions. No failed call or wrong byte. For seeds 2 and 4, the trash and the quota were exact.
 - 28 commands of this commit on both releases, and the reverse: only features that 0.1.0 lacks failed, each with an error.
-- Four restores at the metadata limit of an etcd of 32 MiB. A drain beside a rebalance with an isolated or stopped target. Removing a `--rate` of 1K.
-- b6ad20a and 4144eea: no find by reading, or in the disk replacements and upgrades above. Exchanged addresses were not run.
+- Four restores at the metadata limit of an etcd of 32 MiB. A drain names a rebalance target that is in maintenance. Removing a `--rate` of 1K.
+- rotation_fuzzer.py `--reconfigure`, seeds 5 to 7: 2,437 checkpoints with exchanged addresses, added and removed disks, and emptied etcd members. No violation, and so
+  no find in b6ad20a or 4144eea.
+- Revoked client and operator keys and root squash, through a failover and a restore (one run).
 
 ## Leads
 - restore_model_fuzzer.py exits with 1 for seeds 4 (`--release=abdb37c`) and 5 (`--release=8280f62`): a restore undoes a growth that the earlier release made after the
@@ -74,4 +81,4 @@ The checkers were not tested against planted faults.
   - A restore undoes a `chmod 600`, and keeps the bytes that were written after it.
   - `extend_trash_retention` leaves `expiry_cluster_time`, so after a restore the wall clock alone expires entries.
   - Find 5 should also show with three racks and three mirrors.
-- Not run: moved or damaged etcd members, the enforcement of key policies, servers with several disks, and power loss.
+- Not run: moved or damaged etcd members, restores with several disks per server, and power loss.

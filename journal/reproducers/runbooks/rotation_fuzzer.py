@@ -1,11 +1,13 @@
 """Rotates checkpoints through mounts and commands during operator procedures with faults.
 
-Usage: rotation_fuzzer.py SEED SECONDS [--release=COMMIT]
+Usage: rotation_fuzzer.py SEED SECONDS [--reconfigure] [--release=COMMIT]
 Needs root, PYTHONPATH=tests and LEASEFS_BINARY. With --release, the cluster and the mounts start
 on that release, and the first procedure is the rolling upgrade. At the end, the trash must hold
-each replaced checkpoint once, with its bytes, and the quota must count them all.
+each replaced checkpoint once, with its bytes, and the quota must count them all. With
+--reconfigure, data servers also exchange addresses and change disks, and etcd members lose theirs.
 """
 import concurrent.futures
+import json
 import os
 import random
 import shutil
@@ -24,7 +26,7 @@ from support.releases import FIRST_RELEASE, get_release_binary
 SEED, DURATION = int(sys.argv[1]), int(sys.argv[2])
 RELEASE = next((text[10:] for text in sys.argv if text.startswith("--release=")), None)
 HAS_TRASH = RELEASE != FIRST_RELEASE
-WRITER_COUNT, SERVER_COUNT = 4, 6
+WRITER_COUNT, SERVER_COUNT, RACK_COUNT = 4, 6, 2 + SEED % 2
 generator, stop_event = random.Random(SEED), threading.Event()
 
 
@@ -65,9 +67,43 @@ def upgrade_cluster(cluster):
         cluster.wait_until_etcd_is_healthy()
 
 
+def write_node_config(cluster, node, **overrides):
+    config = {**cluster.read_node_config(node), **overrides}
+    (cluster.directory / node / "config.toml").write_text(
+        "".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+
+
+def exchange_addresses(cluster):
+    index = generator.randrange(SERVER_COUNT - RACK_COUNT)
+    nodes = [f"ds{index}", f"ds{index + RACK_COUNT}"]
+    addresses = [cluster.read_node_config(node)["listen_address"] for node in nodes]
+    cluster.kill_nodes(*nodes)
+    for node, address in zip(nodes, reversed(addresses)):
+        write_node_config(cluster, node, listen_address=address)
+    cluster.start_nodes(nodes)
+
+
+def change_disks(cluster):
+    node = generator.choice(cluster.list_nodes("ds"))
+    cluster.reconfigure_node(node, data_dir=["data", *generator.sample(
+        ["disk1", "disk2", "disk3"], generator.randrange(4))])
+
+
+def replace_member_disk(cluster):
+    node = generator.choice(cluster.list_nodes("etcd"))
+    cluster.wipe_disk(node)
+    cluster.start_node(node)
+    cluster.wait_until_etcd_is_healthy()
+
+
 def run_procedure(cluster, pool):
     node = generator.choice(cluster.list_nodes("ds"))
     arguments = generator.choice([("drain", node, "--rate", "4M"), ("rebalance",), ("scrub",)])
+    if "--reconfigure" in sys.argv:
+        change = generator.choice([exchange_addresses, change_disks] * 3 + [replace_member_disk])
+        print(change.__name__, flush=True)
+        change(cluster)
+        cluster.wait_until_healthy()
     if generator.random() < 0.3:
         cluster.wipe_disk(node)
         cluster.start_node(node)
@@ -106,7 +142,7 @@ def check_trash(cluster, mount, version_counts):
 def run_fuzzer(cluster, pool):
     cluster.start_all_nodes()
     for index in range(SERVER_COUNT):
-        cluster.reconfigure_node(f"ds{index}", failure_domain=f"rack{index % (2 + SEED % 2)}")
+        cluster.reconfigure_node(f"ds{index}", failure_domain=f"rack{index % RACK_COUNT}")
     cluster.run_command("mkdir", "/run", "--stripe-unit", "128K")
     if HAS_TRASH:
         cluster.run_command("trash", "set", "/run", "--retention", "1h")
