@@ -1,20 +1,27 @@
-# `undelete` misjudges the directories of entries that 8280f62 made (open)
+# `undelete` misjudged the directories of entries that 8280f62 made
 
 **Found by.** An independent tester, a model.
 
 **Symptom.** After an upgrade, for entries from before it:
 
-- `rotated`: `rm run/file; mv run previous; mv next run`, with `run` 0700 and an older `next` 0755. `undelete` succeeds,
-  and another user reads the file, as in 8280f62.
-- `owner`, `partial`: `undelete` refuses if the directory has a new owner, or if 8280f62 has undeleted it. 8280f62
-  restored both. `--to` with the same path restores them.
+- `rotated`: `rm run/file; mv run previous; mv next run`, with `run` 0700 and an older `next` 0755. `undelete` succeeded,
+  and another user read the file, as in 8280f62.
+- `owner`, `partial`: `undelete` refused if the directory had a new owner, or if 8280f62 had undeleted it. 8280f62
+  restored both.
 
-**Cause.** Those entries have no directory ids or modes, so `infer_ancestor()` identifies a directory by age and owner.
+**Cause.** Those entries have no directory ids or modes, so `infer_ancestor()` identified a directory by age and owner.
 
-**Why it is open.** No code change was tried. `rotated` leaves the same entry and the same kind of directory as an
-intact 0755 one; `owner` and `partial` look like a replacement. Accepting those would expose private files, and refusing
-`rotated` would refuse every old entry in a readable directory. The defect ends when the old entries expire.
-docs/sharing.md now states the rule.
+**Fix.** An existing directory counts as the former one only if it cannot have been renamed: it or its parent has not changed since the
+deletion. The changes that `undelete` itself makes are ignored, until a failover. Below an unidentified directory the entry returns without
+group and other access, and `restricted_paths` lists it. A newer directory of another user is still refused.
 
-**Test.** `test_entry_of_the_previous_release_is_compared_with_its_directory` in
-tests/applications/test_trash_directories.py, an expected failure.
+Recording the ancestors at the upgrade would record the wrong directory in `rotated`.
+
+**Cost.** `owner` and `partial` cannot be told from a replacement, and neither can an intact directory that has changed together with its parent.
+Their old entries need a `chmod` afterwards, or `--to`. A file that has another name is refused there, since its mode is shared.
+
+**Limit.** The entry's name, and the target of a symbolic link, become visible. An older directory that took the name and was then deleted too
+still counts as the former one: it equals the directory of any `rm -r`.
+
+**Tests.** `test_entry_of_the_previous_release_is_compared_with_its_directory` and the one after it in
+tests/applications/test_trash_directories.py.

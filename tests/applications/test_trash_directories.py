@@ -69,12 +69,8 @@ def test_purge_moves_no_charge_to_another_quota(
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="infer_ancestor() identifies a directory by its age and owner")
-@pytest.mark.parametrize("name, is_readable", [
-    ("owner", True), ("partial", True), ("rotated", False)])
 def test_entry_of_the_previous_release_is_compared_with_its_directory(
-        start_cluster: Callable[..., Cluster], name: str, is_readable: bool) -> None:
+        start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_trash_cluster(start_cluster, binary=get_release_binary(RELEASES[1]))
     root = cluster.mount().path
     root.chmod(0o1777)
@@ -86,5 +82,29 @@ def test_entry_of_the_previous_release_is_compared_with_its_directory(
     cluster.run_command("undelete", "/partial/first")
     cluster.binary = BINARY
     fail_over(cluster)
-    cluster.run_command("undelete", f"/{name}", check=False)
-    assert (run_as_user(2002, "cat", root / name / "file").returncode == 0) == is_readable
+    for name in ("owner", "partial", "rotated"):
+        report = cluster.run_json_command("undelete", f"/{name}")
+        assert run_as_user(2002, "cat", root / name / "file").returncode != 0
+        assert run_as_user(2000, "cat", root / name / "file").returncode == 0
+        assert report["restricted_paths"] == [f"/{name}/file"]
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_entries_of_the_previous_release_keep_their_modes_in_identified_directories(
+        start_cluster: Callable[..., Cluster], is_changed: bool) -> None:
+    cluster = start_trash_cluster(start_cluster, binary=get_release_binary(RELEASES[1]))
+    root = cluster.mount().path
+    subprocess.run(["sh", "-ec", """
+        umask 022; mkdir -p home/run/tree/output; cd home/run
+        touch first second tree/file tree/output/first tree/output/second
+        rm -r first second tree"""], cwd=root, check=True)
+    if is_changed:
+        for path in ("home/new", "home/run/new"):
+            (root / path).mkdir()
+    cluster.binary = BINARY
+    fail_over(cluster)
+    report = cluster.run_json_command("undelete", "/home/run")
+    assert report["restored_count"] == 7
+    top_paths = [f"/home/run/{name}" for name in ("first", "second", "tree")]
+    assert report["restricted_paths"] == (top_paths if is_changed else [])
+    assert (root / "home/run/tree/output/second").stat().st_mode & 0o777 == 0o644
