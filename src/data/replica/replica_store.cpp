@@ -473,11 +473,11 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
   const auto stored = co_await execute_read_plan(storage_, std::move(*plan), OutputForm::kOriginal,
                                                  ReadSource::kDevice);
   for (const uint64_t chunk : suspects) corrupt_chunks_.erase(chunk);
-  has_unreadable_chunks_ &= !corrupt_chunks_.empty();
   for (const ReadOutcome* outcome : {&cached, &stored}) {
     corrupt_chunks_.insert(outcome->corrupt_chunks.begin(), outcome->corrupt_chunks.end());
     has_unreadable_chunks_ |= outcome->has_read_error;
   }
+  has_unreadable_chunks_ &= !corrupt_chunks_.empty();
   has_new_damage_ &= !corrupt_chunks_.empty();
   on_change_();
   StoredExtents corrupt;
