@@ -17,6 +17,7 @@ namespace leasefs {
 // |          |                 |                | and tickets below the epoch are refused.        |
 // The batch_count of a TRUNCATE is the number of stripes that get it, or 0 if that is unknown.
 // A TRUNCATE with epoch 0 records a growth; its batch_count is pb::LastGrowth::generation.
+// The batch_count of an ABORT is a pb::LossStatus.
 struct StripeRecord {
   pb::RecordKind kind = pb::RECORD_COMMIT;
   uint32_t batch_count = 0;

@@ -188,8 +188,6 @@ def test_writer_from_after_the_backup_leaves_an_unreported_loss(
     assert cluster.run_command("mv", "/next", "/checkpoint", check=False).returncode != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the backup does not name the servers that were added later")
 def test_restore_waits_for_servers_that_were_added(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     client = cluster.start_client()
@@ -205,3 +203,57 @@ def test_restore_waits_for_servers_that_were_added(start_cluster: StartCluster) 
     config_path = cluster.write_client_config(operation_timeout="15s")
     result = cluster.run_command("get", "--config", config_path, "/file", "-", check=False)
     assert result.returncode != 0 or result.stdout == "saved"
+    assert "ds2" in result.stderr and "ds3" in result.stderr
+    start_data_servers(cluster, "ds2")
+    assert cluster.run_command("get", "/file", "-").stdout == "saved"
+
+
+def list_server_names(cluster: Cluster) -> list[str]:
+    return sorted(server["name"] for server in cluster.get_status()["data_servers"])
+
+
+def wait_until_listed(cluster: Cluster, *nodes: str) -> None:
+    path = cluster.get_disk_path("ds0") / "servers"
+    wait_until(lambda: path.exists() and all(node.encode() in path.read_bytes() for node in nodes),
+               f"the server list of ds0 has {nodes}")
+
+
+def remove_server(cluster: Cluster, node: str) -> None:
+    cluster.run_command("drain", node, "--wait")
+    cluster.run_command("remove", node)
+
+
+def test_added_servers_can_be_declared_lost_after_a_restore(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("put", "-", "/file", input="saved")
+    backup_path = take_backup(cluster)
+    start_data_servers(cluster, "ds2", "ds3")
+    wait_until_listed(cluster, "ds2", "ds3")
+    stop_and_restore(cluster, backup_path)
+    start_data_servers(cluster, "ds0", "ds1")
+    cluster.run_command("put", "-", "/new", input="new")
+    for node in ("ds2", "ds3"):
+        remove_server(cluster, node)
+    assert cluster.run_command("get", "/file", "-").stdout == "saved"
+    assert list_server_names(cluster) == ["ds0", "ds1"]
+    wait_until_fsck_passes(cluster)
+
+
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_restore_awaits_a_removed_server_only_if_it_was_added_again(
+        start_cluster: StartCluster, is_added_again: bool) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    wait_until_listed(cluster, "ds3")
+    cluster.stop_node("ds0")  # Its list keeps ds3.
+    remove_server(cluster, "ds3")
+    cluster.stop_node("ds3")
+    backup_path = take_backup(cluster)
+    list_path = cluster.get_disk_path("ds1") / "servers"
+    wait_until(lambda: b"ds3" not in list_path.read_bytes(), "ds1 has saved the removal")
+    if is_added_again:
+        start_data_servers(cluster, "ds3")
+        wait_until(lambda: b"ds3" in list_path.read_bytes(), "ds1 has saved the addition")
+    stop_data_servers(cluster)
+    restore_backup(cluster, backup_path)
+    start_data_servers(cluster, "ds0", "ds1", "ds2")
+    assert ("ds3" in list_server_names(cluster)) == is_added_again

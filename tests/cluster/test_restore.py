@@ -190,6 +190,8 @@ def test_replicas_that_appear_after_a_change(start_cluster, change):
         files.write_range("/file", 0, MIB)
     newest_bytes = bytes(files.contents["/file"][:4096])
     shut_down_and_restore(cluster, backup_path)
+    for node in ("ds0", "ds1"):  # As if they had failed before the others were added.
+        (cluster.get_disk_path(node) / "servers").unlink()
 
     start_in_turn(cluster, ["ds0", "ds1"])  # The backup knows of no other server.
     if change == "truncate":

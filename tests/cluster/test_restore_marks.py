@@ -10,7 +10,6 @@ import pytest
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
                               stop_data_servers, take_backup, wait_until_fsck_passes)
 from cluster.workloads import MIB, assert_same_bytes, expect_error, generate_bytes
-from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
 
@@ -25,11 +24,14 @@ def restore_cluster(cluster: Cluster, backup_path: Path) -> None:
 
 
 def crash_writer(cluster: Cluster, offset: int) -> None:
+    def get_version() -> int:
+        return cluster.run_json_command("layout", "/file")["stripes"][0]["version"]
+
+    expected_version = get_version() + 1
     client = cluster.start_client()
     client.open_file("/file", "w").write(offset, b"lost")
     client.process.kill()
-    wait_until(lambda: cluster.run_json_command("layout", "/file")["stripes"][0]["version"] == 2,
-               "the stripe has the abort record")
+    wait_until(lambda: get_version() == expected_version, "the stripe has the abort record")
 
 
 def test_mark_covers_a_file_that_grew_after_the_backup(start_cluster: StartCluster) -> None:
@@ -78,6 +80,95 @@ def test_loss_that_was_accepted_before_the_backup_marks_no_file(
     assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
 
 
+@pytest.mark.parametrize("cause", ["abort", "uncommitted_batch"])
+def test_accepted_loss_marks_no_file_whose_other_stripes_stay_unwritten(
+        start_cluster: StartCluster, cause: str) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"older", striping={"stripe_count": 2, "stripe_unit": MIB})
+    backup_path = take_backup(cluster)
+    if cause == "abort":
+        crash_writer(cluster, offset=0)
+    else:
+        client.open_file("/file", "w").write(0, generate_bytes(16 * MIB))
+        wait_until(lambda: all(server["used_bytes"] > 8 * MIB
+                               for server in cluster.get_status()["data_servers"]),
+                   "the data servers store the batches")
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    client.process.kill()
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    assert cluster.run_json_command("fsck", check=False)["incomplete_paths"] == ["/file"]
+    cluster.run_command("accept-loss", "/file")
+    backup_path = take_backup(cluster)
+    mount = cluster.mount()
+    (mount.path / "file").write_text("rewritten")
+    mount.unmount()
+    time.sleep(2)  # The abort record of the uncommitted batches is appended.
+    restore_cluster(cluster, backup_path)
+    assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
+
+
+def test_accepted_partial_truncate_marks_no_file(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"a" * 4 * MIB, striping={"stripe_count": 2, "stripe_unit": MIB})
+    backup_path = take_backup(cluster)
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    patterns = ("ds*/data/*-1.log", "ds*/data/*-1-*.seg")
+    logs = {path: path.read_bytes() for pattern in patterns
+            for path in cluster.directory.glob(pattern)}
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    with client.open_file("/file", "w") as file:
+        file.truncate(MIB)
+    client.disconnect()
+    wait_until_fsck_passes(cluster)
+    stop_data_servers(cluster)
+    for path, content in logs.items():  # Stripe 1 lacks the truncate.
+        path.write_bytes(content)
+    restore_backup(cluster, backup_path)
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    assert cluster.run_json_command("fsck", check=False)["incomplete_paths"] == ["/file"]
+    cluster.run_command("accept-loss", "/file")
+    accepted_text = cluster.run_command("get", "/file", "-").stdout
+    backup_path = take_backup(cluster)
+    client = cluster.start_client()
+    client.write_file("/file", b"b")
+    client.disconnect()
+    restore_cluster(cluster, backup_path)
+    assert_same_bytes(cluster.start_client().read_file("/file"),
+                      b"b" + accepted_text[1:].encode(), "/file")
+
+
+@pytest.mark.parametrize("steps, is_readable", [
+    ("crash rewrite", True), ("crash truncate", True), ("crash accept", True),
+    ("crash write_head", False), ("truncate crash", False), ("crash rewrite crash", False)])
+def test_restore_marks_a_file_only_if_its_last_loss_remains(
+        start_cluster: StartCluster, steps: str, is_readable: bool) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"saved", striping={"stripe_count": 1})
+    backup_path = take_backup(cluster)
+    for step in steps.split():
+        if step == "crash":
+            crash_writer(cluster, offset=1)
+        elif step == "accept":
+            cluster.run_command("accept-loss", "/file")
+        else:
+            with client.open_file("/file", "w") as file:
+                if step == "truncate":
+                    file.truncate(0)
+                file.write(0, b"s" if step == "write_head" else b"saved")
+    client.disconnect()
+    for node in list_stripe_servers(cluster, "/file")[0]:  # Copies must keep the loss status.
+        cluster.run_command("drain", node, "--wait")
+    restore_cluster(cluster, backup_path)
+    result = cluster.run_command("get", "/file", "-", check=False)
+    assert (result.returncode == 0, result.stdout) == (is_readable, "saved" if is_readable else "")
+
+
 def test_fsck_ignores_a_stale_replica_of_a_deleted_file(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
     client = cluster.start_client()
@@ -96,8 +187,6 @@ def test_fsck_ignores_a_stale_replica_of_a_deleted_file(start_cluster: StartClus
     assert "no data server has its data" in problem["description"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="each abort record marks the file, also one before a truncate to 0")
 def test_rewritten_file_of_a_killed_process_is_readable(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     cluster.run_command("put", "-", "/file", input="older")
@@ -111,8 +200,6 @@ def test_rewritten_file_of_a_killed_process_is_readable(start_cluster: StartClus
     assert cluster.run_command("get", "/file", "-").stdout == "rewritten"
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="each abort record marks the file, also if its writer lost nothing")
 def test_dense_file_with_an_aborted_writer_is_readable(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     data = generate_bytes(2 * MIB)
@@ -126,7 +213,7 @@ def test_dense_file_with_an_aborted_writer_is_readable(start_cluster: StartClust
     file.abort()
     client.write_file("/dense", data[MIB:], offset=MIB)
     wait_until(lambda: sum(stripe["version"] for stripe
-                           in cluster.run_json_command("layout", "/dense")["stripes"]) == 4,
+                           in cluster.run_json_command("layout", "/dense")["stripes"]) >= 4,
                "both stripes have the abort record")
     client.disconnect()
     restore_cluster(cluster, backup_path)

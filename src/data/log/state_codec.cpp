@@ -231,6 +231,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_truncated_stripe_count(summary.truncated_stripe_count);
   message.set_growth_size(summary.growth_size);
   message.set_growth_generation(summary.growth_generation);
+  message.set_loss_status(summary.loss_status);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -252,7 +253,8 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
                         .truncate_size = message.truncate_size(),
                         .truncated_stripe_count = message.truncated_stripe_count(),
                         .growth_size = message.growth_size(),
-                        .growth_generation = message.growth_generation()};
+                        .growth_generation = message.growth_generation(),
+                        .loss_status = message.loss_status()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

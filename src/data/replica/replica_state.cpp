@@ -103,6 +103,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     if (!commit_batches(record, changes)) return false;
   } else if (record.kind == pb::RECORD_ABORT) {
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
+    summary_.loss_status = record.batch_count;
   } else {
     changes.emplace_back(Truncation{record.first_operand});
     if (record.second_operand == 0) {

@@ -57,6 +57,7 @@ struct RecordSummary {
   // See pb::LastGrowth.
   uint64_t growth_size = 0;
   uint32_t growth_generation = 0;
+  uint32_t loss_status = 0;  // The pb::LossStatus of the last abort record.
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

@@ -47,6 +47,7 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_apply_fences);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_update_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, &key_policies_, &KeyPolicyStore::exchange_policies);
+  dispatcher_.add_handler(rpc::Role::kServer, &server_lists_, &ServerListStore::save_list);
   link_.emplace(server.runtime, server.network,
                 rpc::MetadataLink::Options{
                     .addresses = server.options.metadata_addresses,
@@ -118,9 +119,11 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
 // before the first update that follows it.
 Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply) {
   const bool is_complete = !server_.has_missing_disk && !disks_.has_replaced_disk();
+  pb::ServerList servers;
   if (reply.needs_inventory()) {
     CO_RETURN_IF_ERROR(
         co_await report_stored_replicas(server_, router_, channel, reply.restore().number()));
+    CO_ASSIGN_OR_RETURN(servers, co_await server_lists_.load_lists());
     if (channel != channel_.lock()) {
       co_return make_error(ErrorCode::kNotReady, "the disks have changed during the inventory");
     }
@@ -136,7 +139,7 @@ Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register
     CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
   }
   if (!reply.needs_inventory()) co_return Status();
-  co_return co_await finish_inventory(std::move(channel), !is_complete);
+  co_return co_await finish_inventory(std::move(channel), !is_complete, std::move(servers));
 }
 
 ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(

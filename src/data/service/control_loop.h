@@ -3,6 +3,7 @@
 
 #include "data/service/disk_manager.h"
 #include "data/service/key_policy_store.h"
+#include "data/service/server_list_store.h"
 #include "data/service/space_monitor.h"
 
 namespace leasefs::data {
@@ -71,6 +72,7 @@ class ControlLoop {
   Condition scrub_requested_;
   SpaceMonitor space_monitor_{server_, router_};
   KeyPolicyStore key_policies_{server_, router_, disks_};
+  ServerListStore server_lists_{server_.runtime, router_, disks_};
   rpc::Dispatcher dispatcher_;
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;

@@ -24,6 +24,7 @@ void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
   entry.mutable_truncate()->set_stripe_count(summary.truncated_stripe_count);
   entry.mutable_growth()->set_size(summary.growth_size);
   entry.mutable_growth()->set_generation(summary.growth_generation);
+  entry.set_loss_status(static_cast<pb::LossStatus>(summary.loss_status));
   if (!summary.finished_transactions.empty()) {
     entry.set_last_committed_layout_id(summary.finished_transactions.rbegin()->first);
   }
@@ -200,10 +201,12 @@ Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
   co_return Status();
 }
 
-Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial) {
+Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial,
+                              pb::ServerList servers) {
   pb::ReportInventory::Request request;
   request.set_is_last(true);
   request.set_is_partial(is_partial);
+  *request.mutable_servers() = std::move(servers);
   CO_RETURN_IF_ERROR(co_await channel->call<pb::ReportInventory>(request, kCallTimeout));
   co_return Status();
 }

@@ -18,7 +18,6 @@ class KeyPolicyStore {
  private:
   // Returns the file's content if it is intact and of this cluster, and otherwise an empty string.
   Task<Result<std::string>> load_file(DiskPointer disk);
-  static Task<Status> save_file(DiskPointer disk, std::string content);
   void merge_policies(const google::protobuf::RepeatedPtrField<pb::KeyPolicy>& policies);
 
   SharedContext& server_;

@@ -96,6 +96,7 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
     }
     server_id = servers_.register_server(caller.channel, request);
     CO_RETURN_IF_ERROR(server_id);
+    server_list_copies_.request_copy(*server_id);
     fences_.restart_delivery(*server_id);
     updates_.restart_stream(*server_id, request.needs_listing());
     if (request.needs_listing()) repair_.forget_rejections(*server_id);
@@ -118,7 +119,9 @@ Result<pb::ReportInventory::Reply> ControlService::process_inventory(
     reply.add_actions(process_inventory_entry(term_, server_id, entry));
   }
   if (request.is_last() && is_inventory_missing(term_.state.get_server(server_id))) {
+    servers_.adopt_members(request.servers());
     servers_.finish_inventory(server_id, request.is_partial());
+    server_list_copies_.request_copy(server_id);
     updates_.restart_stream(server_id, /*needs_listing=*/true);
     lost_stripe_marker_.request_scan();
   }

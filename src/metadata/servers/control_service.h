@@ -4,6 +4,7 @@
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
 #include "metadata/servers/lost_stripe_marker.h"
+#include "metadata/servers/server_list_copies.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
 #include "protocol/inventory.pb.h"
@@ -40,6 +41,7 @@ class ControlService {
   UpdateStream& updates_;
   Repair& repair_;
   LostStripeMarker lost_stripe_marker_{term_, servers_};
+  ServerListCopies server_list_copies_{term_, servers_};
 };
 
 }  // namespace leasefs::metadata

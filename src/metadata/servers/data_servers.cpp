@@ -106,6 +106,14 @@ stored::InventoryState select_inventory_state(const pb::Register::Request& reque
              : server.inventory();
 }
 
+// Returns the record from which a server that joins under the name of `previous` starts.
+stored::Server reset_if_removed(const stored::Server& previous) {
+  if (!previous.is_removed()) return previous;
+  stored::Server server;
+  server.set_rejoin_count(previous.rejoin_count() + 1);
+  return server;
+}
+
 }  // namespace
 
 DataServers::DataServers(Term& term)
@@ -146,8 +154,8 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   const stored::Server previous =
       term_.state.has_server(id) ? term_.state.get_server(id) : stored::Server();
   stored::Record record;
-  stored::Server& stored = *record.add_mutations()->mutable_put_server() = previous;
-  if (previous.is_removed()) stored.Clear();
+  stored::Server& stored = *record.add_mutations()->mutable_put_server() =
+      reset_if_removed(previous);
   RETURN_IF_ERROR(update_directories(request, stored));
   stored.set_server_id(id);
   stored.set_name(request.name());
@@ -164,6 +172,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   if (stored.SerializeAsString() != previous.SerializeAsString()) {
     term_.write_record(std::move(record));
     track_server(id);
+    member_observer_();
   }
 
   RegisteredServer& server = servers_[id - 1];
@@ -179,6 +188,47 @@ void DataServers::write_server(const stored::Server& server) {
   stored::Record record;
   *record.add_mutations()->mutable_put_server() = server;
   term_.write_record(std::move(record));
+}
+
+void DataServers::adopt_members(const pb::ServerList& list) {
+  for (const pb::ServerList::Member& member : list.members()) {
+    const ServerId id = find_server_id(member.name()).value_or(servers_.size() + 1);
+    if (id > kMaxServerCount) continue;
+    if (term_.state.has_server(id)) {
+      // The list may be from before the removal.
+      const stored::Server& known = term_.state.get_server(id);
+      if (!known.is_removed() || member.rejoin_count() <= known.rejoin_count()) continue;
+    }
+    stored::Record record;
+    stored::Server& stored = *record.add_mutations()->mutable_put_server();
+    stored.set_server_id(id);
+    stored.set_name(member.name());
+    stored.set_address(member.address());
+    stored.set_failure_domain(member.failure_domain());
+    stored.set_first_boot_id(member.first_boot_id());
+    stored.set_rejoin_count(member.rejoin_count());
+    stored.set_inventory(stored::INVENTORY_AWAITED);
+    stored.set_incarnation(term_.allocate_id(record));
+    spdlog::info("data server {} was added after the backup, and has not reported", member.name());
+    term_.write_record(std::move(record));
+    track_server(id);
+  }
+  member_observer_();
+}
+
+pb::ServerList DataServers::encode_members() const {
+  pb::ServerList list;
+  list.set_cluster_id(term_.state.settings.cluster_id());
+  for (const stored::Server& server : term_.state.servers) {
+    if (server.is_removed()) continue;
+    pb::ServerList::Member& member = *list.add_members();
+    member.set_name(server.name());
+    member.set_address(server.address());
+    member.set_failure_domain(server.failure_domain());
+    member.set_first_boot_id(server.first_boot_id());
+    member.set_rejoin_count(server.rejoin_count());
+  }
+  return list;
 }
 
 void DataServers::finish_inventory(ServerId id, bool is_partial) {
@@ -199,6 +249,7 @@ void DataServers::remove_server(ServerId id) {
   stored::Server stored = term_.state.get_server(id);
   stored.set_is_removed(true);
   write_server(stored);
+  member_observer_();
   RegisteredServer& server = servers_[id - 1];
   if (const rpc::ChannelPointer channel = std::exchange(server.channel, nullptr)) channel->close();
   failure_detector_.record_removal(server);

@@ -7,6 +7,7 @@
 #include "metadata/servers/failure_detector.h"
 #include "metadata/term.h"
 #include "protocol/control.pb.h"
+#include "protocol/inventory.pb.h"
 #include "protocol/layout.pb.h"
 #include "rpc/channel.h"
 
@@ -20,9 +21,15 @@ class DataServers {
 
   // `observer` is called when a server's health or ability to take writes has changed.
   void add_observer(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+  // `observer` is called when the result of encode_members() may have changed.
+  void set_member_observer(std::function<void()> observer) {
+    member_observer_ = std::move(observer);
+  }
 
   Result<ServerId> register_server(const rpc::ChannelPointer& channel,
                                    const pb::Register::Request& request);
+  // Journals the members of `list` that were added after the backup, and awaits their inventories.
+  void adopt_members(const pb::ServerList& list);
   void finish_inventory(ServerId id, bool is_partial);
   // Journals a maintenance period that starts now; a `duration` of 0 ends one.
   void set_maintenance(ServerId id, Duration duration);
@@ -50,6 +57,7 @@ class DataServers {
   // True early in a term, while a new placement would omit servers that are about to register.
   [[nodiscard]] bool is_awaiting_registrations() const;
 
+  [[nodiscard]] pb::ServerList encode_members() const;
   [[nodiscard]] pb::ServerAddress encode_address(ServerId id) const;
   // A checksum of the map, so that a failover does not make every client fetch it again.
   [[nodiscard]] uint64_t get_map_version() const { return get_map().version; }
@@ -73,6 +81,7 @@ class DataServers {
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
   mutable std::optional<ServerMap> map_;  // Built on demand after each change.
   std::vector<std::function<void()>> observers_;
+  std::function<void()> member_observer_ = [] {};
   FailureDetector failure_detector_;
 };
 

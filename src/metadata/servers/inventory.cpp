@@ -61,8 +61,11 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   if (entry.truncate().epoch() > restoration.epoch()) {
     *restored.mutable_truncate() = entry.truncate();
   }
-  restored.set_has_abort(entry.last_aborted_layout_id() >= restoration.first_open_layout_id() &&
-                         !is_abort_accepted(restoration, entry));
+  if (entry.last_aborted_layout_id() >= restoration.first_open_layout_id() &&
+      !is_abort_accepted(restoration, entry)) {
+    restored.set_has_abort(entry.loss_status() != pb::LOSS_NONE);
+    restored.set_has_lossless_abort(!restored.has_abort());
+  }
   restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
   if (entry.has_visible_bytes()) restored.set_visible_bytes(entry.visible_bytes());
   add_uncommitted_ranges(restoration, stripe, entry, restored);

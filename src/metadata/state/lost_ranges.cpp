@@ -41,12 +41,14 @@ Status RecordApplier::set_lost_ranges(const stored::SetLostRanges& change) {
   file->lost_writes.insert(file->lost_writes.end(), change.added_writes().begin(),
                            change.added_writes().end());
   replace_lost_ranges(*file, RangeSet::decode_ranges(change.ranges()));
+  queue_loss_status(*file);
   return {};
 }
 
 Status RecordApplier::report_loss(const stored::LossReport& report) {
   ASSIGN_OR_RETURN(File * file, get_file(report.file_id()));
   record_loss_report(*file, report);
+  queue_loss_status(*file);
   return {};
 }
 

@@ -93,6 +93,13 @@ class RecordApplier {
   void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges,
                          uint64_t hole_bytes);
 
+  // loss_status.cpp: keeps the pb::LossStatus on the replicas current, for a restore.
+  [[nodiscard]] pb::LossStatus compute_loss_status(const File& file) const;
+  // Call it with each change of the file's size, lost ranges or unreported losses.
+  void queue_loss_status(const File& file);
+  // Call it after the last mutation, so that the records follow those of the change.
+  void append_loss_statuses();
+
   // lost_ranges.cpp: the mark of incomplete files.
   Status set_lost_ranges(const stored::SetLostRanges& change);
   Status report_loss(const stored::LossReport& report);
@@ -116,6 +123,7 @@ class RecordApplier {
   State& state_;
   const stored::Record& record_;
   Effects effects_;
+  std::vector<FileId> loss_status_file_ids_;
   // Inodes that lost a link or a layout. Deletion comes last, so that a rename can relink one.
   std::vector<FileId> deletion_candidates_;
 };

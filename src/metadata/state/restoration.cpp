@@ -13,13 +13,8 @@ struct RestoredView {
   RangeSet lost_ranges;
   bool hides_lost_ranges = false;
   bool has_abort = false;
+  bool has_lost_transaction = false;
 };
-
-// No layout has this id. It ends the abort record that a fork adds for the lost history, and is the
-// layout id of make_history_record().
-uint64_t get_last_skipped_id(const stored::Restoration& restoration) {
-  return restoration.first_id() - 1;
-}
 
 void store_stripe(stored::Restoration& restoration, const stored::RestoredStripe& stripe) {
   auto& stripes = *restoration.mutable_stripes();
@@ -63,6 +58,8 @@ RestoredView compute_restored_view(const File& file) {
     if (stripe.truncate().epoch() > truncate.epoch()) truncate = stripe.truncate();
     view.size = std::max(view.size, stripe.end_offset());
     view.has_abort |= stripe.has_abort();
+    const bool is_emptied = stripe.has_truncate() && stripe.truncate().size() == 0;
+    view.has_lost_transaction |= stripe.has_abort() || (stripe.has_lossless_abort() && !is_emptied);
     if (ignores_batches) continue;
     for (const pb::Range& range : stripe.uncommitted_ranges()) {
       view.size = std::max(view.size, uncertain_ranges.emplace_back(decode_range(range)).end);
@@ -79,7 +76,9 @@ RestoredView compute_restored_view(const File& file) {
   }
   if (is_truncated && is_truncate_partial(file, truncate)) {
     view.size = std::max(view.size, restoration.size());
-    uncertain_ranges.push_back({0, view.size});
+    if (truncate.epoch() != restoration.accepted_truncate_epoch()) {
+      uncertain_ranges.push_back({0, view.size});
+    }
   }
   // The aborted writer may have marked any hole, overwrite or tail as lost.
   if (view.has_abort) uncertain_ranges.push_back({0, std::max<uint64_t>(view.size, 1)});
@@ -121,6 +120,8 @@ void record_accepted_loss(stored::Restoration& restoration) {
   restoration.clear_hides_lost_ranges();
   restoration.clear_has_unreported_loss();
   for (stored::RestoredStripe& stripe : *restoration.mutable_stripes()) {
+    restoration.set_accepted_truncate_epoch(
+        std::max(restoration.accepted_truncate_epoch(), stripe.truncate().epoch()));
     if (!stripe.has_abort()) continue;
     stripe.clear_has_abort();
     restoration.set_accepted_layout_id(
@@ -242,6 +243,11 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     update_modify_time(inode);
   }
   store_stripe(file->restorations.back(), change.newer());
+  if (change.newer().has_abort()) {
+    file->loss_status = pb::LOSS_POSSIBLE;
+  } else if (change.newer().has_lossless_abort() && file->loss_status == pb::LOSS_UNKNOWN) {
+    file->loss_status = pb::LOSS_NONE;
+  }
   // Copies of a file with an unreported loss are refused if it has holes. Others count as dense.
   const bool counts_holes = may_be_incomplete(*file);
   if (!file->is_restored) {
@@ -255,7 +261,9 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     return {};
   }
   RestoredView view = compute_restored_view(*file);
-  if (view.has_abort) file->lost_transaction_count = std::max(file->lost_transaction_count, 1U);
+  if (view.has_lost_transaction) {
+    file->lost_transaction_count = std::max(file->lost_transaction_count, 1U);
+  }
   set_restored_view(*file, view.size, std::move(view.lost_ranges), view.hides_lost_ranges,
                     counts_holes ? compute_hole_bytes(*file, view.size) : 0);
   return {};

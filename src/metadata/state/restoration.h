@@ -19,6 +19,11 @@ constexpr uint32_t get_generation(uint64_t epoch) {
   return static_cast<uint32_t>(epoch / kRestoreEpochGap) + 1;
 }
 
+// No layout has this id. It ends the abort record that a fork adds for the lost history, and is the
+// layout id of make_history_record().
+inline uint64_t get_last_skipped_id(const stored::Restoration& restoration) {
+  return restoration.first_id() - 1;
+}
 // Returns a commit record without batches, whose layout id shows that a replica follows
 // `restoration`. Data servers of earlier releases keep that id, but not pb::LastGrowth.
 StripeRecord make_history_record(const stored::Restoration& restoration);

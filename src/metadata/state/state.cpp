@@ -145,6 +145,7 @@ Result<Effects> RecordApplier::apply_mutations() && {
     RETURN_IF_ERROR(apply_mutation(mutation));
   }
   for (FileId file_id : deletion_candidates_) RETURN_IF_ERROR(delete_inode_if_unused(file_id));
+  append_loss_statuses();
   return std::move(effects_);
 }
 

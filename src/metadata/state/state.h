@@ -30,7 +30,7 @@ namespace leasefs::metadata {
 
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 
@@ -110,7 +110,8 @@ struct File {
   // Layouts with an IOMODE_WRITE segment, ordered by the end of their last one.
   absl::btree_set<std::pair<uint64_t, LayoutId>> shared_writers;
   absl::btree_set<ExclusiveSegment> exclusive_segments;
-  absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
+  absl::btree_set<LayoutId> aborted_layout_ids;   // Removed, but without an abort record yet.
+  pb::LossStatus loss_status = pb::LOSS_UNKNOWN;  // Of the last abort record.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t execution_count = 0;  // Of layouts with `is_executing`.

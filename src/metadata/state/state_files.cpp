@@ -77,6 +77,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
+  file.loss_status = message.loss_status();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
@@ -186,6 +187,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   state_.replicas.resize_file(file, size, allocation);
   record_rewrite(file, commit);
+  queue_loss_status(file);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
@@ -208,12 +210,15 @@ Status RecordApplier::flush_aborts(FileId file_id) {
   fork_file(*file);
   const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
   state_.file_ids_with_aborts.set_membership(file_id, false);
+  if (!aborted_ids.empty()) file->loss_status = compute_loss_status(*file);
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
     const auto survivor = file->layout_ids.upper_bound(*first);
     const auto end =
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
-    const StripeRecord record{
-        .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
+    const StripeRecord record{.kind = pb::RECORD_ABORT,
+                              .batch_count = static_cast<uint32_t>(file->loss_status),
+                              .first_operand = *first,
+                              .second_operand = *std::prev(end)};
     for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
       append_record(*file, stripe, record);
     }
@@ -253,6 +258,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
+  queue_loss_status(*file);
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
   if (file->is_restored) {

@@ -11,8 +11,8 @@ namespace leasefs::simulation {
 namespace {
 
 constexpr Duration kTimeout = 120s;
-// What an empty data server may store about itself.
-constexpr uint64_t kMaxEmptyDiskBytes = 2 * kBlockSize;
+// What an empty data server may store about itself: two identity blocks and the server list.
+constexpr uint64_t kMaxEmptyDiskBytes = 3 * kBlockSize;
 
 bool is_empty(DataMachine& machine) {
   return std::ranges::all_of(machine.list_disks(), [](const SimulatedDisk* disk) {

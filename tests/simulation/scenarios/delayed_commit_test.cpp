@@ -1,6 +1,7 @@
 // A data server or a link delays the commit of a holder that answers.
 #include <ranges>
 
+#include "protocol/placement.h"
 #include "simulation/cluster/recovery_checks.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -125,8 +126,34 @@ class DelayedCommitScenario : public DelayedCommitFixture,
     return other;
   }
 
+  // Returns the index of the first data machine that shares no stripe of the file with machine 0.
+  size_t find_disjoint_machine() {
+    pb::DescribeLayout::Request request;
+    *request.mutable_location() = client::make_location("/file");
+    const auto layout =
+        simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request)).value();
+    const Placement placement = decode_placement(layout.placement()).value();
+    const auto status = simulator.run_task(cluster.call_as_operator<pb::GetStatus>({})).value();
+    std::map<std::string, ServerId> server_ids;
+    for (const auto& server : status.data_servers()) server_ids[server.name()] = server.server_id();
+    const auto has_replica = [&](size_t index, uint32_t stripe) {
+      const ServerId server_id = server_ids.at(cluster.get_data_machines().at(index)->get_name());
+      const StripePlacement stripe_placement = placement.stripes[stripe];
+      return std::ranges::count(stripe_placement.replicas, server_id,
+                                &ReplicaPlacement::server_id) > 0;
+    };
+    for (size_t index = 1;; ++index) {
+      bool shares_stripe = false;
+      for (uint32_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
+        shares_stripe |= has_replica(0, stripe) && has_replica(index, stripe);
+      }
+      if (!shares_stripe) return index;
+    }
+  }
+
+  // Each stripe keeps a mirror that answers.
   void write_to_two_silent_servers() {
-    for (const size_t index : {0, 1}) {
+    for (const size_t index : {size_t{0}, find_disjoint_machine()}) {
       cluster.get_network().set_isolated(cluster.get_data_machines()[index]->get_node(), true);
     }
     for (uint64_t stripe = 0; stripe < 4; ++stripe) write_bytes(stripe * kMiB, kKiB);

@@ -1,0 +1,52 @@
+#include "data/service/message_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "data/disk/fixed_header.h"
+
+namespace leasefs::data {
+namespace {
+
+struct MessageHeader {
+  static constexpr uint32_t kMagic = make_magic("LFSK");
+
+  HeaderPrefix prefix;
+  uint32_t body_size;
+  uint32_t body_checksum;
+};
+
+}  // namespace
+
+Task<Result<std::string>> load_message_file(DiskPointer disk, std::string name) {
+  const auto opened =
+      co_await disk->get_storage().get_disk().open_file(name, Disk::OpenMode::kExisting);
+  if (has_error(opened, ErrorCode::kNotFound)) co_return "";
+  CO_RETURN_IF_ERROR(opened);
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await opened->file->read(0, opened->size));
+  const auto header = read_header<MessageHeader>(bytes.get_view());
+  const std::string body(header ? bytes.get_view().substr(sizeof(*header), header->body_size) : "");
+  if (header && compute_crc32c(body) == header->body_checksum) co_return body;
+  spdlog::error("the file '{}' in {} is corrupt", name, disk->get_path());
+  co_return "";
+}
+
+Task<Status> save_message_file(DiskPointer disk, std::string name, std::string content) {
+  const size_t size = round_up(sizeof(MessageHeader) + content.size(), kBlockSize);
+  Buffer blocks = Buffer::allocate(size);
+  std::memset(blocks.data(), 0, size);
+  write_header(MessageHeader{.body_size = static_cast<uint32_t>(content.size()),
+                             .body_checksum = compute_crc32c(content)},
+               blocks.data());
+  std::ranges::copy(content, blocks.data() + sizeof(MessageHeader));
+  const std::string temporary_name = name + ".tmp";
+  Disk& directory = disk->get_storage().get_disk();
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await directory.open_file(temporary_name, Disk::OpenMode::kCreateIfMissing));
+  CO_RETURN_IF_ERROR(co_await opened.file->write(0, BufferList(1, blocks)));
+  CO_RETURN_IF_ERROR(co_await opened.file->sync());
+  CO_RETURN_IF_ERROR(co_await directory.rename_file(temporary_name, name));
+  co_return co_await disk->get_storage().sync_directory();
+}
+
+}  // namespace leasefs::data
