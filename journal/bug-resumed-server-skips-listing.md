@@ -24,7 +24,8 @@ in memory.
 
 At first only the address counted. Servers that had been given new addresses were then marked down before they could register, which
 `test_strided_overload_is_sent_once_and_fails_no_server` showed in each run. Next, the boot id with which the directories had joined counted.
-An independent tester, a model, showed that an old copy of them has it too. Now the boot id of their last registration counts.
+An independent tester, a model, showed that an old copy of them has it too. Now the boot id of their last registration counts,
+[in the same directory only](bug-snapshot-takes-server-name.md).
 
 ## Cost
 

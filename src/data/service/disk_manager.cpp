@@ -71,7 +71,7 @@ Task<Status> DiskManager::open_disks() {
   advance_generation();
   // A directory that is added to the server must name the cluster before it stores a replica.
   if (identity_.cluster_id() != 0) CO_RETURN_IF_ERROR(co_await update_identity({}));
-  durable_identity_ = identity_;
+  publish_identity();
   is_started_ = true;
   router_.finish_startup();
   co_return Status();
@@ -300,12 +300,26 @@ Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
     spdlog::error("cannot save the identity in {}: {}", disk->get_path(), status.error().message);
     co_return status;
   }
-  durable_identity_ = identity_;
+  publish_identity();
   co_return Status();
 }
 
+uint64_t DiskManager::mask_boot_id(uint64_t boot_id) const {
+  for (const Slot& slot : slots_) {
+    if (!slot.disk || boot_id == 0) continue;
+    const std::string& file_system_id = slot.disk->get_storage().get_disk_space().file_system_id;
+    return boot_id ^ compute_crc32c(file_system_id + slot.canonical_path);
+  }
+  return 0;
+}
+
+void DiskManager::publish_identity() {
+  durable_identity_ = identity_;
+  durable_identity_.set_last_boot_id(mask_boot_id(identity_.last_boot_id()));
+}
+
 void DiskManager::set_last_boot_id(uint64_t boot_id) {
-  identity_.set_last_boot_id(boot_id);
+  identity_.set_last_boot_id(mask_boot_id(boot_id));
   durable_identity_.set_last_boot_id(boot_id);
 }
 

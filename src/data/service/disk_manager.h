@@ -58,6 +58,10 @@ class DiskManager {
   Status merge_identity(const pb::DiskIdentity& stored);
   void record_mount_depth(uint32_t path_checksum, uint32_t mount_depth);
   void advance_generation();
+  // Converts between a boot id and its stored form, which is valid only for the same directory on
+  // the same running kernel. There its lock proves that the previous process has ended.
+  [[nodiscard]] uint64_t mask_boot_id(uint64_t boot_id) const;
+  void publish_identity();
   // Returns the failure of the slot's disk.
   Task<Status> monitor_disk(Slot& slot);
   void detach_disk(Slot& slot, Status failure);
