@@ -18,8 +18,7 @@ writers of that time are gone. A new term assumes this of every written stripe t
 **Cost.** With an empty disk, the stripe stays degraded and its commits wait until the other mirror returns or is removed, or the writers are
 gone. A retained replica uses its space until those writers close.
 
-**Remains.** With an old disk, only the retired replica has the batches until the next commit. `degraded_stripe_count` does not show that, and
-a drain of its server in that time discards it, after which the commit fails with `EIO`.
+The retained replicas are now [merged, and count as degraded until then](bug-old-disk-of-last-mirror.md).
 
 **Tests.** `test_empty_mirror_does_not_replace_an_absent_one`, also with an old disk and a new term;
 `EmptyMirrorDoesNotSupersedeAnAbsentOne` and `IntactMirrorSufficesIfTheOtherNeverReturns` in `tests/simulation/scenarios/mirror_restart_test.cpp`.
@@ -28,5 +27,6 @@ a drain of its server in that time discards it, after which the commit fails wit
 **Regression**, found by an independent tester, a model (`refill_mirror` in `reproducers/handovers/scenarios.py`). The condition tested
 "not in sync now", so a refilled mirror counted as empty again after a pause. If its peer had died, it stayed syncing with every batch, and
 `close` gave `ETIMEDOUT`. `ReplicaTracker` now records each replica that comes into sync on such an incarnation, until the file has no writers.
-The record is not journaled: if a new term starts after the refill, that mirror still waits for its peer.
-Tests: `test_refilled_mirror_suffices_after_a_pause`; `test_refilled_mirror_suffices_in_a_new_term` is an expected failure.
+A new term forgot that record, with the same result. It now treats a server that started in an earlier term like an old disk: the mirror needs
+no source, and its absent peer stays as unmerged. That is safe whether or not it was refilled, so the record needs no journaling.
+Tests: `test_refilled_mirror_suffices_after_a_pause`, `test_refilled_mirror_suffices_in_a_new_term`.

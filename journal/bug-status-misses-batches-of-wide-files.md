@@ -18,7 +18,7 @@ the operator would wait until they are closed.
 **Cost.** One field in the unreleased metadata format 3. `degraded_stripe_count` returns to 0 later, and meanwhile includes written files that have synced already.
 A commit of a deferred file can wait for one copy round after the server is up.
 
-**Remains.** The planner takes a deferred replica for a complete source. That matters only if the other mirror fails before the count is 0.
+If the other mirror fails while a replica is deferred, it [stays as unmerged](bug-old-disk-of-last-mirror.md).
 
 **Tests.** `DeferredResyncTest`; `test_disks_are_removed_in_turn_under_wide_open_files` in `tests/cluster/test_operator_results.py`.
 

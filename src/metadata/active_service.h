@@ -82,7 +82,7 @@ class ActiveService {
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
   UnlinkedFileGuard unlinked_file_guard_{term_, grace_};
   DirectoryLeases directory_leases_{term_, recalls_.get_view_leases()};
-  ReplicaTracker tracker_{term_};
+  ReplicaTracker tracker_{term_, servers_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};
   Repair repair_{term_, servers_, tracker_};
@@ -107,7 +107,8 @@ class ActiveService {
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
-  StatusService status_{term_, sessions_, servers_, grace_, leases_, repair_, rebalancer_};
+  StatusService status_{term_,   sessions_, servers_, grace_,
+                        leases_, tracker_,  repair_,  rebalancer_};
   OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_, grace_};
   TaskScope scope_;
 };

@@ -65,7 +65,7 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   const auto is_reliable = [&](ServerId id) {
     return is_up(id) && !probes_.has_unverified_disk(id);
   };
-  reply.set_degraded_stripe_count(count_degraded_stripes(term_.state, is_reliable));
+  reply.set_degraded_stripe_count(count_degraded_stripes(is_reliable));
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
@@ -84,6 +84,11 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
             });
   if (request.list_clients()) list_clients(reply);
   co_return reply;
+}
+
+uint64_t StatusService::count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const {
+  return metadata::count_degraded_stripes(
+      term_.state, is_up, std::bind_front(&ReplicaTracker::may_have_missed_batches, &tracker_));
 }
 
 StatusService::DrainDependencies StatusService::find_drain_dependencies() const {
@@ -274,7 +279,7 @@ void StatusService::update_gauges() {
       std::ranges::count_if(servers_.get_servers(), [&](const RegisteredServer& server) {
         return !server.is_up() && !term_.state.is_drained(server.id);
       }));
-  metrics.degraded_stripes.set_value(count_degraded_stripes(term_.state, is_up));
+  metrics.degraded_stripes.set_value(count_degraded_stripes(is_up));
   metrics.syncing_replicas.set_value(term_.state.replicas.get_syncing_replica_count());
 }
 

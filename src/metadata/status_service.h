@@ -12,13 +12,14 @@ namespace leasefs::metadata {
 class StatusService {
  public:
   StatusService(Term& term, const Sessions& sessions, const DataServers& servers,
-                const Grace& grace, const LeaseService& leases, const Repair& repair,
-                const Rebalancer& rebalancer)
+                const Grace& grace, const LeaseService& leases, const ReplicaTracker& tracker,
+                const Repair& repair, const Rebalancer& rebalancer)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         grace_(grace),
         leases_(leases),
+        tracker_(tracker),
         repair_(repair),
         rebalancer_(rebalancer) {}
 
@@ -39,6 +40,7 @@ class StatusService {
     bool is_complete = true;                    // False if there were too many stripes to visit.
   };
 
+  [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
   [[nodiscard]] DrainDependencies find_drain_dependencies() const;
   void add_drain_dependencies(const StripePlacement& stripe, DrainDependencies& dependencies) const;
   [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server, bool is_up,
@@ -53,6 +55,7 @@ class StatusService {
   const DataServers& servers_;
   const Grace& grace_;
   const LeaseService& leases_;
+  const ReplicaTracker& tracker_;
   const Repair& repair_;
   const Rebalancer& rebalancer_;
   LivenessProbes probes_{term_, servers_};

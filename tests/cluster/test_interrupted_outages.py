@@ -6,11 +6,8 @@ import signal
 import time
 from collections.abc import Callable
 
-import pytest
-
 from cluster.restores import list_stripe_servers
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster, get_server_status
 
 
@@ -39,8 +36,6 @@ def test_refilled_mirror_suffices_after_a_pause(start_cluster: Callable[..., Clu
     assert client.read_file("/file") == data + b"tail"
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the last replica in sync stays a complete source with an old disk")
 def test_last_mirror_with_an_old_disk_does_not_replace_an_absent_one(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -77,14 +72,12 @@ def test_clients_survive_an_isolation_that_ends_before_the_handover(
         file.close()
 
 
-@pytest.mark.xfail(strict=False, raises=DefectError,
-                   reason="a copy from the owner's current boot has its last_boot_id")
 def test_snapshot_of_a_running_server_does_not_take_its_name(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, failure_timeout="10s")
     address = cluster.read_node_config("ds0")["listen_address"]
     host = address.split(":")[0]
-    time.sleep(3)  # A disk probe stores last_boot_id.
+    time.sleep(3)  # A disk probe stores any change of the identity.
     cluster.stop_node("mds0")
     cluster.pause_node("ds0")  # The owner of the name reconnects last.
     shutil.copytree(cluster.get_disk_path("ds0"), cluster.directory / "copy")

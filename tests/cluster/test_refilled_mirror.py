@@ -5,14 +5,10 @@ import signal
 import time
 from collections.abc import Callable
 
-import pytest
-
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError, reason="refills are not journaled")
 def test_refilled_mirror_suffices_in_a_new_term(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, is_partitionable=True)
     client = cluster.start_client(config_path=cluster.write_client_config(operation_timeout="20s"))

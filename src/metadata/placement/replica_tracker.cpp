@@ -16,6 +16,32 @@ bool is_fully_replicated(const File& file) {
                              [](const auto& entry) { return entry.value.records.empty(); });
 }
 
+// Only a new incarnation can have an empty or old disk. Incarnations and layout ids come from one
+// counter.
+bool has_restarted_under_writer(const State& state, const File& file, ServerId server_id) {
+  return !file.writer_ids.empty() &&
+         state.get_server(server_id).incarnation() > *file.writer_ids.begin();
+}
+
+bool has_restarted_server(const State& state, const File& file, const StripePlacement& stripe) {
+  return std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
+    return has_restarted_under_writer(state, file, replica.server_id);
+  });
+}
+
+// Leaves `source_id` as the only complete source in `epoch`. The replicas that were in sync come
+// first, so that they need no other source if it fails.
+void restart_copies(StripePlacement& stripe, ServerId source_id, uint64_t epoch) {
+  std::ranges::sort(stripe.replicas, {}, [](const ReplicaPlacement& replica) {
+    return std::pair(replica.state, replica.server_id);
+  });
+  for (ReplicaPlacement& replica : stripe.replicas) {
+    if (!replica.is_writable()) continue;
+    replica.state = replica.server_id == source_id ? pb::REPLICA_IN_SYNC : pb::REPLICA_SYNCING;
+  }
+  stripe.changed_epoch = epoch;
+}
+
 }  // namespace
 
 const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id) {
@@ -44,7 +70,8 @@ size_t count_syncing_replicas(const File& file) {
   return count;
 }
 
-ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
+ReplicaTracker::ReplicaTracker(Term& term, const DataServers& servers)
+    : term_(term), servers_(servers) {
   const State& state = term.state;
   state.file_ids_with_records.visit_ids([&](FileId file_id) { files_.try_emplace(file_id); });
   state.replicas.get_irregular_file_ids().visit_ids([&](FileId file_id) {
@@ -52,7 +79,16 @@ ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
     if (!is_fully_replicated(file)) files_.try_emplace(file_id);
     // The outages of earlier terms are unknown.
     for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
-      if (stripe.replicas.size() > file.mirror_count) record_outage(file, index);
+      if (is_stripe_regular(file, stripe) || !has_restarted_server(state, file, stripe)) {
+        continue;
+      }
+      StripeRecovery& recovery = recoveries_[file_id][index];
+      recovery.last_writer_id = *file.writer_ids.rbegin();
+      for (const ReplicaPlacement& replica : stripe.replicas) {
+        if (replica.state != pb::REPLICA_IN_SYNC) {
+          recovery.unmerged_server_ids.insert(replica.server_id);
+        }
+      }
     }
   });
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
@@ -60,7 +96,7 @@ ReplicaTracker::ReplicaTracker(Term& term) : term_(term) {
 }
 
 void ReplicaTracker::process_reports(
-    const DataServers& servers, ServerId server_id,
+    const DataServers& /*servers*/, ServerId server_id,
     const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
   stored::Record record;
   absl::flat_hash_set<std::pair<FileId, uint32_t>> changed_keys;
@@ -73,25 +109,24 @@ void ReplicaTracker::process_reports(
     const std::pair key(report.file_id(), report.stripe());
     // A second report of a replica must see the effect of the first.
     if (changed_keys.contains(key)) write_changes();
-    if (const auto state = process_report(servers, server_id, report)) {
+    if (const auto state = process_report(server_id, report)) {
       add_state_change(record, report.file_id(), report.stripe(), server_id, *state);
       changed_keys.insert(key);
+      if (*state == pb::REPLICA_IN_SYNC) {
+        mark_unmerged_replicas(term_.state.files.at(report.file_id()), report.stripe(), record);
+      }
     }
   }
   write_changes();
 }
 
-std::optional<pb::ReplicaState> ReplicaTracker::process_report(const DataServers& servers,
-                                                               ServerId server_id,
+std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_id,
                                                                const pb::ReplicaReport& report) {
   const File* file = term_.state.find_file(report.file_id());
   if (file == nullptr || report.stripe() >= file->stripes.size()) return std::nullopt;
   const StripePlacement& stripe = file->placement.stripes[report.stripe()];
   const ReplicaPlacement* replica = find_replica(stripe, server_id);
   if (replica == nullptr || !replica->is_writable()) return std::nullopt;
-  if (replica->state == pb::REPLICA_SYNCING && servers.count_available_replicas(stripe) == 0) {
-    record_outage(*file, report.stripe());
-  }
   if (report.durable_version() > file->stripes[report.stripe()].version)
     adopt_version(report, server_id);
   const bool is_complete = !report.is_incomplete() && !report.has_failed();
@@ -103,14 +138,18 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(const DataServers
   progress.report_number = report.report_number();
   progress.durable_version = report.durable_version();
   progress.has_failed = report.has_failed();
+  const bool was_complete = std::exchange(progress.complete_epoch, 0) != 0;
   if (replica->state == pb::REPLICA_IN_SYNC) {
     if (!is_complete) return pb::REPLICA_SYNCING;
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
-    const stored::Server& server = term_.state.get_server(server_id);
-    if (!file->writer_ids.empty() && server.boot_id() == server.first_boot_id()) {
-      refills_[file->id].emplace(report.stripe(), server.incarnation());
+    if (!was_complete) completing_file_ids_.insert(file->id);
+    if (may_have_missed_batches(*file, report.stripe()) &&
+        get_recovery(file->id, report.stripe()).unmerged_server_ids.contains(server_id)) {
+      progress.complete_epoch = report.epoch();
+      return std::nullopt;
     }
+    record_sync(*file, report.stripe(), server_id);
     return pb::REPLICA_IN_SYNC;
   }
   return std::nullopt;
@@ -131,28 +170,115 @@ bool ReplicaTracker::has_failed(FileId file_id, uint32_t stripe, ServerId server
          progress->incarnation == term_.state.get_server(server_id).incarnation();
 }
 
+const ReplicaTracker::StripeRecovery& ReplicaTracker::get_recovery(FileId file_id,
+                                                                   uint32_t stripe) const {
+  static const StripeRecovery kNoRecovery;
+  const auto* stripes = find_value(recoveries_, file_id);
+  const StripeRecovery* recovery = stripes != nullptr ? find_value(*stripes, stripe) : nullptr;
+  return recovery != nullptr ? *recovery : kNoRecovery;
+}
+
 bool ReplicaTracker::may_have_missed_batches(const File& file, uint32_t stripe) const {
-  const Outage* outage = find_value(outages_, file.id);
-  return outage != nullptr && outage->has_open_writer(file) && outage->stripes.contains(stripe);
+  const StripeRecovery& recovery = get_recovery(file.id, stripe);
+  if (file.writer_ids.empty() || *file.writer_ids.begin() > recovery.last_writer_id) return false;
+  return std::ranges::any_of(file.placement.stripes[stripe].replicas,
+                             [&](const ReplicaPlacement& replica) {
+                               return recovery.unmerged_server_ids.contains(replica.server_id);
+                             });
 }
 
 bool ReplicaTracker::is_refilled(FileId file_id, uint32_t stripe, ServerId server_id) const {
-  const auto* refills = find_value(refills_, file_id);
-  return refills != nullptr &&
-         refills->contains({stripe, term_.state.get_server(server_id).incarnation()});
+  return term_.state.get_server(server_id).incarnation() < first_incarnation_ ||
+         has_synced(file_id, stripe, server_id);
 }
 
-// Only a new incarnation can have an empty or old disk. Incarnations and layout ids come from one
-// counter.
-void ReplicaTracker::record_outage(const File& file, uint32_t stripe) {
-  if (file.writer_ids.empty()) return;
-  const auto has_restarted = [&](const ReplicaPlacement& replica) {
-    return term_.state.get_server(replica.server_id).incarnation() > *file.writer_ids.begin();
+bool ReplicaTracker::has_synced(FileId file_id, uint32_t stripe, ServerId server_id) const {
+  return get_recovery(file_id, stripe)
+      .synced_incarnations.contains(term_.state.get_server(server_id).incarnation());
+}
+
+bool ReplicaTracker::is_available(const ReplicaPlacement& replica) const {
+  return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
+}
+
+void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId server_id) {
+  const State& state = term_.state;
+  const StripePlacement placement = file.placement.stripes[stripe];
+  if (!has_restarted_server(state, file, placement)) return;
+  const auto has_all_batches = [&](const ReplicaPlacement& peer) {
+    return is_available(peer) && (!state.get_server(peer.server_id).may_lack_batches() ||
+                                  !has_restarted_under_writer(state, file, peer.server_id) ||
+                                  has_synced(file.id, stripe, peer.server_id));
   };
-  if (std::ranges::none_of(file.placement.stripes[stripe].replicas, has_restarted)) return;
-  Outage& outage = outages_[file.id];
-  outage.last_writer_id = *file.writer_ids.rbegin();
-  outage.stripes.insert(stripe);
+  const bool has_source = std::ranges::any_of(placement.replicas, has_all_batches);
+  const stored::Server& server = state.get_server(server_id);
+  // An ordinary restart needs no entry, which would cost one for each stripe of a wide file.
+  if (has_restarted_under_writer(state, file, server_id) &&
+      (server.boot_id() == server.first_boot_id() || !has_source ||
+       may_have_missed_batches(file, stripe))) {
+    recoveries_[file.id][stripe].synced_incarnations.insert(server.incarnation());
+  }
+  if (has_source) return;
+  StripeRecovery& recovery = recoveries_[file.id][stripe];
+  recovery.last_writer_id = *file.writer_ids.rbegin();
+  for (const ReplicaPlacement& peer : placement.replicas) {
+    if (peer.server_id != server_id && !is_available(peer)) {
+      recovery.unmerged_server_ids.insert(peer.server_id);
+    }
+  }
+}
+
+void ReplicaTracker::mark_unmerged_replicas(const File& file, uint32_t stripe,
+                                            stored::Record& record) const {
+  if (!may_have_missed_batches(file, stripe)) return;
+  for (const auto& [id, state] : file.placement.stripes[stripe].replicas) {
+    if (state == pb::REPLICA_IN_SYNC &&
+        get_recovery(file.id, stripe).unmerged_server_ids.contains(id)) {
+      add_state_change(record, file.id, stripe, id, pb::REPLICA_SYNCING);
+    }
+  }
+}
+
+void ReplicaTracker::merge_replicas(const File& file) {
+  auto* recoveries = find_value(recoveries_, file.id);
+  if (recoveries == nullptr) return;
+  std::optional<Placement> placement;
+  const uint64_t epoch = file.placement.epoch + 1;
+  for (auto& [index, recovery] : *recoveries) {
+    if (!may_have_missed_batches(file, index)) {
+      recovery.unmerged_server_ids.clear();
+      continue;
+    }
+    StripePlacement stripe = file.placement.stripes[index];
+    ServerId source_id = 0;
+    for (const auto& [id, state] : stripe.replicas) {
+      if (!recovery.unmerged_server_ids.contains(id)) continue;
+      const RegisteredServer& server = servers_.get_server(id);
+      if (state == pb::REPLICA_SYNCING && server.is_up() &&
+          get_progress(file.id, index, id).complete_epoch >= stripe.changed_epoch) {
+        source_id = id;
+      } else if (state == pb::REPLICA_RETIRED && server.is_up() && server.has_empty_disk &&
+                 !has_synced(file.id, index, id) &&
+                 has_restarted_under_writer(term_.state, file, id)) {
+        recovery.unmerged_server_ids.erase(id);
+      }
+    }
+    if (recovery.unmerged_server_ids.erase(source_id) > 0) {
+      record_sync(file, index, source_id);
+      restart_copies(stripe, source_id, epoch);
+    }
+    if (stripe == file.placement.stripes[index]) continue;
+    if (!placement) placement = file.placement;
+    placement->stripes.set_stripe(index, stripe);
+  }
+  if (!placement) return;
+  placement->epoch = epoch;
+  stored::Record record;
+  stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+  change.set_file_id(file.id);
+  *change.mutable_placement() = term_.state.encode_stored_placement(*placement);
+  term_.add_epoch_fence(record, file);
+  term_.write_record(std::move(record));
 }
 
 void ReplicaTracker::handle_effects(const Effects& effects) {
@@ -215,13 +341,14 @@ void ReplicaTracker::trim_file(const File& file) {
 Task<> ReplicaTracker::trim_records() {
   while (true) {
     co_await sleep_for(term_.runtime, kTrimInterval);
-    std::erase_if(outages_, [this](const auto& entry) {
-      const File* file = term_.state.find_file(entry.first);
-      return file == nullptr || !entry.second.has_open_writer(*file);
-    });
-    std::erase_if(refills_, [this](const auto& entry) {
+    std::erase_if(recoveries_, [this](const auto& entry) {
       return !term_.state.written_file_ids.contains(entry.first);
     });
+    // A new epoch restarts every copy of the file, so its stripes are merged together.
+    for (const auto& [file_id, stripes] : recoveries_) {
+      if (!completing_file_ids_.contains(file_id)) merge_replicas(term_.state.files.at(file_id));
+    }
+    completing_file_ids_.clear();
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {
       if (!files_.contains(file_id)) continue;
       const File& file = term_.state.files.at(file_id);

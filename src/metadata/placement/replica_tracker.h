@@ -20,6 +20,7 @@ struct ReplicaProgress {
   uint64_t report_number = 0;
   uint64_t durable_version = 0;
   bool has_failed = false;
+  uint64_t complete_epoch = 0;  // Of the last report, if the replica is complete and unmerged.
 };
 
 class ReplicaTracker {
@@ -27,7 +28,7 @@ class ReplicaTracker {
   // By stripe and server.
   using FileProgress = absl::flat_hash_map<std::pair<uint32_t, ServerId>, ReplicaProgress>;
 
-  explicit ReplicaTracker(Term& term);
+  ReplicaTracker(Term& term, const DataServers& servers);
 
   // Journals the changes of replica states in one record, since a record costs a pass over the
   // stripes of each file that it changes.
@@ -37,43 +38,50 @@ class ReplicaTracker {
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
   [[nodiscard]] bool has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const;
-  // True if the stripe's in-sync replicas may all lack batches that another replica has: while one
-  // of the present writers was open, a server of it restarted and none in sync was up.
+  // True if the stripe has an *unmerged* replica, which may alone hold batches of an open writer:
+  // after a restart, another replica has come into sync without a source that had all of them.
   [[nodiscard]] bool may_have_missed_batches(const File& file, uint32_t stripe) const;
-  // True if, in this term and while the file had writers, the replica has come into sync on the
-  // server's present incarnation, which started with an empty disk.
+  // For a server that has started with an empty disk: false if the replica is known not to have
+  // come into sync since. After a start in an earlier term it is treated like an old disk.
   [[nodiscard]] bool is_refilled(FileId file_id, uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] const std::map<FileId, FileProgress>& get_replicating_files() const {
     return files_;
   }
 
  private:
-  // The stripes of one file for which may_have_missed_batches() holds.
-  struct Outage {
-    LayoutId last_writer_id = 0;
-    absl::btree_set<uint32_t> stripes;
-
-    [[nodiscard]] bool has_open_writer(const File& file) const {
-      return !file.writer_ids.empty() && *file.writer_ids.begin() <= last_writer_id;
-    }
+  struct StripeRecovery {
+    LayoutId last_writer_id = 0;  // Of those whose batches the unmerged replicas may hold.
+    absl::btree_set<ServerId> unmerged_server_ids;
+    absl::btree_set<uint64_t> synced_incarnations;
   };
 
-  void record_outage(const File& file, uint32_t stripe);
+  [[nodiscard]] const StripeRecovery& get_recovery(FileId file_id, uint32_t stripe) const;
+  // True if the replica has come into sync since its server restarted under a writer of the file.
+  // Recorded only for an empty disk, and for stripes with unmerged replicas.
+  [[nodiscard]] bool has_synced(FileId file_id, uint32_t stripe, ServerId server_id) const;
+  [[nodiscard]] bool is_available(const ReplicaPlacement& replica) const;
+  // For the replica on `server_id`, which is about to come into sync.
+  void record_sync(const File& file, uint32_t stripe, ServerId server_id);
+  // Marks a complete unmerged replica of each stripe as in sync, and makes the others copy from it.
+  void merge_replicas(const File& file);
+  // Journals unmerged replicas that are in sync as syncing, which identifies them in a later term.
+  void mark_unmerged_replicas(const File& file, uint32_t stripe, stored::Record& record) const;
   void handle_effects(const Effects& effects);
   void reset_new_replicas(const Effects::ChangedStripe& change);
   // Returns the state to which the replica must change, if any.
-  std::optional<pb::ReplicaState> process_report(const DataServers& servers, ServerId server_id,
+  std::optional<pb::ReplicaState> process_report(ServerId server_id,
                                                  const pb::ReplicaReport& report);
   void adopt_version(const pb::ReplicaReport& report, ServerId server_id);
   void trim_file(const File& file);
   Task<> trim_records();
 
   Term& term_;
+  const DataServers& servers_;
+  const uint64_t first_incarnation_ = term_.state.next_id;  // A lower bound for this term.
   std::map<FileId, FileProgress> files_;
   absl::btree_set<FileId> progressed_file_ids_;  // Since the last trim.
-  std::map<FileId, Outage> outages_;
-  // The stripes and incarnations for which is_refilled() holds. Incarnations are unique.
-  std::map<FileId, absl::btree_set<std::pair<uint32_t, uint64_t>>> refills_;
+  absl::btree_set<FileId> completing_file_ids_;  // A replica became complete since the last trim.
+  std::map<FileId, std::map<uint32_t, StripeRecovery>> recoveries_;
   TaskScope scope_;
 };
 

@@ -58,6 +58,22 @@ void reinstate_replicas(const StripePlanInput& input, StripePlacement& stripe, S
   }
 }
 
+bool is_retained(const StripePlanInput& input, const ReplicaPlacement& replica) {
+  return std::ranges::count(input.retained_ids, replica.server_id) > 0;
+}
+
+// The others copy from a retained replica once it is in sync, even if they are a full set.
+void reinstate_retained_replicas(const StripePlanInput& input, StripePlacement& stripe,
+                                 StripePlan& plan) {
+  for (ReplicaPlacement& replica : stripe.replicas) {
+    if (!replica.is_writable() && is_retained(input, replica) &&
+        input.may_reinstate(replica.server_id)) {
+      replica.state = pb::REPLICA_SYNCING;
+      plan.has_new_writable_replica = true;
+    }
+  }
+}
+
 void add_replicas(const StripePlanInput& input, StripePlacement& stripe, StripePlan& plan) {
   Domains domains;
   for (const ReplicaPlacement& replica : stripe.replicas) {
@@ -100,26 +116,26 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
   // Among equals the newest replicas stay, which completes an interrupted rebalance.
   StripePlacement kept{.changed_epoch = stripe.changed_epoch};
   Domains domains;
-  bool removes_writable_replica = false;
   for (size_t index = stripe.replicas.size(); index-- > 0;) {
     const ReplicaPlacement& replica = stripe.replicas[index];
     if (domains.size() < input.mirror_count && is_in_sync(replica) &&
         input.get_availability(replica.server_id) == ServerAvailability::kHealthy &&
         add_domain(input, replica, domains)) {
       kept.replicas.insert(kept.replicas.begin(), replica);
-    } else {
-      removes_writable_replica |= replica.is_writable();
     }
   }
   if (domains.size() < input.mirror_count) return;
   // The sources follow the full set, which must be the first replicas of a placement.
   for (const ReplicaPlacement& replica : stripe.replicas) {
-    if (!is_in_sync(replica) && std::ranges::count(input.retained_ids, replica.server_id) > 0) {
-      kept.replicas.push_back({replica.server_id, pb::REPLICA_RETIRED});
-    }
+    const bool is_healthy =
+        input.get_availability(replica.server_id) == ServerAvailability::kHealthy;
+    if (!is_retained(input, replica) || (is_in_sync(replica) && is_healthy)) continue;
+    kept.replicas.push_back({replica.server_id, is_healthy ? replica.state : pb::REPLICA_RETIRED});
   }
+  plan.has_lost_writable_replica |=
+      std::ranges::count_if(kept.replicas, &ReplicaPlacement::is_writable) <
+      std::ranges::count_if(stripe.replicas, &ReplicaPlacement::is_writable);
   stripe = std::move(kept);
-  plan.has_lost_writable_replica |= removes_writable_replica;
 }
 
 }  // namespace
@@ -128,6 +144,7 @@ StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe) {
   StripePlan plan;
   if (!input.is_empty && input.needs_source && !has_source(input, stripe)) return plan;
   reinstate_replicas(input, stripe, plan);
+  reinstate_retained_replicas(input, stripe, plan);
   add_replicas(input, stripe, plan);
   retire_replicas(input, stripe, plan);
   remove_replicas(input, stripe, plan);

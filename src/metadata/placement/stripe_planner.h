@@ -27,7 +27,7 @@ struct StripePlanInput {
   bool needs_source = true;
   // False postpones the replacement of kLeaving replicas, to bound the concurrent moves.
   bool may_start_move = false;
-  // Servers whose replicas, unless in sync, stay as retired sources for a writer's CONFIRM.
+  // Servers that may alone hold batches. Their replicas stay until they are in sync and healthy.
   std::span<const ServerId> retained_ids;
   absl::FunctionRef<ServerAvailability(ServerId)> get_availability;
   absl::FunctionRef<uint32_t(ServerId)> get_domain;

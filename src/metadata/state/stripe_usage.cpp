@@ -134,7 +134,9 @@ bool may_have_uncommitted_batches(const File& file) {
   return !file.writer_ids.empty() || !file.aborted_layout_ids.empty();
 }
 
-uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up) {
+uint64_t count_degraded_stripes(
+    const State& state, absl::FunctionRef<bool(ServerId)> is_up,
+    absl::FunctionRef<bool(const File&, uint32_t)> may_have_missed_batches) {
   uint64_t count = state.replicas.count_degraded_stripes(is_up);
   const auto has_batches = [&](ServerId id) {
     return is_up(id) && !state.get_server(id).may_lack_batches();
@@ -153,7 +155,10 @@ uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(Serve
     visited_count += stripes.size();
     for (const uint32_t stripe : stripes) {
       const StripePlacement placement = file.placement.stripes[stripe];
-      if (state.replicas.count_mirrors(placement, has_batches) >= file.mirror_count) continue;
+      if (state.replicas.count_mirrors(placement, has_batches) >= file.mirror_count &&
+          !may_have_missed_batches(file, stripe)) {
+        continue;
+      }
       const bool is_counted = file.stripes[stripe].version > 0 &&
                               state.replicas.count_mirrors(placement, is_up) < file.mirror_count;
       if (!is_counted) ++count;

@@ -42,6 +42,8 @@ StripeList list_suspect_stripes(const State& state, const File& file,
 // mirrors; see ReplicaIndex::count_mirrors(). If more than 250,000 stripes of written files are
 // affected, the result is an upper bound, which is exact while only one failure domain is not up.
 // A server with Server::may_lack_batches is no mirror of a file with writers.
-uint64_t count_degraded_stripes(const State& state, absl::FunctionRef<bool(ServerId)> is_up);
+uint64_t count_degraded_stripes(
+    const State& state, absl::FunctionRef<bool(ServerId)> is_up,
+    absl::FunctionRef<bool(const File&, uint32_t)> may_have_missed_batches);
 
 }  // namespace leasefs::metadata

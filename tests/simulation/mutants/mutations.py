@@ -150,7 +150,7 @@ MUTATIONS = {
             Edit(
                 "src/metadata/status_service.cpp",
                 "reply.set_degraded_stripe_count("
-                "count_degraded_stripes(term_.state, is_reliable));",
+                "count_degraded_stripes(is_reliable));",
                 """static std::tuple<uint64_t, LocalTime, uint64_t> cache;
                 auto& [term, expiry, count] = cache;
                 if (term != term_.number || term_.runtime.get_time() >= expiry) {
@@ -158,7 +158,7 @@ MUTATIONS = {
                   size_t size = 0;
                   for (const auto& entry : term_.state.files) size += entry.second.stripes.size();
                   cache = {term_.number, term_.runtime.get_time() + Duration(1s) * size / rate,
-                           count_degraded_stripes(term_.state, is_reliable)};
+                           count_degraded_stripes(is_reliable)};
                 }
                 reply.set_degraded_stripe_count(count);""",
             )

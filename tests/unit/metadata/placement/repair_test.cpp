@@ -117,7 +117,8 @@ TEST_F(RepairTest, ReplacesDeadTargetAndNeverRetiresLastInSyncReplica) {
   simulator_.run_for(3s);
   // The absent mirror may alone hold batches of the writer.
   const auto retained = get_replicas();
-  ASSERT_EQ(retained.size(), 5);
+  ASSERT_EQ(retained.size(), 4);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 1);
   for (size_t index = 0; index < retained.size(); ++index) {
     EXPECT_EQ(retained[index].state, index < 2 ? pb::REPLICA_IN_SYNC : pb::REPLICA_RETIRED);
   }

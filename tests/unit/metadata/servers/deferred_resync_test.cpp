@@ -67,5 +67,24 @@ TEST_F(DeferredResyncTest, LastReplicaInSyncSyncsAfterItsPeer) {
   EXPECT_EQ(count_synced_files(data_servers_.back()), 1);
 }
 
+TEST_F(DeferredResyncTest, DeferredReplicaDoesNotSupersedeAnAbsentMirror) {
+  open_files(2, kMaxStripeCount);  // They exceed the limit of the listing.
+  pb::Open::Request request = make_open_request("/deferred");
+  request.mutable_striping()->set_stripe_count(1);
+  ASSERT_TRUE(add_client().call<pb::Open>(request));
+  FakeDataServer& restarted_server = data_servers_[0];
+  FakeDataServer& intact_server = data_servers_[1];
+  add_data_server().start_process();
+  restarted_server.finishes_copies = false;
+  restarted_server.kill_process();
+  restarted_server.start_process();
+  simulator_.run_for(2s);
+  ASSERT_EQ(count_replicas("/deferred", restarted_server, pb::REPLICA_IN_SYNC), 1);
+  intact_server.kill_process();
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_replicas("/deferred", data_servers_[2], pb::REPLICA_IN_SYNC), 1);
+  EXPECT_EQ(count_replicas("/deferred", intact_server, pb::REPLICA_RETIRED), 1);
+}
+
 }  // namespace
 }  // namespace leasefs::metadata
