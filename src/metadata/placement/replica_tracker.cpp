@@ -96,8 +96,7 @@ ReplicaTracker::ReplicaTracker(Term& term, const DataServers& servers)
 }
 
 void ReplicaTracker::process_reports(
-    const DataServers& /*servers*/, ServerId server_id,
-    const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
+    ServerId server_id, const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports) {
   stored::Record record;
   absl::flat_hash_set<std::pair<FileId, uint32_t>> changed_keys;
   const auto write_changes = [&] {

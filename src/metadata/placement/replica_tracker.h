@@ -32,7 +32,7 @@ class ReplicaTracker {
 
   // Journals the changes of replica states in one record, since a record costs a pass over the
   // stripes of each file that it changes.
-  void process_reports(const DataServers& servers, ServerId server_id,
+  void process_reports(ServerId server_id,
                        const google::protobuf::RepeatedPtrField<pb::ReplicaReport>& reports);
 
   // Creates the entry if necessary, and resets it if the server has restarted.

@@ -132,7 +132,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
                                                                pb::Heartbeat::Request& request) {
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   // The reports come first: once the server is up, its in-sync replicas are relied on.
-  tracker_.process_reports(servers_, server_id, request.reports());
+  tracker_.process_reports(server_id, request.reports());
   for (const pb::ReplicaReport& report : request.reports()) repair_.process_report(report);
   for (FileId file_id : repair_.take_report_requests(server_id))
     updates_.queue_file(server_id, file_id);
