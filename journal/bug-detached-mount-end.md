@@ -19,8 +19,11 @@ from `fspick`, which does not make the mount busy. If the mount is already detac
 
 Cost: five system calls for a writable open while the mount has no other. After `mount --move`, the mount can stay busy until the last RELEASE is served.
 
-Still open: `fspick` needs `CAP_SYS_ADMIN`, so a user's own mount refuses the rename as before. So does a mount whose first writer opens after `umount -l`, through a directory descriptor.
-Expected to fail: `test_mapped_file_of_a_detached_unprivileged_mount_replaces_another`.
+`fspick` needs `CAP_SYS_ADMIN`. Without it, the daemon holds the `O_PATH` descriptor after all, but only from a handle's first page read until its RELEASE or its opener's exit.
+An unmount between the last `munmap` and that RELEASE now gets `EBUSY`, where it used to leave an unreported loss. Test: `test_mapped_file_of_a_detached_unprivileged_mount_replaces_another`.
+
+The daemon has no path to a detached mount unless the caller's working directory is on it. So the rename is still refused if the first writer opens after `umount -l`, through a directory descriptor,
+or, without the capability, first touches its mapping then.
 
 Tests: `test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another`, `test_mapped_file_that_is_opened_after_a_lazy_unmount_replaces_another`.
 
@@ -44,7 +47,26 @@ A handle without a RELEASE now counts as closed only under two more conditions:
 
 Cost: a file that a running program closes milliseconds before `umount -f` can get an unreported loss. So can one whose RELEASE is dropped while the daemon stalls for 2 s.
 
-Still open, if the abort comes within 2 s of that close: a child whose opener has exited, and any script on a mount without `CAP_SYS_ADMIN`.
+Those conditions missed an abort within 2 s of the close: for a child whose opener had exited, and for any script on a mount without `CAP_SYS_ADMIN`.
+
+So the daemon also keeps the processes that hold a descriptor of each writable handle, and suspects the handle while there is one. No search of the machine is needed: a process loses a descriptor
+only with a FLUSH, and still has its children then. The daemon inspects that process, and if it has no descriptor left, its descendants and the other holders.
+
+- It reads `fdinfo`, because following a link in `fd` may wait for the `exec` that has sent the FLUSH.
+- After 64 processes and descriptors it presumes a holder, or a program with many files would take quadratic time. A detached mount without the capability has no such limit, because it always drops the last RELEASE.
+- The first version never inspected a presumed holder again. A child that had called `exec` then made a finished file suspect: `test_close_among_many_descriptors_finishes_a_detached_unprivileged_mount`.
+
+Cost: those reads of `/proc` in each `close` of a writable file. With the capability, the opener's own `close` calls need none.
+
+The 2 s remain for a descriptor that was sent over a socket or registered with io_uring, for processes outside the daemon's PID namespace, and on a kernel without `CONFIG_PROC_CHILDREN`.
+For that reason the inspection only adds suspicion, and a file that is closed milliseconds before `umount -f` is still refused.
 
 Tests: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`, `test_child_that_dies_of_a_detaching_unmount_replaces_no_file` and
-`test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`. The last two are expected to fail with `idle_seconds` 0.
+`test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`.
+
+## An interrupted create was accepted
+
+`umount -f` while a CREATE waited for the metadata server. The reply failed, so the daemon closed the handle normally, and the empty file could replace a good one.
+A writable handle that the kernel never receives now stays open if the connection has ended, and ends with the lease. That also covers `O_TRUNC`.
+
+Cost: an interrupted writable open of an intact file leaves an unreported loss too. Test: `test_create_that_a_forced_unmount_interrupts_replaces_no_file`.

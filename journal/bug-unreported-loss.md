@@ -68,8 +68,22 @@ These copies still succeed:
 | Copy | Why |
 | --- | --- |
 | Of a file whose crashed writer had only the tail | It holds exactly the committed bytes, and equals each log after a crash. Expected to fail: `test_copy_of_a_file_whose_crashed_writer_had_the_tail_fails` |
-| By plain reads: `dd`, `tar`, `rsync`, `shutil.copy`, and `cp` to another file system if the holes are small | They equal those of a restarted job. Expected to fail: `test_copy_by_reads_of_a_file_with_a_crashed_writer_fails` |
+| By plain reads: `dd`, `tar`, `rsync`, `shutil.copy`, and `cp` to another file system of a file below 1,024 bytes | They equal those of a restarted job. Expected to fail: `test_copy_by_reads_of_a_file_with_a_crashed_writer_fails` |
 | Opened before the lease ends | The file equals a live one |
-| Of a file with more overwritten bytes than bytes of holes | The server has only a [lower bound](holes.md) of the holes |
+| Of a file with more overwritten bytes than bytes of holes, if no hole covers a block | The metadata server has only a [lower bound](holes.md) of the holes, and the data servers' maps have whole blocks. A map of bytes would fix it |
+
+Two more used to succeed. If the lower bound is 0, the check now asks the data servers. And `cp` to another file system asks for holes only if `st_blocks` is below
+`st_size / 512`, so a file with an unreported loss reports one block fewer than that, but not 0, which `tar` takes for a single hole. Test: `test_export_of_a_hole_in_a_larger_file_fails`.
 
 Tests: `test_copy_of_a_file_with_a_crashed_writer_fails` and the two after it in `applications/test_copy_programs.py`.
+
+## Why a notice of open transactions would not stop those copies
+
+Suppose that the server knew that the crashed client had uncommitted writes, and even their ranges.
+
+- `test_killed_writer_leaves_no_visible_byte_and_no_space` kills a writer with an open transaction, commits beyond its writes, and expects to read the hole as zeros. `dd` sends the same reads.
+- `test_crash_of_the_mount_loses_only_a_suffix_of_the_writes` reads to the end of a file whose writer crashed with an open transaction, as any reader of a log does. So does a copy.
+
+Both tests are from commit 8280f62, and check the promise that a crash loses only uncommitted writes. Equal requests on equal state need equal replies, so no copy by reads can fail.
+`tar` does not even read past the committed bytes. The notice would help `cp` within the mount, whose `copy_file_range` could fail for a lost tail while an idle writer's log is still copied,
+and it would end the `accept-loss` after an idle writer's crash. It was not built. The first write after each commit would wait for the journal, and for a failover.

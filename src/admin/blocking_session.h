@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/cluster_path.h"
+#include "client/read/suspect_holes.h"
 #include "client/session/context.h"
 
 namespace leasefs::admin {
@@ -36,6 +37,9 @@ class BlockingFile {
   }
   Result<std::optional<uint64_t>> seek(uint64_t offset, client::SeekTarget target) {
     return run_task(file_->seek(offset, target));
+  }
+  Result<bool> has_holes_and_unreported_loss() {
+    return run_task(client::has_holes_and_unreported_loss(*file_, get_attributes()));
   }
   Status sync() { return run_task(file_->sync()); }
   Status truncate(uint64_t size) { return run_task(file_->truncate(size, /*grow_only=*/false)); }

@@ -207,7 +207,8 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
                       "`leasefs accept-loss` first",
                       remote_path.text);
   }
-  if (has_holes_and_unreported_loss(attributes)) {
+  ASSIGN_OR_RETURN(const bool has_suspect_holes, file->has_holes_and_unreported_loss());
+  if (has_suspect_holes) {
     return make_error(ErrorCode::kDataLost,
                       "the holes in {} may be the lost writes of a crashed client; to copy them as "
                       "zeros, run `leasefs accept-loss` first",

@@ -1,4 +1,5 @@
 // Requests that open, commit and close regular files.
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -37,6 +38,21 @@ Task<Result<std::shared_ptr<client::File>>> open_with_attributes(client::Session
   auto file = co_await session.open(std::move(message), options);
   if (file) attributes = (*file)->get_attributes();
   co_return file;
+}
+
+bool has_connection_ended(const FileSystem& file_system) {
+  pollfd connection{.fd = fuse_session_fd(file_system.kernel_session)};
+  return poll(&connection, 1, 0) == 1;
+}
+
+// For a handle that the kernel does not receive. After an abort of the connection it stays open, as
+// that of any interrupted writer does, because its open may have created or truncated the file.
+void discard_handle(FileSystem& file_system, FuseHandle& handle) {
+  if (handle.is_writable && has_connection_ended(file_system)) {
+    handle.confirm_open();
+  } else {
+    close_handle(file_system, handle);
+  }
 }
 
 // Opens the file and stores its new handle in `info`.
@@ -82,7 +98,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   Status status = check_reading_open(request, message, attributes);
   if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
   if (!status) {
-    close_handle(file_system, handle);
+    discard_handle(file_system, handle);
     return tl::unexpected(status.error());
   }
   if (handle.is_writable) handle.inode->kernel_size.allow_writes();
@@ -131,7 +147,7 @@ Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info)
     }
   }
   extend_next_open_reply();
-  if (fuse_reply_open(request.get_raw(), info) != 0) close_handle(file_system, get_handle(info));
+  if (fuse_reply_open(request.get_raw(), info) != 0) discard_handle(file_system, get_handle(info));
   return {};
 }
 
@@ -152,7 +168,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   // The kernel would cache this size even after a newer one, which the other handles may need.
   if (get_handle(info).inode->handle_count > 1 && !message.must_create() &&
       !request.get_file_system().stale_retries.is_resolving(request.get_thread_id())) {
-    close_handle(request.get_file_system(), get_handle(info));
+    discard_handle(request.get_file_system(), get_handle(info));
     return request.reply_stale_name();
   }
   request.get_file_system().path_prefetcher.record_change(get_file_id(parent), name);
@@ -162,7 +178,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   extend_next_open_reply();
   request.get_file_system().access_proofs.add_reference(attributes);
   if (fuse_reply_create(request.get_raw(), &entry, info) != 0) {
-    close_handle(request.get_file_system(), get_handle(info));
+    discard_handle(request.get_file_system(), get_handle(info));
   }
   return {};
 }
@@ -203,7 +219,9 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
                                handle.has_lost_stores ? report_stores(request, handle) : Status(),
                                release_descriptor_locks(request, handle, info->lock_owner)};
   request.get_file_system().inode_barrier.wait_for_private_directory();
-  request.get_file_system().unreleased_handles.record_close(handle);
+  request.get_file_system().unreleased_handles.record_flush(handle, request.get_thread_id());
+  // An abort has ended the close() early, so the processes may have died before their inspection.
+  if (has_connection_ended(request.get_file_system())) handle.is_flushed = false;
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return request.reply_status();
 }
@@ -229,7 +247,9 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
 
 // The kernel sends this request after the last close(), and does not wait for the reply.
 Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  if (info->fh != kInvalidationHandle) close_handle(request.get_file_system(), get_handle(info));
+  if (info->fh == kInvalidationHandle) return request.reply_status();
+  request.get_file_system().unreleased_handles.release_mount(get_handle(info));
+  close_handle(request.get_file_system(), get_handle(info));
   return request.reply_status();
 }
 

@@ -11,6 +11,7 @@
 #include "client/session/session.h"
 #include "common/mutex.h"
 #include "fuse/append_tracker.h"
+#include "fuse/descriptor_holders.h"
 #include "fuse/kernel_size.h"
 #include "fuse/local_end.h"
 #include "fuse/page_digests.h"
@@ -77,6 +78,9 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::atomic<bool> is_released = false;  // Its RELEASE has been read.
   // Only an abort can end the connection before its RELEASE; see superblock_reference.h.
   std::atomic<bool> holds_superblock = false;
+  // The same for a handle that may be mapped, by a reference that makes the mount busy.
+  std::atomic<bool> holds_mount = false;
+  DescriptorHolders descriptor_holders;  // Of a writable handle.
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;

@@ -139,6 +139,11 @@ fuse_entry_param make_entry(const pb::Attributes& attributes) {
   if (status.st_blocks == 0 && attributes.size() > 0 && attributes.open_transaction_count() > 0) {
     status.st_blocks = 1;
   }
+  // cp asks for holes, which check_copy_holes() can refuse, only if a whole block is missing.
+  if (attributes.may_be_incomplete()) {
+    status.st_blocks =
+        std::min(status.st_blocks, std::max<blkcnt_t>(status.st_size / S_BLKSIZE - 1, 1));
+  }
   status.st_atim = convert_to_timespec(attributes.access_time_ns());
   status.st_mtim = convert_to_timespec(attributes.modify_time_ns());
   status.st_ctim = convert_to_timespec(attributes.change_time_ns());

@@ -27,6 +27,11 @@ void SuperblockReference::set_mount(const std::filesystem::path& mount_point, de
   device_ = device;
 }
 
+bool SuperblockReference::is_mount_attached() const {
+  const Result<FileIdentity> root = get_cached_identity(mount_point_.c_str());
+  return root && root->device == device_;
+}
+
 bool SuperblockReference::add_user(pid_t thread_id) {
   const MutexLock lock(mutex_);
   if (!descriptor_) {
@@ -49,7 +54,7 @@ void SuperblockReference::drop_reference() {
 }
 
 system::FileDescriptor SuperblockReference::open_reference(pid_t thread_id) const {
-  const system::FileDescriptor root = open_on_device(mount_point_, device_);
+  system::FileDescriptor root = open_on_device(mount_point_, device_);
   if (root.get_number() < 0) {
     system::FileDescriptor directory =
         open_on_device(fmt::format("/proc/{}/cwd", thread_id), device_);
@@ -58,6 +63,7 @@ system::FileDescriptor SuperblockReference::open_reference(pid_t thread_id) cons
     system::FileDescriptor clone = clone_mount(directory.get_proc_path());
     return clone.get_number() >= 0 ? std::move(clone) : std::move(directory);
   }
+  if (makes_mount_busy_) return root;
   // Unlike an open file, this descriptor does not make the mount busy. It needs CAP_SYS_ADMIN.
   return system::FileDescriptor(static_cast<int>(
       syscall(SYS_fspick, root.get_number(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC)));

@@ -15,10 +15,14 @@ namespace leasefs::fuse {
 // Thread-safe. No method sends a request to the mount.
 class SuperblockReference {
  public:
+  // A reference that does not make the mount busy needs CAP_SYS_ADMIN.
+  explicit SuperblockReference(bool makes_mount_busy) : makes_mount_busy_(makes_mount_busy) {}
+
   // Call it before the first request.
   void set_mount(const std::filesystem::path& mount_point, dev_t device);
+  [[nodiscard]] bool is_mount_attached() const;
   // Call it during a request of `thread_id`. Returns false, and adds no user, if the daemon cannot
-  // get a reference that leaves the mount point free for an unmount.
+  // get the reference.
   [[nodiscard]] bool add_user(pid_t thread_id);
   // The last user drops the reference, which ends the connection of an unmounted file system.
   void remove_user();
@@ -29,6 +33,7 @@ class SuperblockReference {
   // The descriptor is negative after an error.
   [[nodiscard]] system::FileDescriptor open_reference(pid_t thread_id) const;
 
+  const bool makes_mount_busy_;
   std::filesystem::path mount_point_;
   dev_t device_ = 0;
   Mutex mutex_;

@@ -3,9 +3,9 @@
 #include <array>
 #include <csignal>
 
+#include "client/read/suspect_holes.h"
 #include "fuse/operations.h"
 #include "fuse/process_inspection.h"
-#include "protocol/file_usage.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -89,11 +89,13 @@ Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t
 Status check_copy_holes(const Request& request, const FuseHandle& source) {
   if (!get_known_attributes(request, source).may_be_incomplete()) return {};  // As of the open.
   ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(source.file_id)));
-  if (!has_holes_and_unreported_loss(attributes)) return {};
+  ASSIGN_OR_RETURN(const bool has_holes, request.run_task(client::has_holes_and_unreported_loss(
+                                             *source.file, attributes)));
+  if (!has_holes) return {};
   return make_error(ErrorCode::kDataLost,
-                    "file {} is not copied, because its {} bytes of holes may be the lost writes "
+                    "file {} is not copied, because its holes may be the lost writes "
                     "of a crashed client",
-                    source.file_id, attributes.hole_bytes());
+                    source.file_id);
 }
 
 }  // namespace leasefs::fuse

@@ -20,6 +20,8 @@ constexpr Duration kRemovalTimeout = 2s;
 constexpr Duration kRemovalPollInterval = 10ms;
 // A handle whose RELEASE has not followed a close within this time has another descriptor.
 constexpr Duration kReleaseTimeout = 2s;
+// Of the processes and descriptors that one FLUSH inspects while the mount is attached.
+constexpr size_t kMaxInspectedEntryCount = 64;
 
 struct ReleaseRequest {
   fuse_in_header header;
@@ -45,7 +47,9 @@ void UnreleasedHandles::record_release(fuse_session* session, std::string_view m
 }
 
 void UnreleasedHandles::set_mount(const std::filesystem::path& mount_point, dev_t device) {
+  device_ = device;
   superblock_reference_.set_mount(mount_point, device);
+  mount_reference_.set_mount(mount_point, device);
   const std::string path = fmt::format("/sys/class/bdi/{}:{}", major(device), minor(device));
   superblock_directory_.emplace(open(path.c_str(), O_PATH | O_CLOEXEC));
 }
@@ -53,6 +57,7 @@ void UnreleasedHandles::set_mount(const std::filesystem::path& mount_point, dev_
 void UnreleasedHandles::add_handle(FuseHandle& handle, pid_t thread_id) {
   if (!handle.is_writable) return;
   handle.holds_superblock = superblock_reference_.add_user(thread_id);
+  handle.descriptor_holders.add_process(handle.opening_process_id);
   const MutexLock lock(mutex_);
   ++openers_[handle.opening_process_id].handle_count;
 }
@@ -64,6 +69,35 @@ void UnreleasedHandles::remove_handle(const FuseHandle& handle) {
   const pid_t process_id = handle.opening_process_id;
   const MutexLock lock(mutex_);
   if (--openers_[process_id].handle_count == 0) openers_.erase(process_id);
+}
+
+void UnreleasedHandles::record_flush(FuseHandle& handle, pid_t thread_id) {
+  if (!handle.is_writable) return;
+  // With the superblock, an opener counts as a holder until it exits.
+  if (!handle.holds_superblock || handle.is_closed_by_exit ||
+      !is_thread_of_process(thread_id, handle.opening_process_id)) {
+    announce_blocking();
+    // The last close on such a mount always drops its RELEASE, so a limit would suspect its file.
+    const bool may_end_connection =
+        !handle.holds_superblock && !superblock_reference_.is_mount_attached();
+    handle.descriptor_holders.record_close(thread_id, {device_, handle.file_id},
+                                           may_end_connection ? SIZE_MAX : kMaxInspectedEntryCount);
+  }
+  if (handle.is_closed_by_exit) release_mount(handle);
+  record_close(handle);
+}
+
+void UnreleasedHandles::record_page_read(FuseHandle& handle, pid_t thread_id) {
+  if (!handle.allows_stores || handle.holds_superblock || handle.holds_mount) return;
+  if (mount_reference_.add_user(thread_id) && handle.holds_mount.exchange(true)) {
+    mount_reference_.remove_user();
+  }
+}
+
+void UnreleasedHandles::release_mount(FuseHandle& handle) {
+  if (!handle.holds_mount.exchange(false)) return;
+  announce_blocking();
+  mount_reference_.remove_user();
 }
 
 void UnreleasedHandles::record_close(const FuseHandle& handle) {
@@ -81,13 +115,15 @@ void UnreleasedHandles::read_queued_releases(fuse_session* session) {
     } else if (size == 0 || (errno != EINTR && errno != ENOENT)) {
       if (size < 0 && errno == ENODEV) connection_end_time_ = std::chrono::steady_clock::now();
       superblock_reference_.drop_reference();
+      mount_reference_.drop_reference();
       return;
     }
   }
 }
 
 bool UnreleasedHandles::may_have_dropped_release(const FuseHandle& handle) {
-  if (!connection_end_time_ || !handle.is_flushed) return false;
+  if (!connection_end_time_ || !handle.is_flushed || !handle.descriptor_holders.is_empty())
+    return false;
   // The connection was aborted, and an opener with another descriptor may have died of that.
   if (handle.holds_superblock && !handle.is_closed_by_exit) return false;
   const MutexLock lock(mutex_);

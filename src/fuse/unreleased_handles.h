@@ -22,7 +22,11 @@ class UnreleasedHandles {
   void add_handle(FuseHandle& handle, pid_t thread_id);
   void remove_handle(const FuseHandle& handle);
   // Call it before the reply to each FLUSH. Thread-safe.
-  void record_close(const FuseHandle& handle);
+  void record_flush(FuseHandle& handle, pid_t thread_id);
+  // Call it before `handle` reads pages for the kernel's cache. Thread-safe.
+  void record_page_read(FuseHandle& handle, pid_t thread_id);
+  // Call it at the start of a RELEASE, because the mount may be busy until then. Thread-safe.
+  void release_mount(FuseHandle& handle);
   // Call it for each request that is read from /dev/fuse, because libfuse discards those that it
   // reads after fuse_session_exit(). Thread-safe.
   void record_release(fuse_session* session, std::string_view message) const;
@@ -42,12 +46,17 @@ class UnreleasedHandles {
     LocalTime close_time;
   };
 
+  void record_close(const FuseHandle& handle);
   // True if the latest close of `handle` counts as its last, whose RELEASE the kernel has dropped.
   bool may_have_dropped_release(const FuseHandle& handle);
   // False if a file or a mount point still refers to the superblock after a timeout.
   [[nodiscard]] bool wait_for_superblock_removal() const;
 
-  SuperblockReference superblock_reference_;  // Its users are the writable handles.
+  // Its users are the writable handles.
+  SuperblockReference superblock_reference_{/*makes_mount_busy=*/false};
+  // Its users are those that may be mapped and could not get the other reference.
+  SuperblockReference mount_reference_{/*makes_mount_busy=*/true};
+  dev_t device_ = 0;
   // The directory in /sys/class/bdi, which exists as long as the superblock.
   std::optional<system::FileDescriptor> superblock_directory_;
   std::atomic<bool> ignores_releases_ = false;

@@ -16,9 +16,4 @@ inline uint64_t estimate_compressed_bytes(const pb::Attributes& attributes) {
   return subtract_saturating(get_allocated_bytes(attributes), attributes.saved_bytes());
 }
 
-// True if the file has holes, and a writer that was aborted without a report may have filled them.
-inline bool has_holes_and_unreported_loss(const pb::Attributes& attributes) {
-  return attributes.may_be_incomplete() && attributes.hole_bytes() > 0;
-}
-
 }  // namespace leasefs

@@ -9,10 +9,12 @@ import time
 
 import pytest
 
-from applications.interpreter import execute_successfully, send_line, start_interpreter
+from applications.interpreter import (execute_successfully, read_result, send_line,
+                                      start_interpreter)
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error
+from applications.test_signals import pause_servers, wait_until_blocked
 from support.processes import pause_process
 from support.users import needs_root
 
@@ -20,10 +22,6 @@ LIBC = ctypes.CDLL(None)
 MNT_FORCE, MNT_DETACH = 1, 2
 FILE_COUNT = 600  # Above the mount's max_background.
 IDLE_SECONDS = 3  # Above the mount's kReleaseTimeout.
-# Not strict, because a slow machine can exceed kReleaseTimeout.
-RECENT_CLOSE = pytest.param(0, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="a close just before the abort looks like the last one, whose RELEASE was dropped"))
 STORES = ["os.ftruncate(descriptor, 8192)", "import mmap; mapping = mmap.mmap(descriptor, 0)",
           "mapping[:4] = b'head'", "os.close(descriptor)"]
 # Python's mapping would keep a duplicate of the descriptor, whose close needs the daemon.
@@ -40,6 +38,8 @@ UNPRIVILEGED = (sys.executable, "-c",
                 "os.execv(sys.argv[1], sys.argv[1:])")
 # The child keeps the descriptor until the end of its input, and the opener exits with status 0.
 FORK = "os.fork() == 0 and (sys.stdin.read(), os._exit(0)); os._exit(0)"
+# The same for a grandchild, whose parent exits before the opener.
+DOUBLE_FORK = f"os.fork() and (os.wait(), os._exit(0)); {FORK}"
 
 
 @pytest.fixture
@@ -162,7 +162,7 @@ def test_script_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster)
 
 
 @needs_root
-@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, RECENT_CLOSE])
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, 0])
 def test_script_that_dies_with_an_unprivileged_mount_replaces_no_file(start_cluster,
                                                                       idle_seconds: int) -> None:
     check_detaching_unmount_of_script(start_machines_with_unprivileged_mount(start_cluster),
@@ -170,13 +170,14 @@ def test_script_that_dies_with_an_unprivileged_mount_replaces_no_file(start_clus
 
 
 @needs_root
-@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, RECENT_CLOSE])
-def test_child_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster,
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, 0])
+@pytest.mark.parametrize("fork_line", [FORK, DOUBLE_FORK], ids=["child", "orphan"])
+def test_child_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster, fork_line: str,
                                                                  idle_seconds: int) -> None:
     machines = start_machines_with_long_lease(start_cluster)
     with start_interpreter(machines.paths[0] / "new") as writer:
         execute_successfully(writer, "os.write(descriptor, b'head')")
-        send_line(writer, FORK)
+        send_line(writer, fork_line)
         assert writer.wait() == 0
         time.sleep(idle_seconds)
         detach_mount(machines, MNT_FORCE)
@@ -207,8 +208,6 @@ def test_mapped_file_that_is_closed_after_a_lazy_unmount_replaces_another(start_
 
 @needs_root
 @needs_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="without CAP_SYS_ADMIN, the last munmap drops its own RELEASE")
 def test_mapped_file_of_a_detached_unprivileged_mount_replaces_another(start_cluster) -> None:
     check_unmap_after_lazy_unmount(start_machines_with_unprivileged_mount(start_cluster))
 
@@ -226,3 +225,32 @@ def test_mapped_file_that_is_opened_after_a_lazy_unmount_replaces_another(start_
             execute_successfully(writer, "call_libc('munmap', address, size)")
     machines.mounts[0].process.wait(60)
     assert try_rename(machines)
+
+
+@needs_root
+def test_close_among_many_descriptors_finishes_a_detached_unprivileged_mount(start_cluster) -> None:
+    machines = start_machines_with_unprivileged_mount(start_cluster)
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, "[os.dup(1) for _ in range(200)]",
+                             "child = subprocess.Popen('cat', stdin=subprocess.PIPE)",
+                             "assert os.system('true') == 0",  # Its exec() closes the descriptor.
+                             "os.write(descriptor, b'saved')")
+        detach_mount(machines)
+        execute_successfully(writer, "os.close(descriptor)")
+        machines.mounts[0].process.wait(60)
+    assert try_rename(machines)
+
+
+@needs_root
+def test_create_that_a_forced_unmount_interrupts_replaces_no_file(start_cluster) -> None:
+    machines = start_machines_with_long_lease(start_cluster)
+    path = machines.paths[0] / "new"
+    with start_interpreter(machines.paths[1] / "unused") as writer:
+        execute_successfully(writer, "os.close(descriptor)")
+        with pause_servers(machines.cluster, "etcd"):  # It blocks the CREATE, but no LOOKUP.
+            send_line(writer, f"os.open('{path}', os.O_WRONLY | os.O_CREAT)")
+            wait_until_blocked(writer)
+            detach_mount(machines, MNT_FORCE)
+            assert read_result(writer) == "ECONNABORTED"
+    machines.mounts[0].process.wait(60)
+    assert not try_rename(machines)
