@@ -15,10 +15,12 @@ does not turn that one into a mark, since those clients were stopped.
 an unreported loss in the backup. A file that was open for writing in the backup cannot replace another until it is rewritten or accepted.
 
 **Not fixed.** A writer that opened an existing file after the backup, and still had unsent writes when etcd was lost, leaves no trace: the replicas
-store no record of an open or a close. The file has its last committed state.
+store no record of an open or a close. The file has its last committed state. A trial appended a
+[loss status](bug-restore-marks-intact-file.md) at the first writable open and the last close, and passed the test. It was not adopted: it adds two records
+to each written stripe for every reopen, still misses files without data, and has run only part of the tests.
 
 **Tests.** `test_file_of_an_evicted_writer_replaces_no_file_after_a_restore`, `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` and
 `test_writer_in_the_backup_leaves_an_unreported_loss` in `tests/cluster/test_operator_procedures.py`.
 `test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once. That was right: the file
 had lost nothing, and this fix [marks it falsely](bug-restore-marks-intact-file.md). The test now expects `EIO`, and the same bytes after `accept-loss`.
-Its old assertion is `test_dense_file_with_an_aborted_writer_is_readable`, which is expected to fail.
+Its old assertion is `test_dense_file_with_an_aborted_writer_is_readable`, which passes with the loss status.

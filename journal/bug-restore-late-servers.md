@@ -23,7 +23,7 @@ loss.
 
 ## What failed
 
-Storing the list of servers on the data servers would not close the gap: a server that failed before another joined
+[Storing the list of servers](bug-restore-skips-added-servers.md) on the data servers only narrows the gap: a server that failed before another joined
 knows nothing of it. If one backup is restored twice, and a disk has missed the first restore, two lost histories meet,
 and the higher version wins.
 
