@@ -27,12 +27,50 @@ below 0.4 to 4 ms per second without a probe can be invisible.
 
 **Tests.** `test_write_after_a_clock_stop_and_a_failover_wins_or_fails`, and six scenarios in `clock_test.cpp`.
 
+## The same after a restart of every data server (fixed)
+
+**Cause.** Only the data servers kept the clock of an ended term.
+
+**Fix.** Each journal entry carries the leader's time, and a standby keeps the last one of each term with its own time of receipt. That is a
+lower bound of the term's clock, which suffices to show a lagging client. A client that gets no evidence from the data servers
+sends READCLOCKS to the new metadata server.
+
+**Cost.** About 9 bytes per journal entry, which earlier versions ignore. A stop shorter than the delivery of the last entry stays invisible.
+
+**Tests.** `test_write_after_a_clock_stop_and_a_restart_of_all_servers_wins_or_fails`, `FailsAfterAClockStopAndARestartOfEveryDataServer`.
+
+## A client answers from an expired view or directory lease (fixed)
+
+**Symptom.** For up to 0.5 s after its pause, a client returned old bytes, attributes, names, ends of file and append offsets.
+
+**Cause.** The leases ran on the local clock alone. The state of a paused client equals that of one that was not paused, so only a
+message that starts after the call can tell them apart.
+
+**Fix.** Each lease also has an expiry in cluster time. An answer that depends on one waits for a PROBE that starts during the call, and
+is given only if the probe's time is below that expiry (`Lease::confirm_validity`). Otherwise, or if no probe is answered, the call sends its
+ordinary request. Concurrent calls share a probe and a client waits for one at a time, so a renewal queues behind about one per client.
+
+Removing the leases was tried first. It costs the same round trip, but each call then makes the metadata server sign a ticket and encode a view or resolve a path.
+
+**Cost.** One round trip per append and per cached answer, and those calls wait during a failover from its start instead of after 0.5 s. A metadata
+server of an earlier version sends no expiry with directory leases, so the name cache is unused until its upgrade. Three alternating runs on loopback, with 4 data
+servers, at a load of 40 to 75 on 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| Sequential read of 4 KiB on a mount, us | 201, 95, 63 | 345, 217, 280 |
+| `stat` of a leased file, us | 345, 94, 145 | 417, 132, 461 |
+| Append of 100 bytes, us | 61, 30, 25 | 201, 93, 246 |
+| `bench checkpoint`, 2,000 clients, strided reads of 512 MiB with 4 KiB records, MiB/s | 98, 194, 453 | 73, 91, 264 |
+| Expired leases and failovers in those runs | 0 | 0 |
+
+**Tests.** `test_client_reads_a_commit_from_during_its_pause`; the scenarios with `ClockStop` in `view_lease_test.cpp` and `directory_lease_test.cpp`.
+
 ## Open
 
 Each has an expected failure in `tests/cluster/test_stopped_clocks.py`. The times are from three alternating runs on loopback, on a loaded machine.
 
 | Case | Attempt | Result |
 | --- | --- | --- |
-| The same write loses if every data server has restarted too, so that none has the old term's clock | Fail the unverified writes | Without any clock fault, each restart of all servers then lost writes and left files incomplete: 21 of 757 simulated seeds failed. Undone; the client logs a warning. Not tried: the intervals of other clients, relayed by the metadata server. |
-| A client answers from its view lease for up to 0.5 s after its pause. Its state and every clock that it can read equal those of a client that was not paused. | `ViewLeases` grants no view or directory lease | The test passes. Sequential reads of 4 KiB on a mount took 200 to 415 us instead of 49 to 137 us. Ten of 419 scenarios fail, all of them tests of those leases. Not adopted: it removes the name cache and every read without the metadata server. |
+| The same write loses if every data server and the next metadata server have restarted too, so that none has the old term's clock | Fail the unverified writes | Without any clock fault, each restart of all servers then lost writes and left files incomplete: 21 of 757 simulated seeds failed. Undone; the client logs a warning. Not tried: the intervals of other clients. They would let a client with a per-user key fail other users' writes, and the other writer may have exited, after which no clock has run through the stop. |
 | A data server that is also cut off accepts an expired ticket. The write can never be committed, since its layout has ended. | Each READ and WRITE waits for a probe that starts after its arrival | The test passes. Random reads of 4 KiB took 1,042 to 1,183 us instead of 523 to 1,005 us. At least six scenarios fail, which were not analysed. Not adopted: the metadata server joins the data path, and all I/O stops during each failover. |

@@ -35,6 +35,11 @@ class StateMachine {
   virtual uint32_t prepare_handover_offer() { return 0; }
   // Called on a standby. Returns the number of peers that reach this node and look for a leader.
   virtual size_t count_waiting_peers() { return 0; }
+
+  // Returns a reading of the leader's clock for the next entry, or 0 for none.
+  virtual int64_t get_leader_time() { return 0; }
+  // Called on a standby with each such reading.
+  virtual void record_leader_time(uint64_t /*term*/, int64_t /*time*/) {}
 };
 
 struct JournalOptions {

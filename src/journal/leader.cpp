@@ -128,6 +128,7 @@ Entry Leader::build_entry() {
   entry.set_index(position_.index + 1);
   entry.set_term(term_);
   entry.set_writer_id(writer_id_);
+  entry.set_leader_time(state_machine_.get_leader_time());
   entry.set_leader_lease_ns(options_.leader_lease.count());
   SnapshotInfo snapshot =
       std::ranges::max(position_.snapshot, snapshotter_.get_latest(), {}, &SnapshotInfo::index);

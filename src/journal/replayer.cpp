@@ -38,6 +38,8 @@ Status Replayer::apply_entry(std::string_view bytes) {
     return make_error(ErrorCode::kCorrupt, "index {} of term {} cannot follow index {} of term {}",
                       entry.index(), entry.term(), position_.index, position_.term);
   }
+  if (entry.leader_time() != 0)
+    state_machine_.record_leader_time(entry.term(), entry.leader_time());
   if (entry.term() > position_.term) partial_record_.clear();
   for (int index = 0; index < entry.fragments_size(); ++index) {
     partial_record_ += entry.fragments(index);

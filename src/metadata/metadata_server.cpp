@@ -5,6 +5,7 @@
 #include "metadata/active_service.h"
 #include "metadata/servers/handover_policy.h"
 #include "metadata/state/snapshot.h"
+#include "protocol/clock_readings.pb.h"
 #include "protocol/link.pb.h"
 #include "rpc/server.h"
 
@@ -12,6 +13,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kLocateTimeout = 2s;
+constexpr size_t kMaxLeaderReadingCount = 8;
 
 Status check_options(const MetadataServerOptions& options) {
   if (options.lease <= 0s || options.failure_timeout <= 0s || options.mirror_count == 0 ||
@@ -56,6 +58,12 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   }
 
  private:
+  // The clock of a term had reached `time` at `receive_time`.
+  struct LeaderReading {
+    ClusterTime time = 0;
+    LocalTime receive_time;
+  };
+
   Status apply_record(std::string_view record) override {
     return apply_serialized_record(state_, record);
   }
@@ -86,9 +94,18 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   }
   size_t count_waiting_peers() override { return handover_policy_.count_waiting_servers(); }
 
+  int64_t get_leader_time() override { return service_ ? service_->get_term().get_time() : 0; }
+  void record_leader_time(uint64_t term, int64_t time) override {
+    leader_readings_[term] = {time, runtime_.get_time()};
+    if (leader_readings_.size() > kMaxLeaderReadingCount) {
+      leader_readings_.erase(leader_readings_.begin());
+    }
+  }
+
   void add_link_handlers() {
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::locate_server);
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::probe_clock);
+    dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::read_clocks);
   }
 
   [[nodiscard]] auto make_standby_error() const {
@@ -120,12 +137,25 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     co_return reply;
   }
 
+  Task<Result<rpc::Response<pb::ReadClocks>>> read_clocks(rpc::Call<pb::ReadClocks> /*call*/) {
+    pb::ReadClocks::Reply reply;
+    for (const auto& [term, last] : leader_readings_) {
+      const Duration elapsed = runtime_.get_time() - last.receive_time;
+      pb::ReadClocks::Reading& reading = *reply.add_readings();
+      reading.set_term(term);
+      reading.set_earliest(last.time + (elapsed - get_max_drift(elapsed)).count());
+      reading.set_latest(std::numeric_limits<ClusterTime>::max());
+    }
+    co_return reply;
+  }
+
   Runtime& runtime_;
   const MetadataServerOptions options_;
   Metrics metrics_;
   State state_;
   Condition activated_;
   HandoverPolicy handover_policy_;
+  std::map<uint64_t, LeaderReading> leader_readings_;  // By term.
   journal::Journal journal_;
   std::optional<ActiveService> service_;
   std::optional<rpc::Dispatcher> dispatcher_;

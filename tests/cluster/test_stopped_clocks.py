@@ -93,7 +93,6 @@ def read_commit_from_during_pause(cluster: Cluster, clock: StoppableClock, name:
     return content.result()
 
 
-@expect_race("a view lease runs on the stopped clock, for up to 0.5 s")
 def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directory):
     cluster = start_cluster(is_partitionable=True, lease="30s")
     for index in range(RACE_ATTEMPT_COUNT):
@@ -108,14 +107,15 @@ def check_order_after_clock_stop_and_failover(cluster: Cluster, restarted_nodes:
         active_server = cluster.get_active_metadata_server()
         for handle in (lagging_handle, other_handle):
             handle.write(100, b"ready")
-        cluster.kill_nodes(active_server, *restarted_nodes)
+        other_nodes = [node for node in restarted_nodes if node != active_server]
+        cluster.kill_nodes(active_server, *other_nodes)
         with concurrent.futures.ThreadPoolExecutor() as executor:
             future = executor.submit(lagging.run_command, "stop_clock", milliseconds=300)
             time.sleep(0.2)
             other_handle.write(0, b"first")
             future.result()
         lagging_handle.write(0, b"later")
-        for node in restarted_nodes:
+        for node in other_nodes:
             cluster.start_node(node)
         other_handle.close()
         with contextlib.suppress(ClientError):
@@ -129,6 +129,11 @@ def test_write_after_a_clock_stop_and_a_failover_wins_or_fails(cluster):
     check_order_after_clock_stop_and_failover(cluster, restarted_nodes=[])
 
 
-@expect_race("a restarted data server has lost the clock of the previous term")
 def test_write_after_a_clock_stop_and_a_restart_of_all_servers_wins_or_fails(cluster):
     check_order_after_clock_stop_and_failover(cluster, cluster.list_nodes("ds"))
+
+
+@expect_race("no restarted server has the clock of the previous term")
+def test_write_after_a_clock_stop_and_a_restart_of_the_standbys_too_wins_or_fails(cluster):
+    check_order_after_clock_stop_and_failover(
+        cluster, cluster.list_nodes("mds") + cluster.list_nodes("ds"))

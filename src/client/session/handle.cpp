@@ -99,10 +99,10 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   if (is_writable_) {
-    if (!own_writes_.is_file_private() || !layout_.use_view_lease()) {
+    if (!co_await confirm_any_view_lease()) {
       CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
     }
-  } else if (!use_any_view_lease()) {
+  } else if (!co_await confirm_any_view_lease()) {
     // The view is fetched beside the read, unless it is likely to have changed.
     const uint64_t change_count = file_->view.get_change_count();
     std::optional<Result<uint64_t>> result;
@@ -116,9 +116,14 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
   co_return co_await read_committed(pieces);
 }
 
-// For a read-only handle. Returns true if its own view lease, that of this client's only writer or
-// a directory lease shows that the view is current.
+Task<bool> Handle::confirm_any_view_lease() {
+  co_return co_await layout_.get_lease()->confirm_validity([this] { return use_any_view_lease(); });
+}
+
+// Returns true if the handle's own view lease, that of this client's only writer or a directory
+// lease shows that the view is current.
 bool Handle::use_any_view_lease() {
+  if (is_writable_) return own_writes_.is_file_private() && layout_.use_view_lease();
   if (layout_.use_view_lease()) return true;
   const pb::Attributes* attributes =
       layout_.get_lease()->get_name_cache().find_file(layout_.get_file_id());
@@ -157,7 +162,7 @@ Task<Result<uint64_t>> Handle::read_committed(std::span<const ReadPiece> pieces)
 Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
     std::span<const ReadPiece> pieces) {
   // The view lease rules out an eviction, after which others may have written.
-  if (!layout_.use_view_lease()) CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  CO_RETURN_IF_ERROR(co_await layout_.confirm_view());
   const auto can_serve = [&] {
     // A handle whose layout has ended may still wait for the outcome of a commit.
     return std::ranges::none_of(file_->handles,
@@ -213,7 +218,7 @@ Task<Result<std::optional<uint64_t>>> Handle::seek(uint64_t offset, SeekTarget t
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (is_writable_) {
     CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(kWholeFile));
-  } else if (file_->view.get_unseen_end() > 0 || !use_any_view_lease()) {
+  } else if (file_->view.get_unseen_end() > 0 || !co_await confirm_any_view_lease()) {
     CO_RETURN_IF_ERROR(co_await layout_.refresh());
   }
   co_return co_await hole_finder_.seek(offset, target);

@@ -88,6 +88,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
  private:
   bool use_any_view_lease();
+  Task<bool> confirm_any_view_lease();
   Task<Result<uint64_t>> read_committed(std::span<const ReadPiece> pieces);
   Task<Result<std::optional<uint64_t>>> read_without_commit(std::span<const ReadPiece> pieces);
   Task<Status> commit_and_truncate(pb::SetAttributes::Request request);

@@ -24,6 +24,11 @@ void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentia
                  Timer(runtime_, kTimeout, [this, key] { entries_.erase(std::pair(key)); })});
 }
 
+bool IdleHandles::has_handle(FileId file_id) const {
+  const auto position = entries_.lower_bound({file_id, 0});
+  return position != entries_.end() && position->first.first == file_id;
+}
+
 std::optional<OpenResult> IdleHandles::take_handle(const pb::Open::Request& request,
                                                    LayoutId prefetched_layout_id) {
   const FileId file_id = request.location().base_id();
@@ -32,7 +37,8 @@ std::optional<OpenResult> IdleHandles::take_handle(const pb::Open::Request& requ
        position != entries_.end() && position->first.first == file_id; ++position) {
     Entry& entry = position->second;
     if (entry.credentials == credentials && entry.opened.handle->get_layout().get_status() &&
-        (position->first.second == prefetched_layout_id || is_unchanged(entry.opened))) {
+        (prefetched_layout_id != 0 ? position->first.second == prefetched_layout_id
+                                   : is_unchanged(entry.opened))) {
       return std::move(entries_.extract(position).mapped().opened);
     }
   }

@@ -22,10 +22,11 @@ class IdleHandles {
 
   // `credentials` are those for which the server has permitted the open.
   void add_handle(OpenResult opened, const pb::Credentials& credentials);
-  // Returns a handle for `request`, which reads a file by id. It has `prefetched_layout_id`, or a
-  // directory lease shows that a new OPEN would have the same result.
+  // Returns a handle for `request`, which reads a file by id. It has `prefetched_layout_id`, or,
+  // if that is 0, a directory lease shows that a new OPEN would have the same result.
   std::optional<OpenResult> take_handle(const pb::Open::Request& request,
                                         LayoutId prefetched_layout_id);
+  [[nodiscard]] bool has_handle(FileId file_id) const;
   [[nodiscard]] bool is_full() const { return entries_.size() >= kMaxCount; }
 
  private:

@@ -18,9 +18,17 @@ void Layout::apply_state(pb::Layout& state) {
 }
 
 bool Layout::use_view_lease() {
+  if (!get_status()) return false;
   const ViewLeaseStatus status = check_view_lease();
   if (status == ViewLeaseStatus::kRenewalDue) request_refresh();
   return status != ViewLeaseStatus::kExpired;
+}
+
+Task<Status> Layout::confirm_view() {
+  if (co_await get_lease()->confirm_validity([this] { return use_view_lease(); })) {
+    co_return Status();
+  }
+  co_return co_await refresh();
 }
 
 void Layout::request_refresh(uint64_t epoch) {

@@ -32,7 +32,10 @@ class Layout : public LayoutState {
   Task<Status> refresh(Duration hold_duration = 0s);
 
   // Returns true if the view lease is valid, and renews it in the background once half is over.
+  // An answer that depends on it needs Lease::confirm_validity().
   bool use_view_lease();
+  // Does refresh(), unless the view lease is confirmed.
+  Task<Status> confirm_view();
 
   // Fetches a view that includes the writes to `range` that have returned on other handles.
   Task<Status> synchronize_view(ByteRange range);

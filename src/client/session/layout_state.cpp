@@ -120,12 +120,16 @@ void LayoutState::accept_view_lease(const pb::Layout& state, Lease::ViewRequest 
   const Duration duration(state.view_lease_ns());
   if (duration <= 0s || lease_->is_view_request_revoked(request)) return;
   view_lease_end_ = std::max(view_lease_end_, request.time + duration - get_max_drift(duration));
+  view_lease_expiry_ =
+      std::max(view_lease_expiry_, Stamp{state.term(), state.time() + duration.count()});
   view_renewal_time_ = view_lease_end_ - duration / 2;
 }
 
 LayoutState::ViewLeaseStatus LayoutState::check_view_lease() {
   const LocalTime now = runtime_.get_time();
-  if (now >= view_lease_end_) return ViewLeaseStatus::kExpired;
+  if (now >= view_lease_end_ || lease_->get_probed_time() >= view_lease_expiry_) {
+    return ViewLeaseStatus::kExpired;
+  }
   if (now < view_renewal_time_) return ViewLeaseStatus::kValid;
   view_renewal_time_ = LocalTime::max();
   return ViewLeaseStatus::kRenewalDue;
@@ -133,6 +137,7 @@ LayoutState::ViewLeaseStatus LayoutState::check_view_lease() {
 
 Task<> LayoutState::return_view_lease() {
   view_lease_end_ = {};
+  view_lease_expiry_ = {};
   while (view_hold_count_ > 0) co_await changed_.wait();
 }
 

@@ -145,6 +145,7 @@ class LayoutState {
   bool is_closed_ = false;
 
   LocalTime view_lease_end_;
+  Stamp view_lease_expiry_;  // The same end on the metadata server's clock.
   LocalTime view_renewal_time_;
   size_t view_hold_count_ = 0;
 

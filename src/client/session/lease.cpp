@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/link.pb.h"
+
 namespace leasefs::client {
 namespace {
 
 constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kServerMapTimeout = 5s;
 constexpr Duration kMinLeaseDuration = 10ms;
+// No view or directory lease lasts longer.
+constexpr Duration kProbeTimeout = 500ms;
 // One failed data server changes every open file. If all clients fetched all their layouts at once,
 // renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.
 constexpr uint64_t kMaxIdleRefreshCount = 4;
@@ -89,6 +93,22 @@ Task<> Lease::renew_periodically() {
     apply_state(*reply->mutable_lease(), request_time);
     if (reply->lease().server_map_version() != pool_.get_server_map_version()) request_server_map();
   }
+}
+
+Task<bool> Lease::confirm_validity(absl::FunctionRef<bool()> is_valid) {
+  if (is_expired_ || !is_valid()) co_return false;
+  const bool is_answered = co_await time_probe_.request_result();
+  co_return is_answered && !is_expired_ && is_valid();
+}
+
+Task<bool> Lease::probe_time() {
+  const rpc::ChannelPointer channel = link_.get_channel();
+  if (!channel) co_return false;
+  const auto response = co_await channel->call<pb::Probe>({}, kProbeTimeout);
+  if (!response) co_return false;
+  probed_time_ = std::max(probed_time_, Stamp{response->reply.term(), response->reply.time()});
+  name_cache_.expire_leases(probed_time_.term, probed_time_.time);
+  co_return true;
 }
 
 void Lease::apply_state(pb::Lease& state, LocalTime request_time) {

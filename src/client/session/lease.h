@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 
 #include <set>
 
@@ -13,6 +14,7 @@
 #include "client/session/space_grant_table.h"
 #include "client/write/pattern_cache.h"
 #include "client/write/stamp_clock.h"
+#include "common/shared_query.h"
 
 namespace leasefs::client {
 
@@ -60,6 +62,11 @@ class Lease {
     return request.revocation_count != view_revocation_count_;
   }
   void count_view_revocation() { ++view_revocation_count_; }
+  // Returns true if `is_valid`, a test of view or directory leases, holds before and after a probe
+  // that starts during this call. Nothing else shows that the local clock has not stopped.
+  Task<bool> confirm_validity(absl::FunctionRef<bool()> is_valid);
+  // The latest reading of those probes. A lease whose expiry is not above it has ended.
+  [[nodiscard]] Stamp get_probed_time() const { return probed_time_; }
 
   // Fills in the request's context and sends it until it has an outcome. Goes on after the
   // operation timeout, with the same request id, if `extends_timeout` is set and returns true.
@@ -160,6 +167,7 @@ class Lease {
   void fill_context(pb::RequestContext& context, uint64_t request_id) const;
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();
+  Task<bool> probe_time();
   void apply_state(pb::Lease& state, LocalTime request_time);
   Task<Status> fetch_server_map(Duration timeout);
   Task<> refresh_server_map();
@@ -185,6 +193,8 @@ class Lease {
   NameCache name_cache_{runtime_};
   rpc::MetadataLink link_;
   StampClock clock_;
+  Stamp probed_time_;
+  SharedQuery<bool> time_probe_{runtime_, [this] { return probe_time(); }};
   Semaphore refresh_permits_;
   TaskScope server_map_scope_;
   TaskScope renewal_scope_;

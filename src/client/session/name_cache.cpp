@@ -3,8 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
-#include "common/cluster_clock.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -82,8 +80,9 @@ void NameCache::remove_directory(FileId directory_id) {
 
 const NameCache::Directory* NameCache::find_directory(FileId directory_id) const {
   const auto position = directories_.find(directory_id);
-  const bool is_valid =
-      position != directories_.end() && runtime_.get_time() < position->second.expiry;
+  const bool is_valid = position != directories_.end() &&
+                        runtime_.get_time() < position->second.expiry &&
+                        probed_time_ < position->second.cluster_expiry;
   return is_valid ? &position->second : nullptr;
 }
 
@@ -96,6 +95,7 @@ bool NameCache::accept_lease(const pb::DirectoryLease& lease, LocalTime request_
   const Duration duration(lease.duration_ns());
   directory.version = version;
   directory.expiry = std::max(directory.expiry, request_time + duration - get_max_drift(duration));
+  directory.cluster_expiry = std::max(directory.cluster_expiry, {lease.term(), lease.expiry()});
   return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/cluster_clock.h"
 #include "common/runtime.h"
 #include "protocol/limits.h"
 #include "protocol/namespace.pb.h"
@@ -12,7 +13,8 @@
 namespace leasefs::client {
 
 // Entries outlive their lease, and are valid again under a later one with the same version. A user
-// finds only the names that the server has resolved for that user.
+// finds only the names that the server has resolved for that user. An answer from the cache needs
+// Lease::confirm_validity().
 class NameCache {
  public:
   // The cache is emptied at this count.
@@ -33,6 +35,8 @@ class NameCache {
   void store_listing(uint32_t user_id, const pb::ReadDirectory::Reply& reply,
                      LocalTime request_time);
   void remove_directory(FileId directory_id);
+  // Ends the leases of earlier terms, and those of `term` whose expiry is at most `time`.
+  void expire_leases(uint64_t term, ClusterTime time) { probed_time_ = {term, time}; }
 
  private:
   using EntryKey = std::pair<uint32_t, std::string>;  // The user and the name.
@@ -40,6 +44,7 @@ class NameCache {
   struct Directory {
     std::pair<uint64_t, uint64_t> version;  // With the term.
     LocalTime expiry;
+    std::pair<uint64_t, ClusterTime> cluster_expiry;  // With the term.
     std::optional<pb::Attributes> attributes;
     absl::flat_hash_map<EntryKey, FileId> entries;
     absl::flat_hash_map<FileId, pb::Attributes> files;
@@ -55,6 +60,7 @@ class NameCache {
   absl::flat_hash_map<FileId, Directory> directories_;
   absl::flat_hash_map<FileId, FileId> file_directories_;  // The last one that got each file.
   size_t entry_count_ = 0;
+  std::pair<uint64_t, ClusterTime> probed_time_;
 };
 
 }  // namespace leasefs::client

@@ -45,7 +45,9 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
-    if (auto reply = find_leased_reply(request)) co_return std::move(*reply);
+    if (auto reply = co_await state_.stat_leased_file(request.location())) {
+      co_return std::move(*reply);
+    }
     for (bool has_waited = false;;) {
       CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<pb::Stat>(request));
       const auto file = state_.find_file(reply.attributes().file_id());
@@ -58,7 +60,9 @@ class ConnectedSession final : public Session {
     }
   }
   Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
-    if (auto reply = find_leased_reply(request)) co_return std::move(*reply);
+    if (auto reply = co_await state_.stat_leased_file(request.location())) {
+      co_return std::move(*reply);
+    }
     co_return co_await state_.call<pb::Stat>(std::move(request));
   }
   Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) override {
@@ -131,15 +135,6 @@ class ConnectedSession final : public Session {
   }
 
  private:
-  [[nodiscard]] std::optional<pb::Stat::Reply> find_leased_reply(
-      const pb::Stat::Request& request) const {
-    const pb::Attributes* attributes = state_.find_leased_file(request.location());
-    if (attributes == nullptr) return std::nullopt;
-    pb::Stat::Reply reply;
-    *reply.mutable_attributes() = *attributes;
-    return reply;
-  }
-
   template <typename M>
   Task<Result<typename M::Reply>> call_for_attributes(typename M::Request request) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));

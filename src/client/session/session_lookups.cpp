@@ -16,7 +16,15 @@ const pb::Credentials& get_credentials(const Request& request, const SessionOpti
 Task<Result<OpenResult>> SessionState::open_handle(pb::Open::Request request, OpenOptions options) {
   if (is_read_only(request) && request.location().path().empty() &&
       !loss_reporter_.has_pending_reports()) {
-    if (auto opened = idle_handles_.take_handle(request, options.prefetched_layout_id)) {
+    std::optional<OpenResult> opened;
+    if (options.prefetched_layout_id != 0) {
+      opened = idle_handles_.take_handle(request, options.prefetched_layout_id);
+    }
+    if (!opened && idle_handles_.has_handle(request.location().base_id()) &&
+        co_await stat_leased_file(request.location())) {
+      opened = idle_handles_.take_handle(request, 0);
+    }
+    if (opened) {
       CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
       co_return std::move(*opened);
     }
@@ -103,9 +111,14 @@ void SessionState::add_soft_tickets(const Lease& lease, pb::Connect::Request& re
 Task<Result<pb::StatPath::Reply>> SessionState::stat_path(pb::StatPath::Request request) {
   const uint32_t user_id = get_credentials(request, options_).user_id();
   request.set_needs_leases(request.needs_leases() && options_.caches_names);
-  if (request.needs_leases() && !lease_->is_expired()) {
-    auto cached = lease_->get_name_cache().find_path(user_id, request.location());
-    if (cached) co_return std::move(*cached);
+  if (request.needs_leases()) {
+    const std::shared_ptr<Lease> lease = lease_;
+    std::optional<pb::StatPath::Reply> cached;
+    const bool is_confirmed = co_await lease->confirm_validity([&] {
+      cached = lease->get_name_cache().find_path(user_id, request.location());
+      return cached.has_value();
+    });
+    if (is_confirmed && cached) co_return std::move(*cached);
   }
   const absl::Cleanup on_exit = [this, open_number = begin_open()] { finish_open(open_number); };
   Attempt attempt;
@@ -134,6 +147,16 @@ Task<Result<pb::ReadDirectory::Reply>> SessionState::read_directory(
   if (attempt.are_leases_valid()) {
     attempt.lease->get_name_cache().store_listing(user_id, reply, attempt.view_request.time);
   }
+  co_return reply;
+}
+
+Task<std::optional<pb::Stat::Reply>> SessionState::stat_leased_file(const pb::Location& location) {
+  const std::shared_ptr<Lease> lease = lease_;
+  if (!co_await lease->confirm_validity([&] { return find_leased_file(location) != nullptr; })) {
+    co_return std::nullopt;
+  }
+  pb::Stat::Reply reply;
+  *reply.mutable_attributes() = *find_leased_file(location);
   co_return reply;
 }
 

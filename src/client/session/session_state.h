@@ -64,8 +64,8 @@ class SessionState {
   // These two use and fill the name cache.
   Task<Result<pb::StatPath::Reply>> stat_path(pb::StatPath::Request request);
   Task<Result<pb::ReadDirectory::Reply>> read_directory(pb::ReadDirectory::Request request);
-  // Returns null unless `location` is the id of a leased file.
-  [[nodiscard]] const pb::Attributes* find_leased_file(const pb::Location& location) const;
+  // Returns nothing unless `location` is the id of a file with a confirmed directory lease.
+  Task<std::optional<pb::Stat::Reply>> stat_leased_file(const pb::Location& location);
   // Closes a read-only handle in the background, unless an open reuses it soon.
   void close_read_only(OpenResult opened, const pb::Open::Request& request);
 
@@ -84,6 +84,8 @@ class SessionState {
       return activity_.get_default_label();
     }
   }
+  // Returns null unless `location` is the id of a leased file.
+  [[nodiscard]] const pb::Attributes* find_leased_file(const pb::Location& location) const;
   std::shared_ptr<Lease> create_lease();
   void apply_renewal(const Lease& lease, pb::Lease& state, LocalTime request_time);
   void add_soft_tickets(const Lease& lease, pb::Connect::Request& request) const;

@@ -55,10 +55,14 @@ Task<> EndedTermVerifier::verify_term(uint64_t term) {
     if (now - start_time >= timeout) timeout = std::min(2 * timeout, kMaxQueryTimeout);
     co_await sleep_for(runtime_, kRetryDelay);
   }
+  // A lower bound can contradict the interval, but cannot confirm it.
   if (!evidence.is_conclusive) {
-    spdlog::warn("the stamps of term {} stay unverified: no data server has its clock", term);
-  } else if (evidence.clock_error != 0s) {
+    evidence.clock_error = (co_await query_metadata_server(term)).clock_error;
+  }
+  if (evidence.clock_error != 0s) {
     link_.record_clock_violation(evidence.clock_error);
+  } else if (!evidence.is_conclusive) {
+    spdlog::warn("the stamps of term {} stay unverified: no data server has its clock", term);
   }
   --running_count_;
   finished_.notify_all();
@@ -88,9 +92,25 @@ Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t te
     evidence.is_server_pending |= server.is_up();
     co_return Status();
   }
+  compare_readings(*reply, term, send_time, evidence);
+  co_return Status();
+}
+
+Task<EndedTermVerifier::Evidence> EndedTermVerifier::query_metadata_server(uint64_t term) {
+  Evidence evidence;
+  const LocalTime send_time = runtime_.get_time();
+  // An earlier version lacks the method.
+  if (const auto reply = co_await link_.call<pb::ReadClocks>({}, kNoTimeout)) {
+    compare_readings(*reply, term, send_time, evidence);
+  }
+  co_return evidence;
+}
+
+void EndedTermVerifier::compare_readings(const pb::ReadClocks::Reply& reply, uint64_t term,
+                                         LocalTime send_time, Evidence& evidence) const {
   evidence.has_answer = true;
   // If the server has missed `term`, the interval of an earlier one shows the same clock stop.
-  for (const pb::ReadClocks::Reading& reading : std::views::reverse(reply->readings())) {
+  for (const pb::ReadClocks::Reading& reading : std::views::reverse(reply.readings())) {
     const auto at_send = link_.get_clock().get_interval(reading.term(), send_time);
     const auto at_receipt = link_.get_clock().get_interval(reading.term(), runtime_.get_time());
     if (reading.term() > term || !at_send || !at_receipt) continue;
@@ -104,7 +124,6 @@ Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t te
     }
     break;
   }
-  co_return Status();
 }
 
 }  // namespace leasefs::client

@@ -1,5 +1,6 @@
 // Verifies stamps whose term has ended before a probe could, by comparing this client's interval
-// for that term with those of the data servers. See journal/bug-stopped-clocks.md.
+// for that term with those of the data servers, or else with the new metadata server's. See
+// journal/bug-stopped-clocks.md.
 #pragma once
 
 #include "client/links/data_server_pool.h"
@@ -33,6 +34,9 @@ class EndedTermVerifier {
   Task<Evidence> collect_evidence(uint64_t term, Duration timeout);
   Task<Status> query_server(DataServerLink& server, uint64_t term, Duration timeout,
                             Evidence& evidence);
+  Task<Evidence> query_metadata_server(uint64_t term);
+  void compare_readings(const pb::ReadClocks::Reply& reply, uint64_t term, LocalTime send_time,
+                        Evidence& evidence) const;
 
   Runtime& runtime_;
   rpc::MetadataLink& link_;

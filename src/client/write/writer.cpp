@@ -109,8 +109,8 @@ Task<Status> Writer::write_with_stamps(std::span<const WritePiece> pieces, ByteR
 Task<Result<uint64_t>> Writer::append(std::string_view bytes, AppendOptions options) {
   const auto permit = co_await append_mutex_.acquire();
   // After an eviction, others may have changed the size.
-  if (layout_.permits(kWholeFile, pb::IOMODE_WRITE) && !layout_.use_view_lease()) {
-    CO_RETURN_IF_ERROR(co_await layout_.refresh());
+  if (layout_.permits(kWholeFile, pb::IOMODE_WRITE)) {
+    CO_RETURN_IF_ERROR(co_await layout_.confirm_view());
   }
   WritePiece piece{.bytes = bytes};
   WriteCall call{.pieces = {&piece, 1},

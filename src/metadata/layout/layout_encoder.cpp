@@ -67,8 +67,8 @@ void LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
 
 void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message) {
   encode_state(layout, message);
+  message.set_time(term_.get_time());  // Not after the start of the view lease.
   message.set_view_lease_ns(view_leases_.grant_lease(layout, message.ticket_expiry()).count());
-  message.set_time(term_.get_time());
   const File& file = term_.state.files.at(layout.file_id);
   const bool is_compact = sessions_.get_session(layout.client_id).accepts_server_rings;
   SharedParts uncached_parts;

@@ -93,6 +93,7 @@ bool DirectoryLeases::grant_lease(ClientId client_id, FileId directory_id,
   const LocalTime now = term_.runtime.get_time();
   Directory& directory = directories_[directory_id];
   if (suspension_count_ > 0 || directory.is_revoking || now < directory.blocked_until) return false;
+  const ClusterTime start_time = term_.get_time();
   const Duration duration = view_leases_.grant_holder_lease(directory_id, client_id, kDuration);
   if (duration <= 0s) return false;
   if (directory.version == 0) directory.version = ++last_version_;
@@ -101,6 +102,7 @@ bool DirectoryLeases::grant_lease(ClientId client_id, FileId directory_id,
   lease.set_term(term_.number);
   lease.set_version(directory.version);
   lease.set_duration_ns(duration.count());
+  lease.set_expiry(start_time + duration.count());
   return true;
 }
 

@@ -164,6 +164,12 @@ TEST_F(UnverifiedStampScenario, FailsAfterAClockStopIfOneDataServerHasNotRestart
   EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
 }
 
+TEST_F(UnverifiedStampScenario, FailsAfterAClockStopAndARestartOfEveryDataServer) {
+  restart_data_servers(0);
+  stop_clock(get_writer_machine());
+  EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
+}
+
 TEST_F(UnverifiedStampScenario, CommitsAfterARestartOfEveryDataServer) {
   restart_data_servers(0);
   EXPECT_THAT(commit_write(), is_ok());

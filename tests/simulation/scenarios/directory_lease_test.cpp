@@ -1,6 +1,7 @@
 // What a client that caches names sees of other clients' changes, and whom it can delay.
 #include "metadata/namespace/directory_leases.h"
 #include "simulation/scenarios/reader_fixture.h"
+#include "simulation/scenarios/uncached_call_counter.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -36,9 +37,9 @@ class DirectoryLeaseScenario : public ReaderScenario {
     return text;
   }
   bool is_cached(const std::string& path) {
-    const SimulatedTime start_time = simulator.get_time();
+    const UncachedCallCounter counter(cluster.get_monitor());
     describe_path(path);
-    return simulator.get_time() == start_time;
+    return counter.get_count() == 0;
   }
   void lease_file() {
     simulator.run_for(2 * DirectoryLeases::kMinUnchangedDuration);
@@ -105,6 +106,30 @@ TEST_F(DirectoryLeaseScenario, UnreachableHolderSeesEachChange) {
   }
 }
 
+TEST_F(DirectoryLeaseScenario, HolderSeesEachChangeFromDuringItsClockStop) {
+  for (const auto& change : list_changes()) {
+    lease_file();
+    hold_frames<pb::RevokeView>(*reader, rpc::FrameKind::kRequest);
+    reader->machine.get_node().stop_clock(1s);
+    change();
+    const std::string current = describe_path(kFilePath);
+    EXPECT_EQ(current, describe_path(kFilePath, false));
+    release_frames();
+  }
+}
+
+TEST_F(DirectoryLeaseScenario, StatByIdSeesACommitFromDuringAClockStop) {
+  lease_file();
+  pb::Stat::Request request;
+  request.mutable_location()->set_base_id(
+      run_task(start_stat(kFilePath, true)).value().steps(2).file_id());
+  hold_frames<pb::RevokeView>(*reader, rpc::FrameKind::kRequest);
+  reader->machine.get_node().stop_clock(1s);
+  write_file(kFilePath, "longer");
+  EXPECT_EQ(run_task(reader->machine.get_session()->call(request)).value().attributes().size(), 6);
+  release_frames();
+}
+
 TEST_F(DirectoryLeaseScenario, ReachableHolderSeesEachChangeWithoutDelayingIt) {
   for (const auto& change : list_changes()) {
     lease_file();
@@ -156,7 +181,7 @@ TEST_F(DirectoryLeaseScenario, CheckpointRevokesNoLease) {
   EXPECT_EQ(revocation_count, 0);
 }
 
-TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsNoRequestUntilTheFileChanges) {
+TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsOnlyProbesUntilTheFileChanges) {
   lease_file();
   pb::Open::Request request = make_open_request("", false);
   request.mutable_location()->set_base_id(
@@ -168,9 +193,9 @@ TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsNoRequestUntilTheFileChanges) {
     return text;
   };
   EXPECT_EQ(read_again(), "data");
-  const SimulatedTime start_time = simulator.get_time();
+  const UncachedCallCounter counter(cluster.get_monitor());
   EXPECT_EQ(read_again(), "data");
-  EXPECT_EQ(simulator.get_time(), start_time);
+  EXPECT_EQ(counter.get_count(), 0);
   write_file(kFilePath, "changed");
   EXPECT_EQ(read_again(), "changed");
   simulator.run_for(2s);

@@ -1,5 +1,6 @@
-// Reads by a file's only writer, which need neither a commit nor a request.
+// Reads by a file's only writer, which need neither a commit nor a request other than a probe.
 #include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/uncached_call_counter.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -24,15 +25,15 @@ class OwnWritesScenario : public Scenario {
   }
 };
 
-TEST_F(OwnWritesScenario, OwnBytesHolesAndTheEndOfFileNeedNoRequest) {
+TEST_F(OwnWritesScenario, OwnBytesHolesAndTheEndOfFileNeedOnlyProbes) {
   Client& writer = add_client();
   write_text(writer, 0, "abcdef");
   write_text(writer, 2, "XY");
   write_text(writer, 8, "z");
-  const SimulatedTime start_time = simulator.get_time();
+  const UncachedCallCounter counter(cluster.get_monitor());
   EXPECT_EQ(read_text(writer, 1), std::string("bXYef\0\0z", 8));
   EXPECT_EQ(read_text(writer, 9), "");
-  EXPECT_EQ(simulator.get_time(), start_time);
+  EXPECT_EQ(counter.get_count(), 0);
   EXPECT_EQ(read_file(), "");
 }
 

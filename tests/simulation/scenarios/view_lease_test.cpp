@@ -1,5 +1,7 @@
 // What a reader or an appender sees of other clients' commits.
+#include "protocol/link.pb.h"
 #include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/uncached_call_counter.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -43,6 +45,28 @@ class ViewLeaseScenario : public Scenario {
     text.resize(run_task(read_into(client, text)).value());
     return text;
   }
+  void count_probes(const Client& client) {
+    cluster.get_monitor().observe_replies<pb::Probe>(
+        [this, node = &client.machine.get_node()](const ObservedCall& call, const auto&...) {
+          if (call.caller == node) ++probe_count;
+        });
+  }
+  // Returns that writer, after another client has committed "longer".
+  Client& evict_writer_during_clock_stop() {
+    Client& evicted = add_client();
+    EXPECT_THAT(run_task(evicted.write_text(0, "old")), is_ok());
+    EXPECT_THAT(run_task(evicted.file->sync_file()), is_ok());
+    hold_frames<pb::RevokeView>(evicted, rpc::FrameKind::kRequest);
+    evicted.machine.get_node().stop_clock(1s);
+    pb::Evict::Request request;
+    request.set_client_id(evicted.machine.get_session()->get_client_id());
+    EXPECT_THAT(run_task(cluster.call_as_operator<pb::Evict>(request)), is_ok());
+    write_file(connect_client(), "longer");
+    stop_holding_frames();
+    return evicted;
+  }
+
+  size_t probe_count = 0;
 };
 
 TEST_F(ViewLeaseScenario, ReaderSeesEachCommitAndTruncateWithoutASync) {
@@ -57,12 +81,54 @@ TEST_F(ViewLeaseScenario, ReaderSeesEachCommitAndTruncateWithoutASync) {
   EXPECT_EQ(read_text(reader), std::string("abcdefghijklmnop\0", 17));
 }
 
-TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedNoMetadataServer) {
+TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach) {
   write_file(connect_client(), "data");
   Client& reader = add_reader();
-  set_blocked_from_metadata_servers(reader.machine, true);
+  EXPECT_EQ(read_text(reader), "data");
+  const UncachedCallCounter counter(cluster.get_monitor());
+  count_probes(reader);
   for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
-  set_blocked_from_metadata_servers(reader.machine, false);
+  EXPECT_EQ(counter.get_count(), 0);
+  EXPECT_EQ(probe_count, 10);
+}
+
+TEST_F(ViewLeaseScenario, ConcurrentReadsShareAProbeThatStartsAfterThem) {
+  write_file(connect_client(), "data");
+  Client& reader = add_reader();
+  EXPECT_EQ(read_text(reader), "data");
+  count_probes(reader);
+  std::vector<Task<Status>> reads;
+  std::generate_n(std::back_inserter(reads), 20,
+                  [&] { return reader.file->read_ranges({{0, 4}}); });
+  EXPECT_THAT(run_task(wait_for_all(reader.machine.get_node(), std::move(reads))), is_ok());
+  EXPECT_EQ(probe_count, 2);
+}
+
+TEST_F(ViewLeaseScenario, ReaderSeesACommitFromDuringItsClockStop) {
+  Client& writer = connect_client();
+  for (const bool fails_over : {false, true}) {
+    write_file(writer, "old");
+    Client& reader = add_reader();
+    const size_t size = read_text(reader).size();
+    if (!fails_over) hold_frames<pb::RevokeView>(reader, rpc::FrameKind::kRequest);
+    reader.machine.get_node().stop_clock(5s);
+    if (fails_over) fail_over();
+    write_file(writer, std::string(size + 1, 'x'));
+    EXPECT_EQ(read_text(reader), std::string(size + 1, 'x'));
+    if (!fails_over) release_frames();
+  }
+}
+
+TEST_F(ViewLeaseScenario, EvictedOnlyWriterSeesACommitFromDuringItsClockStop) {
+  Client& evicted = evict_writer_during_clock_stop();
+  EXPECT_EQ(read_text(evicted), "longer");
+}
+
+TEST_F(ViewLeaseScenario, EvictedOnlyWriterAppendsAfterACommitFromDuringItsClockStop) {
+  Client& evicted = evict_writer_during_clock_stop();
+  ASSERT_THAT(run_task(evicted.file->append_bytes('c', 1)), is_ok());
+  ASSERT_THAT(run_task(evicted.file->sync_file()), is_ok());
+  EXPECT_EQ(read_file(), "longerc");
 }
 
 TEST_F(ViewLeaseScenario, CachedBytesOutliveTheirHandleButNoCommit) {
@@ -77,9 +143,9 @@ TEST_F(ViewLeaseScenario, CachedBytesOutliveTheirHandleButNoCommit) {
   };
   EXPECT_EQ(read_text(reader), "old");
   reopen_file();
-  const SimulatedTime start_time = simulator.get_time();
+  const UncachedCallCounter counter(cluster.get_monitor());
   EXPECT_EQ(read_text(reader), "old");
-  EXPECT_EQ(simulator.get_time(), start_time);
+  EXPECT_EQ(counter.get_count(), 0);
   write_file(writer, "new");
   reopen_file();
   EXPECT_EQ(read_text(reader), "new");

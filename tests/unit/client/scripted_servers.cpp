@@ -210,6 +210,7 @@ pb::Layout ScriptedMetadataServer::encode_layout(LayoutId layout_id,
   layout.set_ticket(ticket.SerializeAsString());
   if (known_epoch) {
     *layout.mutable_view() = file_.view;
+    layout.set_time(get_cluster_time());
     layout.set_view_lease_ns(Duration(500ms).count());
   }
   if (known_epoch && known_epoch != layout.epoch()) {
