@@ -74,3 +74,7 @@ Each has an expected failure in `tests/cluster/test_stopped_clocks.py`. The time
 | --- | --- | --- |
 | The same write loses if every data server and the next metadata server have restarted too, so that none has the old term's clock | Fail the unverified writes | Without any clock fault, each restart of all servers then lost writes and left files incomplete: 21 of 757 simulated seeds failed. Undone; the client logs a warning. Not tried: the intervals of other clients. They would let a client with a per-user key fail other users' writes, and the other writer may have exited, after which no clock has run through the stop. |
 | A data server that is also cut off accepts an expired ticket. The write can never be committed, since its layout has ended. | Each READ and WRITE waits for a probe that starts after its arrival | The test passes. Random reads of 4 KiB took 1,042 to 1,183 us instead of 523 to 1,005 us. At least six scenarios fail, which were not analysed. Not adopted: the metadata server joins the data path, and all I/O stops during each failover. |
+
+A time in the request cannot close the data server's case: a request that was sent before the expiry and waited in the socket during the
+pause equals one that arrived in time. Only a round trip that starts after its arrival can. Its peer could be a majority of a few other data
+servers while the metadata server is silent, which would keep I/O running during a failover. That is not tested.
