@@ -20,11 +20,14 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
     co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) is empty", range.offset,
                          range.end);
   }
-  // The client's soft layouts are unknown until it has reclaimed them.
+  CO_ASSIGN_OR_RETURN(absl::btree_set<FileId> file_ids, find_recalled_files(request));
+  // The client's soft layouts are unknown until it has reclaimed them. The tickets of a layout that
+  // it closes meanwhile need a fence too.
   while (!grace_.has_reclaimed(request.client_id())) {
     co_await sleep_for(term_.runtime, kRemovalPollInterval);
+    CO_ASSIGN_OR_RETURN(absl::btree_set<FileId> current_ids, find_recalled_files(request));
+    file_ids.merge(current_ids);
   }
-  CO_ASSIGN_OR_RETURN(const absl::btree_set<FileId> file_ids, find_recalled_files(request));
   pb::Recall::Reply reply;
   std::vector<Task<Status>> recalls;
   for (FileId file_id : file_ids) {
