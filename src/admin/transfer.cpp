@@ -40,15 +40,41 @@ Result<Buffer> read_local_chunk(int descriptor, const std::string& path, size_t 
   return chunk;
 }
 
+// Returns nullopt, with errno set, if there is no such offset, or the file does not support
+// `whence`. A mount fails with EIO if the holes may be lost writes.
+Result<std::optional<uint64_t>> seek_local_file(int descriptor, const std::string& path,
+                                                uint64_t offset, int whence) {
+  const off_t result = ::lseek(descriptor, static_cast<off_t>(offset), whence);
+  if (result >= 0) return result;
+  if (errno == ENXIO || errno == EINVAL || errno == ENOTSUP || errno == ESPIPE) return std::nullopt;
+  return make_system_error(errno, "seek in " + path);
+}
+
+// Lets a mount refuse a source that is copied by plain reads. Keeps the descriptor's offset.
+Status check_local_holes(int descriptor, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto offset, seek_local_file(descriptor, path, 0, SEEK_CUR));
+  if (!offset) return {};
+  RETURN_IF_ERROR(seek_local_file(descriptor, path, *offset, SEEK_DATA));
+  RETURN_IF_ERROR(seek_local_file(descriptor, path, *offset, SEEK_SET));
+  return {};
+}
+
 // Moves to the first data at or after `offset`, and returns its range. After the last hole, that is
 // the rest of the input, which may be empty.
 Result<ByteRange> seek_local_data(int descriptor, const std::string& path, uint64_t offset) {
-  off_t start = ::lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
-  const off_t end = start < 0 ? -1 : ::lseek(descriptor, start, SEEK_HOLE);
-  if (start < 0 && errno == ENXIO) start = ::lseek(descriptor, 0, SEEK_END);
-  start = std::max(start, static_cast<off_t>(offset));
-  if (::lseek(descriptor, start, SEEK_SET) < 0) return make_system_error(errno, "seek in " + path);
-  return ByteRange{static_cast<uint64_t>(start), end > start ? end : kMaxFileSize};
+  ASSIGN_OR_RETURN(auto data_offset, seek_local_file(descriptor, path, offset, SEEK_DATA));
+  std::optional<uint64_t> hole_offset;
+  if (data_offset) {
+    ASSIGN_OR_RETURN(hole_offset, seek_local_file(descriptor, path, *data_offset, SEEK_HOLE));
+  } else if (errno == ENXIO) {
+    ASSIGN_OR_RETURN(data_offset, seek_local_file(descriptor, path, 0, SEEK_END));
+  }
+  const uint64_t start = std::max(data_offset.value_or(0), offset);
+  const uint64_t end = hole_offset.value_or(0);
+  if (::lseek(descriptor, static_cast<off_t>(start), SEEK_SET) < 0) {
+    return make_system_error(errno, "seek in " + path);
+  }
+  return ByteRange{start, end > start ? end : kMaxFileSize};
 }
 
 // Returns an empty range after the last data below `size`.
@@ -164,6 +190,9 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   if (::fstat(source.get_number(), &attributes) != 0) return make_system_error(errno, local_path);
   if (S_ISDIR(attributes.st_mode)) return make_system_error(EISDIR, local_path);
   const bool is_regular = S_ISREG(attributes.st_mode);
+  if (is_regular && attributes.st_size > 0) {
+    RETURN_IF_ERROR(check_local_holes(source.get_number(), local_path));
+  }
   striping.set_size_hint(is_regular ? attributes.st_size : 0);
   ASSIGN_OR_RETURN(const auto destination, resolve_file_destination(session, remote_path));
 

@@ -4,16 +4,15 @@ from collections.abc import Callable
 
 import pytest
 
-from cluster.test_move_planning import mark_known_issue
 from cluster.workloads import MIB
 from support.cluster import Cluster
 from support.processes import wait_until
 
 
-@pytest.mark.parametrize("is_writer_killed", [
-    False, mark_known_issue(True, "put ignores the EIO of SEEK_DATA")])
+@pytest.mark.parametrize("uses_stdin", [False, True])
+@pytest.mark.parametrize("is_writer_killed", [False, True])
 def test_put_replaces_no_file_by_the_holes_of_a_crashed_writer(
-        start_cluster: Callable[..., Cluster], is_writer_killed: bool) -> None:
+        start_cluster: Callable[..., Cluster], is_writer_killed: bool, uses_stdin: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     client, writer = cluster.start_client(), cluster.start_client()
     client.write_file("/checkpoint", b"o" * 3 * MIB)
@@ -27,6 +26,10 @@ def test_put_replaces_no_file_by_the_holes_of_a_crashed_writer(
                    "/new has an unreported loss")
     else:
         file.close()
-    cluster.run_command("put", cluster.mount().path / "new", "/checkpoint", check=False)
-    zero_count = client.read_file("/checkpoint").count(0)
-    assert zero_count == 0
+    source_path = cluster.mount().path / "new"
+    with source_path.open("rb") as source:
+        result = cluster.run_command("put", "-" if uses_stdin else source_path, "/checkpoint",
+                                     stdin=source, check=not is_writer_killed)
+    assert ("Input/output error" in result.stderr) == is_writer_killed
+    matching_count = client.read_file("/checkpoint").count(b"o" if is_writer_killed else b"n")
+    assert matching_count == 3 * MIB
