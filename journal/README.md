@@ -152,11 +152,7 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [`undelete` misjudges the directories of entries that 8280f62 made (open)](bug-old-trash-entries-misjudge-directories.md)
 - [The room for a replacement can be too small (open)](bug-replacement-room-is-too-small.md)
-- [A restore marks an intact file whose writer was killed (open)](bug-restore-marks-intact-file.md)
-- [A second restore marked a file again after `accept-loss` (open)](bug-restore-repeats-accepted-loss.md)
-- [An old disk of the last mirror, and a snapshot of a running server, are trusted (open)](bug-returning-servers-open.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 
@@ -258,8 +254,10 @@ Fixed; an entry names any part that remains:
 - [`mv` replaced a link to a directory](bug-mv-replaces-link-to-directory.md)
 - [A directory listed as empty, and calls failed after they had taken effect](bug-name-races.md)
 - [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
+- [An old disk of the last mirror was trusted, and `status` showed no degraded stripe](bug-old-disk-of-last-mirror.md)
 - [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
+- [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
 - [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
@@ -268,11 +266,14 @@ Fixed; an entry names any part that remains:
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
 - [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
+- [`put` copied the holes of a crashed writer as zeros](bug-put-ignores-seek-error.md)
 - [`put` left its temporary file](bug-put-leaves-temporary-file.md)
 - [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
 - [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
+- [A data server reported read errors after they had ended](bug-read-error-outlives-repair.md)
 - [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
+- [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
 - [A relative path named, and removed, another file](bug-relative-path-names-other-entry.md)
 - [A removed directory was charged to no quota](bug-removed-directory-leaves-quota.md)
@@ -296,10 +297,13 @@ Fixed; an entry names any part that remains:
 - [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
 - [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
 - [A restore's mark ended at the size in the backup](bug-restore-mark-ends-at-backup-size.md)
+- [A restore marked an intact file whose writer was killed](bug-restore-marks-intact-file.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
+- [A second restore marked a file again after `accept-loss`](bug-restore-repeats-accepted-loss.md)
 - [`get` copied the holes of a restored file with an unreported loss](bug-restore-resets-hole-count.md)
+- [A restore did not wait for data servers that were added after the backup](bug-restore-skips-added-servers.md)
 - [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
 - [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
 - [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
@@ -323,6 +327,7 @@ Fixed; an entry names any part that remains:
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
 - [A create gave `ENOSPC` just after a snapshot](bug-snapshot-peak-refuses-creates.md)
+- [A snapshot of a running data server took its name during a failover](bug-snapshot-takes-server-name.md)
 - [Spares kept too much room](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
