@@ -19,10 +19,6 @@ from support.users import needs_root
 pytestmark = needs_root
 
 
-def expect_failure(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def start_disk_cluster(start_cluster: Callable[..., Cluster],
                        request: pytest.FixtureRequest) -> Callable[..., Cluster]:
@@ -67,7 +63,6 @@ def get_available_mib(cluster: Cluster) -> int:
     return status.f_bavail * status.f_frsize // MIB
 
 
-@expect_failure("a drain keeps the room for a replacement on the server, but not on one disk")
 def test_drain_leaves_one_disk_with_room_for_a_replacement(start_disk_cluster) -> None:
     cluster = start_disk_cluster(4, [64] * 4)
     client = start_client(cluster)
@@ -83,7 +78,6 @@ def test_drain_leaves_one_disk_with_room_for_a_replacement(start_disk_cluster) -
     assert catch_error(errno.ETIMEDOUT, file.close) is None
 
 
-@expect_failure("a server keeps room for half of its own replicas, but receives whole ones")
 def test_files_with_two_stripes_survive_a_server_failure_on_a_full_cluster(
         start_disk_cluster) -> None:
     cluster = start_disk_cluster(3, [128])
@@ -142,7 +136,6 @@ def test_available_space_fits_during_a_drain(start_disk_cluster) -> None:
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
-@expect_failure("df sums the free space, but the fullest server limits a file with equal shares")
 def test_available_space_fits_on_servers_with_unequal_free_space(start_cluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
     cluster.reconfigure_node("ds2", capacity="80MiB")

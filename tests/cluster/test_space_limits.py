@@ -4,6 +4,8 @@ import contextlib
 import errno
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -80,6 +82,30 @@ def test_capacity_bounds_preallocation(start_cluster) -> None:
             assert cluster.get_disk_usage("ds0") <= 128 * MIB
 
 
+def fill_file_system(path: Path) -> None:
+    with open(path, "wb", buffering=0) as file, contextlib.suppress(OSError):
+        while True:
+            file.write(bytes(MIB))
+
+
+@needs_root
+def test_commit_waits_until_another_program_frees_the_disk(start_cluster, request) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    limit_disk_sizes(cluster, 32 * MIB, request.addfinalizer)
+    client, foreign_path = cluster.start_client(), cluster.get_disk_path("ds0") / "foreign"
+    data = generate_bytes(4096)
+    file = client.open_file("/file", "w")
+    file.write(0, data)
+    fill_file_system(foreign_path)
+    with ThreadPoolExecutor() as executor:
+        close_future = executor.submit(file.close)
+        wait([close_future], timeout=3)
+        foreign_path.unlink()
+        close_future.result()
+    cluster.kill_nodes("ds1")
+    assert cluster.start_client().read_file("/file") == data
+
+
 @needs_root
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="granted space is not reserved in the data server's file system")
@@ -87,13 +113,12 @@ def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster
     """Repeats, because the client sends a batch after 0.5 s, perhaps before the disk is full."""
     cluster = start_cluster(metadata_servers=1, data_servers=2)
     limit_disk_sizes(cluster, 32 * MIB, request.addfinalizer)
-    client, foreign_path = cluster.start_client(), cluster.get_disk_path("ds0") / "foreign"
+    client = cluster.start_client("writer", cluster.write_client_config(operation_timeout="5s"))
+    foreign_path = cluster.get_disk_path("ds0") / "foreign"
     for index in range(20):
         file = client.open_file(f"/file{index}", "w")
         file.write(0, generate_bytes(4096))
-        with open(foreign_path, "wb", buffering=0) as foreign, contextlib.suppress(OSError):
-            while True:
-                foreign.write(bytes(MIB))
+        fill_file_system(foreign_path)
         try:
             file.close()
         except ClientError as error:

@@ -23,8 +23,6 @@ def write_blocks(file: File, block_count: int) -> None:
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the room is spread over the server's disks, but a replica needs one")
 @pytest.mark.parametrize("stripe_count, block_count", [(1, 40), (2, 56)])
 def test_spare_with_several_disks_replaces_a_mirror(
         start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest,

@@ -38,7 +38,8 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
   if (error.code == ErrorCode::kNoSpace) {
     Status status =
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
-    if (has_error(status, ErrorCode::kNoSpace)) co_return status;
+    // The write has returned, and the program that took its space may free it again.
+    if (has_error(status, ErrorCode::kNoSpace) && backoff.has_timed_out()) co_return status;
   } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||
              (is_late && monitor.is_only_congested_link(link))) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);

@@ -202,12 +202,18 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
     co_await write_coalescer_.hold_write(call.payload.size(), scheduler.get_last_grant_wait(),
                                          scheduler.is_link_saturated());
   }
-  CO_ASSIGN_OR_RETURN(const pb::Ticket ticket, server_.admission.admit_write_ticket(
-                                                   call.request.ticket(), call.request.stripe()));
+  CO_ASSIGN_OR_RETURN(pb::Ticket ticket, server_.admission.admit_write_ticket(
+                                             call.request.ticket(), call.request.stripe()));
+  const ReplicaKey key{ticket.file_id(), call.request.stripe()};
+  if (router_.needs_update(key, ticket.epoch())) {
+    co_await router_.wait_for_update(key, ticket.epoch());
+    // A fence may have arrived meanwhile.
+    CO_ASSIGN_OR_RETURN(ticket,
+                        server_.admission.admit_write_ticket(call.request.ticket(), key.stripe));
+  }
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
   // A later incarnation may lack the disk.
   const uint64_t incarnation = server_.admission.get_incarnation();
-  const ReplicaKey key{ticket.file_id(), call.request.stripe()};
   CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
   CO_RETURN_IF_ERROR(target.disk->admit_write(key));
   DiskContext& disk = target.disk->get_context();
@@ -263,8 +269,12 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (request.transaction() == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "CONFIRM has transaction 0");
   }
-  const uint64_t incarnation = server_.admission.get_incarnation();
   const ReplicaKey key{ticket.file_id(), request.stripe()};
+  if (router_.needs_update(key, ticket.epoch())) {
+    co_await router_.wait_for_update(key, ticket.epoch());
+    CO_RETURN_IF_ERROR(server_.admission.admit_ticket(request.ticket(), key.stripe));
+  }
+  const uint64_t incarnation = server_.admission.get_incarnation();
   CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
   CO_RETURN_IF_ERROR(target.disk->admit_write(key));
   const ReplicaPointer& replica = target.replica;

@@ -12,7 +12,17 @@ namespace {
 // A disk gets new replicas while no other has this many times its free space.
 constexpr uint64_t kMaxFreeSpaceRatio = 4;
 
+// The reserve for many small replicas is divided into about this many parts for each disk.
+constexpr uint64_t kMaxReservePartsPerDisk = 8;
+// A disk keeps a part of the reserve even if this fraction of it is missing, since the part has a
+// margin.
+constexpr uint64_t kPartBytesPerMissingByte = 8;
+// For the checksums and the group headers.
+constexpr uint64_t kCopiedBytesPerOverheadByte = 64;
+
 constexpr Duration kCopyRemovalInterval = 250ms;
+constexpr Duration kUpdateTimeout = 500ms;
+constexpr size_t kMaxUpdateEpochCount = 16'384;
 
 // Of two copies of a replica, the one with the higher rank has more of its data.
 // With the same data, it is on the disk that has been in use more recently.
@@ -68,6 +78,26 @@ size_t count_file_replicas(DiskStore& disk, FileId file_id) {
 
 ReplicaPointer DiskRouter::Entry::find_replica(ReplicaKey key) const {
   return superseded_keys.contains(key) ? nullptr : disk->get_replicas().find_replica(key);
+}
+
+uint64_t DiskRouter::Entry::get_free_bytes() const {
+  return subtract_saturating(disk->get_storage().get_free_bytes(), uncopied_bytes);
+}
+
+uint64_t DiskRouter::Entry::get_unreserved_bytes() const {
+  return subtract_saturating(get_free_bytes(), reserved_bytes);
+}
+
+void DiskRouter::Entry::update_uncopied_bytes() {
+  uncopied_bytes = 0;
+  for (auto copy = copy_sizes.begin(); copy != copy_sizes.end();) {
+    const ReplicaPointer replica = find_replica(copy->first);
+    if (replica && replica->get_assignment().state == pb::REPLICA_SYNCING) {
+      uncopied_bytes += subtract_saturating((copy++)->second, replica->get_stored_bytes());
+    } else {
+      copy = copy_sizes.erase(copy);
+    }
+  }
 }
 
 // The server may take writes and updates while the ranks load, so the choice is made afterwards.
@@ -186,43 +216,99 @@ RoutedReplica DiskRouter::find_replica(ReplicaKey key) const {
   return {};
 }
 
-Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key) {
+Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key, uint64_t copy_bytes) {
   if (RoutedReplica found = find_replica(key); found.replica) return found;
   RETURN_IF_ERROR(check_started());
-  Entry& entry = select_disk(key.file_id);
+  copy_bytes += copy_bytes / kCopiedBytesPerOverheadByte;
+  Entry& entry = select_disk(key.file_id, copy_bytes);
+  // A size that fits no disk is the overestimate for a sparse file.
+  if (copy_bytes > 0 && copy_bytes <= entry.get_free_bytes()) {
+    entry.copy_sizes[key] = copy_bytes;
+    entry.uncopied_bytes += copy_bytes;
+  }
   entry.superseded_keys.erase(key);
   return RoutedReplica{entry.disk, entry.disk->get_replicas().find_or_add_replica(key)};
+}
+
+bool DiskRouter::needs_update(ReplicaKey key, uint64_t epoch) const {
+  // A file's first placement has no syncing replica.
+  if (entries_.size() <= 1 || epoch <= 1 || find_replica(key).replica) return false;
+  const auto found = update_epochs_.find(key.file_id);
+  return found == update_epochs_.end() || found->second < epoch;
+}
+
+Task<> DiskRouter::wait_for_update(ReplicaKey key, uint64_t epoch) {
+  const LocalTime deadline = shared_.runtime.get_time() + kUpdateTimeout;
+  if (needs_update(key, epoch)) entries_.front().disk->get_replicas().request_update(key.file_id);
+  while (needs_update(key, epoch) && shared_.runtime.get_time() < deadline) {
+    co_await update_applied_.wait(deadline - shared_.runtime.get_time());
+  }
+}
+
+// Each part holds whole replicas and goes to the emptiest disk, so the disks stay balanced.
+void DiskRouter::reserve_space(const pb::ReplacementReserve& reserve) {
+  std::vector<Entry*> entries;
+  for (Entry& entry : entries_) {
+    entry.update_uncopied_bytes();
+    entry.reserved_bytes = 0;
+    if (!entry.disk->is_stalled()) entries.push_back(&entry);
+  }
+  if (entries.empty() || entries_.size() == 1 || reserve.max_replica_bytes() == 0) return;
+  uint64_t remaining_bytes = reserve.total_bytes();
+  uint64_t part_bytes = reserve.max_replica_bytes();
+  part_bytes *= remaining_bytes / part_bytes / (entries.size() * kMaxReservePartsPerDisk) + 1;
+  while (remaining_bytes > 0 && part_bytes > 0) {
+    part_bytes = std::min(part_bytes, remaining_bytes);
+    Entry& entry = *std::ranges::max(entries, {}, &Entry::get_unreserved_bytes);
+    if (entry.get_unreserved_bytes() < part_bytes - part_bytes / kPartBytesPerMissingByte) {
+      part_bytes /= 2;  // Smaller replicas may still fit.
+      continue;
+    }
+    entry.reserved_bytes += part_bytes;
+    remaining_bytes -= part_bytes;
+  }
+}
+
+void DiskRouter::encode_free_space(pb::SpaceReport& report) const {
+  for (const Entry& entry : entries_) {
+    if (entry.disk->is_stalled()) continue;
+    pb::DiskFreeSpace& disk = *report.add_disks();
+    report.set_uncopied_bytes(report.uncopied_bytes() + entry.uncopied_bytes);
+    disk.set_free_bytes(entry.get_free_bytes());
+    disk.set_unreserved_bytes(entry.get_unreserved_bytes());
+  }
 }
 
 uint64_t DiskRouter::get_min_eligible_free_bytes() const {
   uint64_t max_free_bytes = 0;
   for (const Entry& entry : entries_) {
     if (entry.disk->is_stalled()) continue;
-    max_free_bytes = std::max(max_free_bytes, entry.disk->get_storage().get_free_bytes());
+    max_free_bytes = std::max(max_free_bytes, entry.get_unreserved_bytes());
   }
   return max_free_bytes / kMaxFreeSpaceRatio;
 }
 
 // Each disk gets a share of the replicas, and of those of each file, in proportion to its free
 // space. So concurrent writes use all disks, and the disks become full together.
-DiskRouter::Entry& DiskRouter::select_disk(FileId file_id) {
+DiskRouter::Entry& DiskRouter::select_disk(FileId file_id, uint64_t copy_bytes) {
   if (entries_.size() == 1) return entries_.front();
   struct Candidate {
     Entry* entry;
     double weight;
     size_t replica_count;
   };
-  const uint64_t min_free_bytes = get_min_eligible_free_bytes();
+  const uint64_t min_free_bytes = std::max(get_min_eligible_free_bytes(), copy_bytes);
   std::vector<Candidate> candidates;
   double total_weight = 0;
   size_t total_count = 1;
   for (Entry& entry : entries_) {
-    const uint64_t free_bytes = entry.disk->get_storage().get_free_bytes();
+    const uint64_t free_bytes = entry.get_unreserved_bytes();
     if (entry.disk->is_stalled() || free_bytes < min_free_bytes) continue;
     candidates.push_back({&entry, free_bytes + 1.0, count_file_replicas(*entry.disk, file_id)});
     total_weight += candidates.back().weight;
     total_count += candidates.back().replica_count;
   }
+  if (candidates.empty()) return select_reserved_disk(copy_bytes);
   Entry* selected = &entries_.front();
   std::optional<std::pair<bool, double>> best_score;
   for (const auto& [entry, weight, replica_count] : candidates) {
@@ -235,8 +321,16 @@ DiskRouter::Entry& DiskRouter::select_disk(FileId file_id) {
     best_score = score;
     selected = entry;
   }
-  if (best_score) selected->credit -= 1;
+  selected->credit -= 1;
   return *selected;
+}
+
+DiskRouter::Entry& DiskRouter::select_reserved_disk(uint64_t copy_bytes) {
+  return *std::ranges::min_element(entries_, {}, [copy_bytes](const Entry& entry) {
+    const uint64_t free_bytes = entry.get_free_bytes();
+    return std::tuple(entry.disk->is_stalled(), subtract_saturating(copy_bytes, free_bytes),
+                      free_bytes);
+  });
 }
 
 Status DiskRouter::apply_update(const pb::FileUpdate& update, bool may_remove) {
@@ -252,7 +346,12 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
   const FileId file_id = update.file_id();
   for (const pb::ReplicaUpdate& replica : update.replicas()) {
     if (replica.version() == 0 && replica.state() != pb::REPLICA_SYNCING) continue;
-    RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}));
+    RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}, replica.copy_bytes()));
+  }
+  if (update.epoch() > 1) {
+    if (update_epochs_.size() >= kMaxUpdateEpochCount) update_epochs_.erase(update_epochs_.begin());
+    update_epochs_[file_id] = update.epoch();
+    update_applied_.notify_all();
   }
   for (Entry& entry : entries_) {
     absl::btree_set<uint32_t> kept_stripes;
@@ -313,7 +412,7 @@ uint64_t DiskRouter::get_min_free_bytes(std::optional<FileId> file_id) const {
   const uint64_t min_eligible_bytes = get_min_eligible_free_bytes();
   uint64_t min_bytes = entries_.empty() ? 0 : UINT64_MAX;
   for (const Entry& entry : entries_) {
-    const uint64_t free_bytes = entry.disk->get_storage().get_free_bytes();
+    const uint64_t free_bytes = entry.get_unreserved_bytes();
     if (!file_id || free_bytes >= min_eligible_bytes ||
         count_file_replicas(*entry.disk, *file_id) > 0) {
       min_bytes = std::min(min_bytes, free_bytes);

@@ -14,7 +14,8 @@ struct RoutedReplica {
 
 class DiskRouter {
  public:
-  explicit DiskRouter(SharedContext& shared) : shared_(shared), mutex_(shared.runtime, 1) {}
+  explicit DiskRouter(SharedContext& shared)
+      : shared_(shared), update_applied_(shared.runtime), mutex_(shared.runtime, 1) {}
 
   // Of a replica that is also on another disk, only the better copy is used from now on. The other
   // one stays until that has been verified, and repaired from it. The disk is in use as soon as the
@@ -34,8 +35,12 @@ class DiskRouter {
   [[nodiscard]] Status check_started() const;
 
   [[nodiscard]] RoutedReplica find_replica(ReplicaKey key) const;
-  // Fails with kNotReady if no disk works.
-  Result<RoutedReplica> find_or_add_replica(ReplicaKey key);
+  // Fails with kNotReady if no disk works. `copy_bytes` is the size of a replica that is copied.
+  Result<RoutedReplica> find_or_add_replica(ReplicaKey key, uint64_t copy_bytes = 0);
+  // True if `key` has no disk yet, and the update that may carry its size in `epoch` is missing.
+  [[nodiscard]] bool needs_update(ReplicaKey key, uint64_t epoch) const;
+  // Requests that update, and waits for it for a limited time.
+  Task<> wait_for_update(ReplicaKey key, uint64_t epoch);
   // The following equal those of ReplicaTable, for all disks.
   Status apply_update(const pb::FileUpdate& update, bool may_remove);
   [[nodiscard]] std::vector<FileId> list_files(FileId start_after, size_t max_count,
@@ -50,19 +55,32 @@ class DiskRouter {
   [[nodiscard]] uint64_t get_min_free_bytes(std::optional<FileId> file_id = {}) const;
   // True if a disk is so much fuller than another that it gets no new replicas.
   [[nodiscard]] bool is_unbalanced() const;
+  // Divides `reserve` among the disks, and samples the progress of the copies. Both lower the free
+  // space in the two functions above.
+  void reserve_space(const pb::ReplacementReserve& reserve);
+  void encode_free_space(pb::SpaceReport& report) const;
 
  private:
   struct Entry {
     DiskPointer disk;
     absl::btree_set<ReplicaKey> superseded_keys;  // Another disk has the copy that is in use.
     double credit = 0;                            // For the weighted round robin of new replicas.
+    absl::btree_map<ReplicaKey, uint64_t> copy_sizes;  // Of the unfinished copies.
+    uint64_t uncopied_bytes = 0;                       // What those have yet to store.
+    uint64_t reserved_bytes = 0;                       // Its part of the ReplacementReserve.
 
     [[nodiscard]] ReplicaPointer find_replica(ReplicaKey key) const;
+    // As in pb::DiskFreeSpace.
+    [[nodiscard]] uint64_t get_free_bytes() const;
+    [[nodiscard]] uint64_t get_unreserved_bytes() const;
+    void update_uncopied_bytes();
   };
 
   // A disk with less free space gets no new replicas.
   [[nodiscard]] uint64_t get_min_eligible_free_bytes() const;
-  Entry& select_disk(FileId file_id);
+  Entry& select_disk(FileId file_id, uint64_t copy_bytes);
+  // For a copy that needs reserved space: the fullest disk that fits it, or else the emptiest one.
+  Entry& select_reserved_disk(uint64_t copy_bytes);
   Status split_update(const pb::FileUpdate& update, bool may_remove);
   void handle_disk_change();
   // Runs while there are superseded copies.
@@ -71,6 +89,8 @@ class DiskRouter {
 
   SharedContext& shared_;
   std::vector<Entry> entries_;
+  absl::btree_map<FileId, uint64_t> update_epochs_;  // Of recent updates, with several disks.
+  Condition update_applied_;
   bool is_started_ = false;
   bool is_keeping_copies_ = false;
   Semaphore mutex_;  // Held by add_disk().

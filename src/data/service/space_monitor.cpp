@@ -116,10 +116,13 @@ void SpaceMonitor::encode_report(pb::SpaceReport& report) const {
     report.set_file_system_id(first.get_disk_space().file_system_id);
     report.set_file_system_free_bytes(first.get_file_system_free_bytes());
   }
+  router_.reserve_space(reserve_);
   if (disks.size() > 1) encode_disk_limits(report);
 }
 
 void SpaceMonitor::encode_disk_limits(pb::SpaceReport& report) const {
+  router_.encode_free_space(report);
+  report.set_reserved_bytes(reserve_.total_bytes());
   report.set_min_disk_free_bytes(router_.get_min_free_bytes());
   report.set_is_unbalanced(router_.is_unbalanced());
   for (const FileId file_id : granted_file_ids_) {
@@ -137,6 +140,7 @@ void SpaceMonitor::apply_heartbeat_reply(const pb::Heartbeat::Reply& reply) {
     server_.heartbeat_urgent.notify_all();
   }
   is_short_of_space_ = reply.is_short_of_space();
+  reserve_ = reply.replacement_reserve();
   // A write may be waiting for the limit of a new file.
   if (!std::ranges::includes(granted_file_ids_, reply.granted_file_ids())) {
     server_.heartbeat_urgent.notify_all();

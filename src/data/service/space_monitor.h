@@ -22,6 +22,7 @@ class SpaceMonitor {
   DiskRouter& router_;
   std::vector<FileId> granted_file_ids_;
   std::vector<FileId> unsized_file_ids_;
+  pb::ReplacementReserve reserve_;
   ClusterTime reply_time_ = 0;
   uint64_t term_ = 0;
   LocalTime term_change_time_ = LocalTime::min();

@@ -6,6 +6,7 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/placement/slot_allocation.h"
 #include "metadata/quota/quota_checks.h"
+#include "metadata/space/file_size_limit.h"
 #include "metadata/space/replacement_space.h"
 #include "metadata/trash/trash_records.h"
 
@@ -227,7 +228,8 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   const size_t target_count = count_replacement_targets(domain_indexes, term_.options.mirror_count);
   const uint64_t usable_bytes = get_usable_bytes(
       compute_mirrored_bytes(unreserved_bytes, term_.options.mirror_count), target_count);
-  reply.set_reserved_bytes(subtract_saturating(reply.free_bytes(), usable_bytes));
+  const uint64_t available_bytes = limit_file_size(term_, servers_, usable_bytes);
+  reply.set_reserved_bytes(subtract_saturating(reply.free_bytes(), available_bytes));
   reply.set_inode_count(term_.state.inodes.size());
   return reply;
 }

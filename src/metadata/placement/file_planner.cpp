@@ -8,6 +8,9 @@ namespace {
 // The true size of a smaller replica is not worth a query.
 constexpr uint64_t kMinQueriedBytes = 4 * kMiB;
 
+// A replica leaves a full disk only for one on which it can grow, so that it does not move back.
+constexpr uint64_t kDiskBytesPerMovedByte = 2;
+
 uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
   const uint32_t* count = find_value(counts, server_id);
   return count != nullptr ? *count : 0;
@@ -306,6 +309,10 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
         needed_bytes == 0 ||
         (total.byte_count <= available_bytes &&
          needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)) &&
+         (!(is_voluntary || is_for_space) ||
+          term_.space_ledger.has_disk_space_for_moves(
+              candidate.server_id, needed_bytes * (is_voluntary ? 1 : kDiskBytesPerMovedByte),
+              total.byte_count)) &&
          (!is_voluntary || fits_move_budget(candidate.server_id, total)));
     has_refused_for_size_ |= !fits && needed_bytes >= kMinQueriedBytes;
     return fits;

@@ -1,9 +1,11 @@
 #include "metadata/placement/placement_selection.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "metadata/placement/ring_selector.h"
+#include "metadata/placement/slot_allocation.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -128,6 +130,19 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
   }
   if (target != nullptr) ++target->replica_count;
   return target;
+}
+
+void count_default_replicas(std::vector<Candidate>& candidates, uint32_t mirror_count) {
+  drop_poor_candidates(candidates, mirror_count);
+  const std::vector<uint32_t> slot_counts = allocate_slots(candidates, mirror_count);
+  const uint32_t slot_count = std::reduce(slot_counts.begin(), slot_counts.end());
+  pb::StripingOptions striping;
+  striping.set_mirror_count(mirror_count);
+  const uint32_t round_count =
+      std::max(1U, choose_stripe_count(striping, candidates, slot_count) / slot_count);
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    candidates[index].replica_count = slot_counts[index] * round_count * mirror_count;
+  }
 }
 
 Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,

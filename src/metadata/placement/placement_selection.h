@@ -40,6 +40,10 @@ Status check_striping(const pb::StripingOptions& striping);
 Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
                          absl::FunctionRef<bool(const Candidate&)> is_eligible);
 
+// Sets the replica_count of each candidate to what a new file with the default stripe count gets,
+// and drops those that it avoids. `candidates` must have at least `mirror_count` domains.
+void count_default_replicas(std::vector<Candidate>& candidates, uint32_t mirror_count);
+
 // Returns the placement of a new file. `candidates` must not be empty, and `striping` must have a
 // stripe_unit and a mirror_count. With too few failure domains, stripes have fewer replicas.
 Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,

@@ -463,6 +463,12 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {
       add_required_sources(term_.state, tracker_, *file, stripe, server_id, message);
     }
+    if (replica->state == pb::REPLICA_SYNCING &&
+        servers_.get_server(server_id).report.disks_size() > 1) {
+      const uint64_t stored_bytes = term_.space_ledger.get_replica_bytes(file_id, index);
+      message.set_copy_bytes(stored_bytes > 0 ? stored_bytes
+                                              : estimate_replica_bytes(*file, index));
+    }
     record_count += encode_records(*file, server_id, message);
   }
   return record_count;

@@ -3,9 +3,32 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <ranges>
 #include <vector>
 
 namespace leasefs::metadata {
+namespace {
+
+std::vector<ServerId> list_targets(const StripePlacement& stripe, ServerId failed_id,
+                                   const std::map<ServerId, uint32_t>& domain_indexes) {
+  absl::InlinedVector<uint32_t, kMaxMirrorCount> used_domains;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (replica.server_id == failed_id) {
+      if (!replica.is_writable()) return {};
+    } else if (replica.is_writable()) {
+      used_domains.push_back(domain_indexes.at(replica.server_id));
+    }
+  }
+  std::vector<ServerId> target_ids;
+  for (const auto& [id, domain_index] : domain_indexes) {
+    if (id != failed_id && std::ranges::count(used_domains, domain_index) == 0) {
+      target_ids.push_back(id);
+    }
+  }
+  return target_ids;
+}
+
+}  // namespace
 
 size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint32_t mirror_count) {
   if (mirror_count < 2 || domain_indexes.size() <= mirror_count) return 0;
@@ -25,11 +48,27 @@ size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint3
   return std::max<size_t>(std::accumulate(largest_end, sizes.end(), size_t{0}) - 1, 2);
 }
 
+std::map<ServerId, double> count_incoming_replicas(
+    const StripeMap& stripes, const std::map<ServerId, uint32_t>& domain_indexes) {
+  std::map<ServerId, double> max_counts;
+  for (const ServerId failed_id : std::views::keys(domain_indexes)) {
+    std::map<ServerId, double> counts;
+    for (const uint32_t stripe : stripes.find_stripes(failed_id)) {
+      const std::vector<ServerId> target_ids =
+          list_targets(stripes[stripe], failed_id, domain_indexes);
+      for (const ServerId id : target_ids) counts[id] += 1.0 / target_ids.size();
+    }
+    for (const auto& [id, count] : counts) max_counts[id] = std::max(max_counts[id], count);
+  }
+  return max_counts;
+}
+
 // A server has at least two replicas of a file with the default striping, so with several targets,
 // two written bytes add at most one to the size of a replacement.
-uint64_t get_usable_bytes(uint64_t free_bytes, size_t target_count) {
+uint64_t get_usable_bytes(uint64_t free_bytes, double target_count) {
   if (target_count == 0) return free_bytes;
-  return target_count == 1 ? free_bytes / 2 : free_bytes / 3 * 2;
+  return target_count >= 2 ? free_bytes / 3 * 2
+                           : static_cast<uint64_t>(free_bytes * target_count / (target_count + 1));
 }
 
 }  // namespace leasefs::metadata

@@ -3,7 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
+
+#include "protocol/stripe_map.h"
 
 namespace leasefs::metadata {
 
@@ -11,7 +14,13 @@ namespace leasefs::metadata {
 // no server can be replaced. `domain_indexes` has the failure domain of each server of the file.
 size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint32_t mirror_count);
 
+// Returns, by server, the most replicas of `stripes` that it gets at one failure, if each is
+// divided equally among its possible targets. `domain_indexes` has the servers of the writable
+// replicas.
+std::map<ServerId, double> count_incoming_replicas(
+    const StripeMap& stripes, const std::map<ServerId, uint32_t>& domain_indexes);
+
 // Returns the part of `free_bytes` that a file with `target_count` may fill.
-uint64_t get_usable_bytes(uint64_t free_bytes, size_t target_count);
+uint64_t get_usable_bytes(uint64_t free_bytes, double target_count);
 
 }  // namespace leasefs::metadata

@@ -14,8 +14,10 @@ constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 constexpr size_t kMaxRequestedSizeCount = 4096;
 // For the records and the file system's own blocks that a copy adds.
 constexpr uint64_t kReplacementBytesPerMarginByte = 32;
-// For the replica, its growth, and the space that the target then keeps for a replacement.
-constexpr uint64_t kTargetBytesPerMovedByte = 3;
+// The targets of a file with more stripes or servers are not counted one by one. Its replicas are
+// presumed to spread evenly.
+constexpr size_t kMaxCountedStripeCount = 64;
+constexpr size_t kMaxCountedServerCount = 16;
 // A batch is charged at least this, and creates at most one file.
 constexpr uint64_t kMinBatchBytes = 12 * kKiB;
 // Besides its first file, a replica creates one for at least this many bytes.
@@ -61,6 +63,16 @@ uint64_t replace_value(absl::btree_multiset<uint64_t>& values, uint64_t old_valu
 }
 
 }  // namespace
+
+uint32_t SpaceLedger::FileSpace::get_replica_count(ServerId id) const {
+  const auto found = std::ranges::lower_bound(replica_counts, id, {}, &ReplicaCount::server_id);
+  return found != replica_counts.end() && found->server_id == id ? found->count : 0;
+}
+
+double SpaceLedger::FileSpace::get_target_count(ServerId id) const {
+  const double* count = find_value(lower_target_counts, id);
+  return count != nullptr ? *count : static_cast<double>(target_count);
+}
 
 SpaceLedger::ServerEntry& SpaceLedger::get_entry(ServerId id) {
   if (id >= servers_.size()) servers_.resize(id + 1);
@@ -137,6 +149,7 @@ void SpaceLedger::charge_spares(const FileSpace& space, uint64_t old_bytes, uint
   if (old_bytes == new_bytes) return;
   for (const ServerId id : space.spare_ids) {
     ServerEntry& spare = get_entry(id);
+    replace_value(spare.spare_sizes, old_bytes, new_bytes);
     for (const ReplicaCount mirror : space.replica_counts) {
       uint64_t& sum = spare.spare_sums_by_mirror[mirror.server_id];
       const uint64_t old_sum = std::exchange(sum, sum - old_bytes + new_bytes);
@@ -148,6 +161,7 @@ void SpaceLedger::charge_spares(const FileSpace& space, uint64_t old_bytes, uint
 
 SpaceLedger::ServerSpace SpaceLedger::get_spare_share(ServerId id, const FileSpace& file) const {
   ServerSpace share = get_share(id);
+  share.disk_limit_bytes = subtract_saturating(get_max_disk_bytes(id), file.spare_bytes);
   if (file.has_spare(id)) return share;
   for (const ReplicaCount mirror : file.replica_counts) {
     const uint64_t* sum = id < servers_.size()
@@ -250,7 +264,11 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space,
     if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});
     servers_[server_id].charged_replica_count += counts[server_id];
   }
-  // A file's own servers provide the replacement.
+  update_target_counts(file, space);
+}
+
+// A file's own servers provide the replacement.
+void SpaceLedger::update_target_counts(const File& file, FileSpace& space) const {
   std::vector<uint32_t> domain_indexes;
   domain_indexes.reserve(space.replica_counts.size());
   for (const ReplicaCount entry : space.replica_counts) {
@@ -259,6 +277,24 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space,
   space.target_count = file.placement.stripes.size() > 1
                            ? count_replacement_targets(domain_indexes, file.mirror_count)
                            : 0;
+  space.lower_target_counts.clear();
+  if (space.target_count <= 1 || file.placement.stripes.size() > kMaxCountedStripeCount ||
+      domain_indexes.size() > kMaxCountedServerCount) {
+    return;
+  }
+  std::map<ServerId, uint32_t> domains_by_server;
+  for (const ReplicaCount entry : space.replica_counts) {
+    domains_by_server[entry.server_id] = servers_[entry.server_id].domain_index;
+  }
+  // With equal numbers of replicas, a server that gets more of one file gets fewer of another.
+  const auto [fewest, most] = std::ranges::minmax(space.replica_counts, {}, &ReplicaCount::count);
+  if (fewest.count == most.count) return;
+  for (const auto& [id, count] :
+       count_incoming_replicas(file.placement.stripes, domains_by_server)) {
+    // The lower limit keeps a nearly full server from limiting a file on much emptier ones.
+    const double target_count = std::max(1.0, space.get_replica_count(id) / count);
+    if (target_count < space.target_count) space.lower_target_counts[id] = target_count;
+  }
 }
 
 // Heartbeats report only the replicas that change, and a file may be opened to append to it. The
@@ -281,6 +317,7 @@ void SpaceLedger::presume_replica_sizes(const File& file, FileSpace& space) {
       // The next heartbeat adds the server's share of the other replicas.
       if (space.target_count > 0) {
         server.replacement_bytes = std::max(server.replacement_bytes, byte_count);
+        server.max_replacement_bytes = std::max(server.max_replacement_bytes, byte_count);
       }
     }
   }
@@ -305,9 +342,7 @@ void SpaceLedger::request_replica_sizes(ServerId server_id, pb::Heartbeat::Reply
       request.reply_time = reply.space_time();
     }
     reply.add_unsized_file_ids(request.file_id);
-    const auto& counts = files_.at(request.file_id).replica_counts;
-    const auto found = std::ranges::lower_bound(counts, server_id, {}, &ReplicaCount::server_id);
-    if (found != counts.end() && found->server_id == server_id) replica_count += found->count;
+    replica_count += files_.at(request.file_id).get_replica_count(server_id);
   }
 }
 
@@ -319,6 +354,8 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
   record_file_system(server_id, request.space());
   server.free_bytes = request.free_bytes();
   server.used_bytes = request.used_bytes();
+  server.disks.assign(request.space().disks().begin(), request.space().disks().end());
+  server.reported_copy_bytes = request.space().uncopied_bytes();
   server.unsampled_bytes -= std::exchange(server.pending_bytes, request.space().pending_bytes());
   server.unsampled_bytes += server.pending_bytes;
   server.free_inode_count = request.space().has_free_inode_count()
@@ -449,11 +486,13 @@ void SpaceLedger::record_replica_size(ServerId server_id, const pb::ReplicaSize&
 }
 
 // The replicas of a failed server are spread over the other servers of their files. Each of those
-// therefore keeps space for its share of them, and for at least one whole replica.
+// therefore keeps space for its share of them, and for at least one whole replica. The share of
+// files with one replica on the server is rounded up to a whole one.
 void SpaceLedger::update_replica_charges(ServerId server_id) {
   ServerEntry& server = servers_[server_id];
   uint64_t largest_bytes = 0;
   uint64_t share_bytes = 0;
+  uint64_t rounding_bytes = 0;
   server.copy_bytes = 0;
   for (const auto& [key, move] : server.moves) {
     if (files_.contains(key.first)) continue;
@@ -481,9 +520,14 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
     }
     if (file->target_count == 0) continue;
     largest_bytes = std::max(largest_bytes, byte_count);
-    share_bytes += byte_count / file->target_count;
+    const auto share = static_cast<uint64_t>(byte_count / file->get_target_count(server_id));
+    share_bytes += share;
+    if (file->get_replica_count(server_id) == 1) {
+      rounding_bytes = std::max(rounding_bytes, subtract_saturating(byte_count, share));
+    }
   }
-  server.replacement_bytes = std::max(largest_bytes, share_bytes);
+  server.max_replacement_bytes = largest_bytes + largest_bytes / kReplacementBytesPerMarginByte;
+  server.replacement_bytes = std::max(largest_bytes, share_bytes + rounding_bytes);
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
 }
 
@@ -492,9 +536,10 @@ uint64_t SpaceLedger::ServerSpace::get_inode_limit_bytes() const {
                   subtract_saturating(free_inode_count, charged_replica_count) * kMinSegmentBytes);
 }
 
-uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(size_t target_count) const {
+uint64_t SpaceLedger::ServerSpace::get_grantable_bytes(double target_count) const {
   const uint64_t byte_count =
-      subtract_saturating(free_bytes, copy_bytes + replacement_bytes + spare_bytes);
+      std::min(disk_limit_bytes,
+               subtract_saturating(free_bytes, copy_bytes + replacement_bytes + spare_bytes));
   return std::min(get_usable_bytes(byte_count, target_count), get_inode_limit_bytes());
 }
 
@@ -507,6 +552,47 @@ uint64_t SpaceLedger::get_max_move_bytes(ServerId id) const {
   const ServerSpace server = get_share(id);
   return subtract_saturating(server.get_grantable_bytes(0), server.get_charged_bytes()) /
          kTargetBytesPerMovedByte;
+}
+
+bool SpaceLedger::has_disk_space_for_moves(ServerId id, uint64_t part_bytes,
+                                           uint64_t total_bytes) const {
+  if (id >= servers_.size() || servers_[id].disks.empty() || part_bytes == 0) return true;
+  uint64_t byte_count = 0;
+  for (const pb::DiskFreeSpace& disk : servers_[id].disks) {
+    byte_count += disk.unreserved_bytes() / part_bytes * part_bytes;
+  }
+  return total_bytes +
+             subtract_saturating(servers_[id].copy_bytes, servers_[id].reported_copy_bytes) <=
+         byte_count;
+}
+
+uint64_t SpaceLedger::get_max_disk_bytes(ServerId id) const {
+  if (id >= servers_.size() || servers_[id].disks.empty()) return UINT64_MAX;
+  return std::ranges::max_element(servers_[id].disks, {}, &pb::DiskFreeSpace::free_bytes)
+      ->free_bytes();
+}
+
+uint64_t SpaceLedger::get_max_growth_bytes(ServerId id, FileId file_id) const {
+  const FileSpace& file = files_.at(file_id);
+  if (file.has_spare(id)) return get_spare_share(id, file).disk_limit_bytes;
+  if (file.target_count == 0) return UINT64_MAX;
+  uint64_t largest_bytes = 0;
+  const auto& replica_bytes = servers_[id].replica_bytes;
+  for (auto entry = replica_bytes.lower_bound({file_id, 0});
+       entry != replica_bytes.end() && entry->first.first == file_id; ++entry) {
+    largest_bytes = std::max(largest_bytes, entry->second);
+  }
+  return subtract_saturating(get_max_disk_bytes(id),
+                             largest_bytes + largest_bytes / kReplacementBytesPerMarginByte);
+}
+
+pb::ReplacementReserve SpaceLedger::get_replacement_reserve(ServerId id) const {
+  const ServerEntry& server = servers_.at(id);
+  pb::ReplacementReserve reserve;
+  reserve.set_total_bytes(server.replacement_bytes + server.spare_bytes);
+  reserve.set_max_replica_bytes(std::max(
+      server.max_replacement_bytes, server.spare_sizes.empty() ? 0 : *server.spare_sizes.rbegin()));
+  return reserve;
 }
 
 uint64_t SpaceLedger::get_replica_bytes(FileId file_id, uint32_t stripe) const {

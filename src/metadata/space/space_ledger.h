@@ -23,6 +23,8 @@ class SpaceLedger {
  public:
   // More than any grants can use. It also stands for a file system without a limit.
   static constexpr uint64_t kMaxInodeCount = uint64_t{1} << 40;
+  // For the replica, its growth, and the space that the target then keeps for a replacement.
+  static constexpr uint64_t kTargetBytesPerMovedByte = 3;
 
   struct ServerSpace {
     bool has_report = false;
@@ -34,20 +36,23 @@ class SpaceLedger {
     ClusterTime recall_end_time = 0;    // Until then, only required bytes are granted.
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
-    uint64_t unsampled_bytes = 0;    // Stored, and possibly not yet subtracted from free_bytes.
-    uint64_t copy_bytes = 0;         // What moves and written syncing replicas still lack.
-    uint64_t replacement_bytes = 0;  // Kept free for the written replicas of a server that fails.
+    uint64_t unsampled_bytes = 0;      // Stored, and possibly not yet subtracted from free_bytes.
+    uint64_t copy_bytes = 0;           // What moves and written syncing replicas still lack.
+    uint64_t reported_copy_bytes = 0;  // The part that the limits of its disks exclude.
+    uint64_t replacement_bytes = 0;    // Kept free for the written replicas of a server that fails.
     uint64_t spare_bytes = 0;  // Likewise, for the files whose spare it is; see SpareSelector.
     uint64_t free_inode_count = kMaxInodeCount;
     // The replicas of files with grants, and of those whose grants have ended since the sample.
     uint64_t charged_replica_count = 0;
+    // Set for one file on a server with several disks: the space that those leave for its writes.
+    uint64_t disk_limit_bytes = UINT64_MAX;
 
     [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
     // Charges of up to this many bytes cannot create more than free_inode_count files.
     [[nodiscard]] uint64_t get_inode_limit_bytes() const;
-    // The upper limit of get_charged_bytes() for a further grant. `target_count` is that of the
-    // file's FileSpace.
-    [[nodiscard]] uint64_t get_grantable_bytes(size_t target_count) const;
+    // The upper limit of get_charged_bytes() for a further grant. `target_count` is from
+    // FileSpace::get_target_count().
+    [[nodiscard]] uint64_t get_grantable_bytes(double target_count) const;
   };
   struct ReplicaCount {
     ServerId server_id = 0;
@@ -66,6 +71,8 @@ class SpaceLedger {
     std::vector<ReplicaCount> replica_counts;  // Of the writable replicas.
     // The servers among which the replicas of a failed one are spread; 0 if no space is kept.
     size_t target_count = 0;
+    // For the servers that would get more than that share: their replicas for each one they get.
+    absl::flat_hash_map<ServerId, double> lower_target_counts;
     size_t grant_count = 0;
     uint64_t base_bytes = 0;  // This and extra_bytes are the sums of the grants.
     absl::btree_map<uint32_t, uint64_t> extra_bytes;
@@ -75,6 +82,8 @@ class SpaceLedger {
     uint64_t spare_bytes = 0;       // What each spare keeps: the replica's size and the grants.
     uint64_t unreported_bytes = 0;  // Stored, and possibly not yet part of stored_bytes.
 
+    [[nodiscard]] uint32_t get_replica_count(ServerId id) const;
+    [[nodiscard]] double get_target_count(ServerId id) const;
     [[nodiscard]] bool has_spare(ServerId id) const {
       return std::ranges::count(spare_ids, id) > 0;
     }
@@ -125,6 +134,15 @@ class SpaceLedger {
   // The total size of the replicas that may move from a full server to `id`. It excludes granted
   // space and `replacement_bytes`, and leaves a margin so that `id` does not become full too.
   [[nodiscard]] uint64_t get_max_move_bytes(ServerId id) const;
+  // False if the disks of `id` cannot take further moves of `total_bytes` in parts of `part_bytes`
+  // and still keep the space for replacements. True for a server with one disk.
+  [[nodiscard]] bool has_disk_space_for_moves(ServerId id, uint64_t part_bytes,
+                                              uint64_t total_bytes) const;
+  // The size of the largest replacement that a disk of `id` can take; UINT64_MAX with one disk.
+  [[nodiscard]] uint64_t get_max_disk_bytes(ServerId id) const;
+  // By how much the file's replicas can grow before they exceed get_max_disk_bytes().
+  [[nodiscard]] uint64_t get_max_growth_bytes(ServerId id, FileId file_id) const;
+  [[nodiscard]] pb::ReplacementReserve get_replacement_reserve(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
 
@@ -146,7 +164,9 @@ class SpaceLedger {
     std::string file_system_id;  // As in pb::SpaceReport.
     uint64_t file_system_free_bytes = 0;
     uint64_t used_bytes = UINT64_MAX;
-    uint64_t pending_bytes = 0;  // As in pb::SpaceReport. It is part of unsampled_bytes.
+    uint64_t pending_bytes = 0;            // As in pb::SpaceReport. It is part of unsampled_bytes.
+    std::vector<pb::DiskFreeSpace> disks;  // As in pb::SpaceReport.
+    uint64_t max_replacement_bytes = 0;    // The largest replica in replacement_bytes.
     RemovalTracker removals;
     absl::btree_map<std::pair<FileId, uint32_t>, Move> moves;
     std::deque<SizeRequest> size_requests;
@@ -161,7 +181,8 @@ class SpaceLedger {
     absl::btree_map<std::pair<FileId, uint32_t>, uint64_t> replica_bytes;  // Of files with grants.
     // The spare_bytes of the files whose spare it is, summed by mirror.
     absl::flat_hash_map<ServerId, uint64_t> spare_sums_by_mirror;
-    absl::btree_multiset<uint64_t> spare_sums;  // The values of spare_sums_by_mirror.
+    absl::btree_multiset<uint64_t> spare_sums;   // The values of spare_sums_by_mirror.
+    absl::btree_multiset<uint64_t> spare_sizes;  // The spare_bytes of each of those files.
   };
 
   ServerEntry& get_entry(ServerId id);
@@ -171,6 +192,7 @@ class SpaceLedger {
                        absl::btree_set<ServerId>& copy_target_ids);
   // Takes a pass over all tracked replicas of each server.
   void update_copy_targets(const absl::btree_set<ServerId>& server_ids);
+  void update_target_counts(const File& file, FileSpace& space) const;
   void presume_replica_sizes(const File& file, FileSpace& space);
   void record_unreported_bytes(FileId file_id, FileSpace& space, uint64_t byte_count);
   void update_spare_charges(FileSpace& space);

@@ -182,6 +182,9 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   reply.set_space_time(now);
   ledger_.request_replica_sizes(server_id, reply);
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
+  if (!request.space().disks().empty()) {
+    *reply.mutable_replacement_reserve() = ledger_.get_replacement_reserve(server_id);
+  }
   if (request.space().is_unbalanced()) {
     for (const auto& [file_id, file] : ledger_.get_files()) {
       if (is_charged_to(file, server_id)) reply.add_granted_file_ids(file_id);
@@ -277,13 +280,24 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   return reply;
 }
 
-// Copies and replacements spread over all disks, so the disk keeps its share of the space for them.
 SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId file_id) const {
   SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
   const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
   if (!report.has_min_disk_free_bytes()) return share;
   const uint64_t free_bytes =
       find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
+  if (!report.disks().empty()) {
+    // What the server has yet to assign to a disk may go to any.
+    const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
+    const uint64_t unassigned_bytes =
+        subtract_saturating(server.replacement_bytes + server.spare_bytes,
+                            report.reserved_bytes()) +
+        subtract_saturating(server.copy_bytes, server.reported_copy_bytes) / report.disks_size();
+    share.disk_limit_bytes = std::min(subtract_saturating(free_bytes, unassigned_bytes),
+                                      ledger_.get_max_growth_bytes(server_id, file_id));
+    return share;
+  }
+  // On a server of an earlier release, each disk keeps its share for copies and replacements.
   if (free_bytes >= share.free_bytes) return share;
   const double fraction = static_cast<double>(free_bytes) / share.free_bytes;
   share.free_bytes = free_bytes;
@@ -295,8 +309,9 @@ SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId
 
 uint64_t SpaceService::get_available_bytes(ServerId server_id, FileId file_id) const {
   const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
-  return subtract_saturating(server.get_grantable_bytes(ledger_.find_file(file_id)->target_count),
-                             server.get_charged_bytes());
+  return subtract_saturating(
+      server.get_grantable_bytes(ledger_.find_file(file_id)->get_target_count(server_id)),
+      server.get_charged_bytes());
 }
 
 // Such grants take at most half of a server's space, so that most requests need no recall, and
@@ -311,8 +326,9 @@ uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) con
   for (const auto [server_id, count] : counts) {
     const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
     if (now < server.recall_end_time) return 0;
-    const uint64_t byte_count = subtract_saturating(
-        server.get_grantable_bytes(file.target_count) / 2, server.get_charged_bytes());
+    const uint64_t byte_count =
+        subtract_saturating(server.get_grantable_bytes(file.get_target_count(server_id)) / 2,
+                            server.get_charged_bytes());
     if (byte_count < pool_bytes * count) pool_bytes = byte_count / count;
   }
   return pool_bytes / share_count;
@@ -378,7 +394,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   }
 
   const uint64_t grantable_bytes =
-      server.get_grantable_bytes(ledger_.find_file(layout.file_id)->target_count);
+      server.get_grantable_bytes(ledger_.find_file(layout.file_id)->get_target_count(server_id));
   if (required_bytes <= grantable_bytes) {
     return fmt::format("the space of data server {} is granted to other writes", name);
   }
@@ -397,7 +413,10 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
       server.reclaimed_time < std::max(*wait_start_time, commit_round_.get_end_time())) {
     return fmt::format("data server {} is reclaiming space", name);
   }
-  if (ledger_.has_unsized_files(server_id) &&
+  const bool is_reserve_outdated =
+      !report.disks().empty() &&
+      report.reserved_bytes() != ledger_.get_replacement_reserve(server_id).total_bytes();
+  if ((is_reserve_outdated || ledger_.has_unsized_files(server_id)) &&
       term_.get_time() - *wait_start_time < kSizeReportTimeout.count()) {
     return fmt::format("data server {} has not reported the sizes of its written replicas", name);
   }

@@ -40,13 +40,16 @@ bool SpareSelector::is_candidate(const SpaceLedger::FileSpace& space, ServerId m
 
 bool SpareSelector::is_replica_too_large(FileId file_id, ServerId server_id) const {
   const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
-  return server.has_report && server.free_bytes < ledger_.get_replica_bytes(file_id, 0);
+  return server.has_report && std::min(server.free_bytes, ledger_.get_max_disk_bytes(server_id)) <
+                                  ledger_.get_replica_bytes(file_id, 0);
 }
 
 int64_t SpareSelector::get_room(ServerId server_id, const SpaceLedger::FileSpace& space) const {
   SpaceLedger::ServerSpace share = ledger_.get_spare_share(server_id, space);
-  const uint64_t missing_bytes = subtract_saturating(
-      share.copy_bytes + share.replacement_bytes + share.spare_bytes, share.free_bytes);
+  const uint64_t missing_bytes =
+      std::max(subtract_saturating(share.copy_bytes + share.replacement_bytes + share.spare_bytes,
+                                   share.free_bytes),
+               subtract_saturating(space.spare_bytes, ledger_.get_max_disk_bytes(server_id)));
   return static_cast<int64_t>(share.get_grantable_bytes(0)) -
          static_cast<int64_t>(share.get_charged_bytes() + missing_bytes);
 }
