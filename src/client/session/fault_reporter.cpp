@@ -6,6 +6,8 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kMinReportInterval = 500ms;
+// A longer pause between two refusals means that the first write has been stored.
+constexpr Duration kMaxRefusalInterval = 10s;
 
 }  // namespace
 
@@ -35,6 +37,15 @@ Task<Status> FaultReporter::report_server(ServerId server_id, ServerFault fault)
   // Most suspicions under load are ignored, and a new placement is announced anyway.
   if (fault != ServerFault::kSuspected) layout_.request_refresh();
   co_return Status();
+}
+
+bool FaultReporter::extend_space_wait() {
+  const LocalTime now = layout_.get_runtime().get_time();
+  if (!last_refusal_time_ || now - *last_refusal_time_ > kMaxRefusalInterval) {
+    space_wait_start_time_ = now;
+  }
+  last_refusal_time_ = now;
+  return now - space_wait_start_time_ < layout_.get_operation_timeout() / 2;
 }
 
 }  // namespace leasefs::client

@@ -22,6 +22,9 @@ class FaultReporter {
   void report_failed_server(ServerId server_id, ServerFault fault);
   // Sends LAYOUTERROR. With kFull, fails with kNoSpace if no other server has room.
   Task<Status> report_server(ServerId server_id, ServerFault fault);
+  // Called after such a failure. Returns false once they have lasted for half of operation_timeout,
+  // which leaves the rest of it to the commit.
+  bool extend_space_wait();
 
  private:
   Task<> report_in_background(ServerId server_id, ServerFault fault);
@@ -29,6 +32,8 @@ class FaultReporter {
   Layout& layout_;
   // By fault too: a suspicion, which may be ignored, must not suppress the report of a failure.
   std::set<std::pair<ServerId, ServerFault>> recent_reports_;
+  std::optional<LocalTime> last_refusal_time_;
+  LocalTime space_wait_start_time_;
   TaskScope scope_;
 };
 

@@ -39,7 +39,10 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
     Status status =
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
     // The write has returned, and the program that took its space may free it again.
-    if (has_error(status, ErrorCode::kNoSpace) && backoff.has_timed_out()) co_return status;
+    if (has_error(status, ErrorCode::kNoSpace) &&
+        (!layout.get_fault_reporter().extend_space_wait() || backoff.has_timed_out())) {
+      co_return status;
+    }
   } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||
              (is_late && monitor.is_only_congested_link(link))) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);
