@@ -57,6 +57,13 @@ def catch_error(error_number: int, function: Callable, *arguments, **options) ->
     return None
 
 
+def fill_cluster(client) -> None:
+    time.sleep(SPACE_REPORT_SECONDS)
+    for index in range(100):
+        if catch_error(errno.ENOSPC, create_file, client, f"/filler{index}", 6):
+            break
+
+
 def get_available_mib(cluster: Cluster) -> int:
     time.sleep(SPACE_REPORT_SECONDS)
     status = os.statvfs(cluster.mount().path)
@@ -91,13 +98,57 @@ def test_files_with_two_stripes_survive_a_server_failure_on_a_full_cluster(
     files = files_by_server[server_name][:6]
     for file in files:
         write_blocks(file, 10)
-    time.sleep(SPACE_REPORT_SECONDS)
-    for index in range(100):
-        if catch_error(errno.ENOSPC, create_file, filler_client, f"/filler{index}", 6):
-            break
+    fill_cluster(filler_client)
     cluster.kill_nodes(min(set(cluster.list_nodes("ds")) - {server_name}))
     for file in files:
         assert catch_error(errno.ETIMEDOUT, file.close) is None
+
+
+def test_replicas_of_different_sizes_fit_into_the_disks_of_a_spare(start_disk_cluster) -> None:
+    cluster = start_disk_cluster(3, [48] * 3)
+    for index in range(3):
+        path = cluster.directory / "ds2" / f"disk{index}"
+        subprocess.run(["mount", "-o", "remount,size=24M", path], check=True)
+    client, filler_client = start_client(cluster), start_client(cluster)
+    cluster.run_command("drain", "ds2", "--wait")
+    files = [client.open_file(f"/file{index}", "w", striping=ONE_STRIPE) for index in range(4)]
+    cluster.run_command("undrain", "ds2")
+    for file, block_count in zip(files, [10, 7, 7, 6]):
+        write_blocks(file, block_count)
+    fill_cluster(filler_client)
+    cluster.kill_nodes("ds0")
+    for file in files:
+        assert catch_error(errno.ETIMEDOUT, file.close) is None
+
+
+def test_file_that_fills_the_cluster_survives_the_largest_server(start_cluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1, capacity="32MiB")
+    cluster.reconfigure_node("ds0", capacity="128MiB")
+    time.sleep(SPACE_REPORT_SECONDS)
+    file = start_client(cluster).open_file("/file", "w")
+    assert catch_error(errno.ENOSPC, write_blocks, file, 128) is not None
+    cluster.kill_nodes("ds0")
+    assert catch_error(errno.ETIMEDOUT, file.close) is None
+
+
+def test_available_space_fits_beside_an_open_file(start_cluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
+    client = start_client(cluster)
+    file = client.open_file("/open", "w")
+    write_blocks(file, 84)
+    file.sync()
+    block_count = get_available_mib(cluster) * 3 // 4
+    assert block_count >= 24
+    assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
+def test_one_small_server_does_not_limit_the_available_space(start_cluster) -> None:
+    cluster = start_cluster(data_servers=8, metadata_servers=1, capacity="96MiB")
+    cluster.reconfigure_node("ds7", capacity="20MiB")
+    available_mib = get_available_mib(cluster)
+    assert available_mib >= 160
+    client = start_client(cluster)
+    assert catch_error(errno.ENOSPC, create_file, client, "/file", available_mib * 3 // 4) is None
 
 
 def test_idle_large_file_leaves_room_for_other_writers(start_disk_cluster) -> None:

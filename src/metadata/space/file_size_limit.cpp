@@ -25,10 +25,15 @@ struct Member {
 // Returns the space that `replica_count` replicas of equal size can fill on the disks.
 uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_count) {
   if (report.disks().empty()) return UINT64_MAX;
+  uint64_t total_bytes = 0;
+  for (const pb::DiskFreeSpace& disk : report.disks()) total_bytes += disk.unreserved_bytes();
+  // Each disk loses less than one replica, so this size fits.
+  const uint64_t min_size = total_bytes / (replica_count + report.disks_size());
+  if (min_size == 0) return 0;
   std::vector<uint64_t> sizes;
   for (const pb::DiskFreeSpace& disk : report.disks()) {
-    for (uint32_t count = 1; count <= replica_count; ++count) {
-      sizes.push_back(disk.free_bytes() / count);
+    for (uint64_t count = disk.unreserved_bytes() / min_size; count > 0; --count) {
+      sizes.push_back(disk.unreserved_bytes() / count);
     }
   }
   const auto size = sizes.end() - replica_count;
@@ -53,7 +58,8 @@ std::vector<Member> list_members(const Term& term, const DataServers& servers,
         target_count > 0 ? std::clamp(max_count / target_count, 1.0, count) : 0;
     const SpaceLedger::ServerSpace share = term.space_ledger.get_share(candidate.server_id);
     const uint64_t free_bytes =
-        std::min(subtract_saturating(share.free_bytes, share.copy_bytes + share.spare_bytes),
+        std::min(subtract_saturating(share.free_bytes, share.copy_bytes + share.replacement_bytes +
+                                                           share.spare_bytes),
                  compute_fillable_bytes(servers.get_server(candidate.server_id).report.space(),
                                         static_cast<uint32_t>(std::ceil(count + incoming_count))));
     members.push_back(

@@ -62,6 +62,16 @@ uint64_t replace_value(absl::btree_multiset<uint64_t>& values, uint64_t old_valu
   return values.empty() ? 0 : *values.rbegin();
 }
 
+// Replicas of different sizes leave a remainder on each disk that holds some of `reserve`. `sizes`
+// has the largest replica of each file; the disks keep multiples of the largest of all.
+uint64_t estimate_fragmented_bytes(const pb::ReplacementReserve& reserve,
+                                   std::vector<uint64_t> sizes, size_t disk_count) {
+  if (sizes.size() < 2) return 0;
+  std::ranges::nth_element(sizes, sizes.begin() + 1, std::greater());
+  return std::min((disk_count - 1) * sizes[1],
+                  subtract_saturating(reserve.total_bytes(), reserve.max_replica_bytes()));
+}
+
 }  // namespace
 
 uint32_t SpaceLedger::FileSpace::get_replica_count(ServerId id) const {
@@ -493,6 +503,7 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   uint64_t largest_bytes = 0;
   uint64_t share_bytes = 0;
   uint64_t rounding_bytes = 0;
+  absl::btree_map<FileId, uint64_t> largest_bytes_by_file;  // Only with several disks.
   server.copy_bytes = 0;
   for (const auto& [key, move] : server.moves) {
     if (files_.contains(key.first)) continue;
@@ -520,6 +531,10 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
     }
     if (file->target_count == 0) continue;
     largest_bytes = std::max(largest_bytes, byte_count);
+    if (!server.disks.empty()) {
+      uint64_t& file_bytes = largest_bytes_by_file[file_id];
+      file_bytes = std::max(file_bytes, byte_count);
+    }
     const auto share = static_cast<uint64_t>(byte_count / file->get_target_count(server_id));
     share_bytes += share;
     if (file->get_replica_count(server_id) == 1) {
@@ -529,6 +544,11 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
   server.max_replacement_bytes = largest_bytes + largest_bytes / kReplacementBytesPerMarginByte;
   server.replacement_bytes = std::max(largest_bytes, share_bytes + rounding_bytes);
   server.replacement_bytes += server.replacement_bytes / kReplacementBytesPerMarginByte;
+  if (server.disks.empty()) return;
+  std::vector<uint64_t> sizes(server.spare_sizes.begin(), server.spare_sizes.end());
+  for (const auto& entry : largest_bytes_by_file) sizes.push_back(entry.second);
+  server.replacement_bytes += estimate_fragmented_bytes(get_replacement_reserve(server_id),
+                                                        std::move(sizes), server.disks.size());
 }
 
 uint64_t SpaceLedger::ServerSpace::get_inode_limit_bytes() const {

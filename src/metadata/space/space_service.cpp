@@ -413,6 +413,7 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
       server.reclaimed_time < std::max(*wait_start_time, commit_round_.get_end_time())) {
     return fmt::format("data server {} is reclaiming space", name);
   }
+  if (!report.disks().empty()) spares_.reselect_spares(server_id);
   const bool is_reserve_outdated =
       !report.disks().empty() &&
       report.reserved_bytes() != ledger_.get_replacement_reserve(server_id).total_bytes();

@@ -62,7 +62,10 @@ std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& 
     if (!is_candidate(space, mirror_id, server_id, demand)) continue;
     spare_id = server_id;
     max_room = get_room(server_id, space);
-    if (max_room >= demand.byte_count) return spare_id;
+    // Its reserve may block the replicas on one disk, although the server has room.
+    const bool may_block_disk = ledger_.is_short(server_id, term_.get_time()) &&
+                                !servers_.get_server(server_id).report.space().disks().empty();
+    if (max_room >= demand.byte_count && !may_block_disk) return spare_id;
   }
   const size_t server_count = servers_.get_servers().size();
   for (size_t count = 0, fitting_count = 0;
@@ -123,6 +126,16 @@ void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
     if (spare_id) spare_ids.push_back(*spare_id);
   }
   ledger_.set_spares(file.id, std::move(spare_ids));
+}
+
+void SpareSelector::reselect_spares(ServerId server_id) {
+  if (ledger_.get_server(server_id).spare_bytes == 0) return;
+  for (const FileId file_id : term_.state.written_file_ids) {
+    const SpaceLedger::FileSpace* space = ledger_.find_file(file_id);
+    if (space != nullptr && space->has_spare(server_id)) {
+      select_spares(term_.state.files.at(file_id), 0);
+    }
+  }
 }
 
 void SpareSelector::review_spares() {

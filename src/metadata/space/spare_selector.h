@@ -16,6 +16,8 @@ class SpareSelector {
   void select_spares(const File& file, uint64_t added_bytes);
   // Replaces failed and draining spares of the next files, unless it has run recently.
   void review_spares();
+  // Repeats select_spares() for the files whose spare is `server_id`, which is short of space.
+  void reselect_spares(ServerId server_id);
 
  private:
   // The room that a spare must have, and the free space below which a server without that room is
