@@ -14,7 +14,7 @@ That replica now stays until the failed one is replaced.
 It also caused [refusals by spares without room](bug-spare-without-room-fails-writes.md), and [miscounted their room](bug-spare-room-is-miscounted.md).
 
 **Cost.** While such a file is open for writing, it takes the room of a third copy (of four with two racks), and gets `ENOSPC` if no server has that.
-Files on different mirrors share that room. On a spare with several disks it [may not fit the replica](bug-replacement-room-is-too-small.md).
+Files on different mirrors share that room. On a spare with several disks, [one disk keeps it](bug-replacement-room-is-too-small.md).
 
 **Remains.** A server without room that has under 5% of the mirrors' free space is no spare, just as it gets no stripes of a new wide file. If all others are
 like that, the cluster acts as one of two servers; see [bug-limits-of-space-grants.md](bug-limits-of-space-grants.md).

@@ -14,4 +14,4 @@ and the fullest of those disks limited the server.
 
 **Fix.** That part of the commit is reverted. A server keeps the room once, and each disk keeps its share.
 
-**Cost.** The bug that it had fixed is [open again](bug-replacement-room-is-too-small.md). That one needs a server's failure on a filled cluster; these showed in plain use.
+**Cost.** The bug that it had fixed was open again until [another fix](bug-replacement-room-is-too-small.md). That one needs a server's failure on a filled cluster; these showed in plain use.

@@ -68,8 +68,14 @@ uint64_t estimate_fragmented_bytes(const pb::ReplacementReserve& reserve,
                                    std::vector<uint64_t> sizes, size_t disk_count) {
   if (sizes.size() < 2) return 0;
   std::ranges::nth_element(sizes, sizes.begin() + 1, std::greater());
-  return std::min((disk_count - 1) * sizes[1],
-                  subtract_saturating(reserve.total_bytes(), reserve.max_replica_bytes()));
+  // Similar sizes fit if each replica gets the space of the largest.
+  const uint64_t max_count =
+      reserve.total_bytes() / std::max(std::ranges::min(sizes), kMinTrackedReplicaBytes);
+  const auto padded_bytes = static_cast<uint64_t>(
+      std::min<absl::uint128>(absl::uint128(max_count) * reserve.max_replica_bytes(), UINT64_MAX));
+  return std::min({(disk_count - 1) * sizes[1],
+                   subtract_saturating(reserve.total_bytes(), reserve.max_replica_bytes()),
+                   subtract_saturating(padded_bytes, reserve.total_bytes())});
 }
 
 }  // namespace

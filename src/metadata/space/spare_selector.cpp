@@ -62,10 +62,12 @@ std::optional<ServerId> SpareSelector::find_spare(const SpaceLedger::FileSpace& 
     if (!is_candidate(space, mirror_id, server_id, demand)) continue;
     spare_id = server_id;
     max_room = get_room(server_id, space);
+    const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
     // Its reserve may block the replicas on one disk, although the server has room.
-    const bool may_block_disk = ledger_.is_short(server_id, term_.get_time()) &&
-                                !servers_.get_server(server_id).report.space().disks().empty();
+    const bool may_block_disk =
+        ledger_.is_short(server_id, term_.get_time()) && !report.disks().empty();
     if (max_room >= demand.byte_count && !may_block_disk) return spare_id;
+    if (may_block_disk) max_room = std::min<int64_t>(max_room, report.min_disk_free_bytes());
   }
   const size_t server_count = servers_.get_servers().size();
   for (size_t count = 0, fitting_count = 0;
