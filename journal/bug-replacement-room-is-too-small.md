@@ -1,4 +1,4 @@
-# The room for a replacement was too small
+# The room for a replacement was too small (open)
 
 **Found by** independent testers, both models: find 1 in the report on spares (`reproducers/spares/FINDS.md`), and finds 3 and 4 in that on capacities (`reproducers/capacities/FINDS.md`).
 
@@ -42,6 +42,9 @@ rounds its share up to a whole one.
 | Servers of 256, 64, 64 and 64 MiB | One | 120 | 90 |
 
 A file with one replica per disk can take only half of each disk, since a replacement must fit beside it. A reopened file whose replicas fit no disk refuses writes.
+
+**Open.** The test with one large server failed in 1 of 2 runs, and is a non-strict expected failure. The likely cause: the room suffices exactly, but the planner chooses
+targets stripe by stripe, and can leave the last room on the last stripe's other mirror. A matching of stripes to targets was not tried.
 
 **Limits.** From the code, not reproduced: a file with over 64 stripes or 16 servers is presumed to spread evenly, and no server keeps more than the size of its own replicas.
 With very unequal servers, that can be [too little](bug-limits-of-space-grants.md).
