@@ -143,7 +143,6 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
-- [`df` shows more than fits into a file if the servers' free space differs (open)](bug-df-ignores-unequal-free-space.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
@@ -152,7 +151,7 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [The room for a replacement can be too small (open)](bug-replacement-room-is-too-small.md)
+- [The room for a replacement was too small (open)](bug-replacement-room-is-too-small.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 
@@ -175,6 +174,7 @@ Fixed; an entry names any part that remains:
 - [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
 - [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
 - [`df` showed the space of a drain's queued copies as available](bug-df-ignores-queued-copies.md)
+- [`df` showed more than fits into a file if the servers' free space differs](bug-df-ignores-unequal-free-space.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
 - [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
 - [`drain --wait` failed for a problem that did not block the drain](bug-drain-fails-for-unrelated-problem.md)
