@@ -21,7 +21,8 @@ Recording the ancestors at the upgrade would record the wrong directory in `rota
 Their old entries need a `chmod` afterwards, or `--to`. A file that has another name is refused there, since its mode is shared.
 
 **Limit.** The entry's name, and the target of a symbolic link, become visible. An older directory that took the name and was then deleted too
-still counts as the former one: it equals the directory of any `rm -r`.
+still counts as the former one: it equals the directory of any `rm -r`. Hiding a name would mean refusing `owner` and `partial` again.
+Expected to fail: `test_undelete_of_an_old_entry_exposes_nothing`.
 
 **Tests.** `test_entry_of_the_previous_release_is_compared_with_its_directory` and the one after it in
 tests/applications/test_trash_directories.py.

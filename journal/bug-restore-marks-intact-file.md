@@ -17,6 +17,7 @@ Keeping only the order of aborts and truncates would not do: a truncate of an em
 metadata format version is 4.
 
 **Limit.** A file that still had an unreported loss when etcd was lost is marked, although its writer may have lost nothing.
+Expected to fail: `test_file_of_an_idle_crashed_writer_is_readable_after_a_restore`.
 
 **Tests.** In `tests/cluster/test_restore_marks.py`: `test_rewritten_file_of_a_killed_process_is_readable`,
 `test_dense_file_with_an_aborted_writer_is_readable` and `test_restore_marks_a_file_only_if_its_last_loss_remains`.

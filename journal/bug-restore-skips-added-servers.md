@@ -15,6 +15,6 @@ A count of servers would fit into `identity`, but the operator needs names to st
 if a disk with an outdated list reports it; `drain` ends that.
 
 **Limit.** A server stays unknown while each reporter has been down since before it joined, or ran an earlier release until the restore. The
-[rules for late replicas](bug-restore-late-servers.md) apply then.
+[rules for late replicas](bug-restore-late-servers.md) apply then. Expected to fail: `test_restore_waits_for_servers_that_joined_while_the_others_were_down`.
 
 **Tests.** `test_restore_waits_for_servers_that_were_added` and the two after it in `tests/cluster/test_operator_procedures.py`.
