@@ -77,6 +77,36 @@ void prepare_source(leasefs_file* file, const leasefs_write_piece& piece) {
   prefault_buffer(piece.data, piece.size);
 }
 
+uint64_t get_known_size(leasefs_file* file) {
+  uint64_t size = 0;
+  file->client->context.get_runtime().run_locked(
+      [&] { size = file->file->get_attributes().size(); });
+  return size;
+}
+
+// Prefaults the part of each buffer that lies below the file size. The rest may be inaccessible.
+Status prepare_destinations(leasefs_file* file, std::span<const client::ReadPiece> pieces) {
+  uint64_t size = get_known_size(file);
+  const auto get_filled_size = [&](const client::ReadPiece& piece) {
+    return std::min<uint64_t>(piece.destination.size(), size - std::min(size, piece.offset));
+  };
+  if (std::ranges::any_of(pieces, [&](const client::ReadPiece& piece) {
+        return get_filled_size(piece) < piece.destination.size();
+      })) {
+    // Another client may have extended the file. A read at the known size updates that size.
+    char byte = 0;
+    const client::ReadPiece probe{size, {&byte, 1}};
+    const auto result = run_task(file, file->file->read({&probe, 1}));
+    // Any other error either concerns only that byte or recurs in the caller's read.
+    if (has_error(result, ErrorCode::kTimeout)) return tl::unexpected(result.error());
+    size = get_known_size(file);
+  }
+  for (const client::ReadPiece& piece : pieces) {
+    prefault_buffer(piece.destination.data(), get_filled_size(piece));
+  }
+  return {};
+}
+
 Result<ByteRange> make_range(uint64_t offset, uint64_t length) {
   if (offset >= kMaxFileSize) {
     return make_error(ErrorCode::kInvalidArgument, "offset {} is not below {}", offset,
@@ -194,8 +224,10 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {
-    if (file->client->has_written) prefault_buffer(piece.data, piece.size);
     converted.push_back({piece.offset, {static_cast<char*>(piece.data), piece.size}});
+  }
+  if (file->client->has_written) {
+    RETURN_IF_NEGATIVE(report_outcome(prepare_destinations(file, converted)));
   }
   const auto byte_count = run_task(file, file->file->read(converted));
   return byte_count ? static_cast<int64_t>(*byte_count) : report_error(byte_count.error());

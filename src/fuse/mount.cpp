@@ -50,12 +50,16 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   return session;
 }
 
+bool is_session_connected(fuse_session* session) {
+  pollfd connection{.fd = fuse_session_fd(session)};
+  return poll(&connection, 1, 0) != 1;
+}
+
 // True if the session is still connected, but its mount on `device` is not the one at
 // `mount_point`. libfuse would then unmount another file system, because it goes by the path.
 bool is_mount_displaced(fuse_session* session, const std::filesystem::path& mount_point,
                         dev_t device) {
-  pollfd connection{.fd = fuse_session_fd(session)};
-  if (poll(&connection, 1, 0) == 1) return false;
+  if (!is_session_connected(session)) return false;
   const Result<FileIdentity> root = get_cached_identity(mount_point.c_str());
   return root && root->device != device;
 }
@@ -71,7 +75,8 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   const absl::Cleanup destroy_session = [&] {
     file_system.crash_watchdog.stop_process();
     if (!device || !is_mount_displaced(session, options.mount_point, *device)) {
-      attachment.detach_moved_mount();
+      // After the connection has ended, another mount may have the same device number.
+      if (is_session_connected(session)) attachment.detach_moved_mount();
       fuse_session_unmount(session);
     }
     fuse_remove_signal_handlers(session);

@@ -91,6 +91,7 @@ class StoreCheck final : public Precondition {
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read_padded(handle_, offset, content));
     change_count_ = handle_.file->get_attributes().change_count();
     end_ = offset + byte_count;
+    content_ = content;
     ++read_count_;
     co_return byte_count;
   }
@@ -99,9 +100,24 @@ class StoreCheck final : public Precondition {
     // Continuous commits to other ranges must not starve the write-back.
     if (attributes.size() < end_ ||
         (attributes.change_count() != change_count_ && read_count_ < kMaxReadCount)) {
+      if (is_resend) content_before_split_.assign(content_.data(), content_.size());
       return make_error(ErrorCode::kWouldBlock, "the file must be read again");
     }
     return caller_check_.check_attempt(is_resend);
+  }
+  // Call it after read_content(). If a commit has split the previous attempt, updates the digest of
+  // each page that has changed only by a prefix of the stores in `pages`.
+  void record_partial_write(client::WritePiece pages) {
+    const std::string previous_content = std::exchange(content_before_split_, {});
+    if (previous_content.empty()) return;
+    for (size_t start = 0; start < pages.bytes.size(); start += get_page_size()) {
+      const std::string_view page(content_.data() + start, get_page_size());
+      const std::string_view suffix(std::ranges::mismatch(page, pages.bytes.substr(start)).in1,
+                                    page.end());
+      if (std::string_view(previous_content).substr(start, page.size()).ends_with(suffix)) {
+        handle_.inode->page_digests.store_digests(pages.offset + start, page);
+      }
+    }
   }
 
  private:
@@ -112,6 +128,8 @@ class StoreCheck final : public Precondition {
   uint64_t change_count_ = 0;
   uint64_t end_ = 0;
   int read_count_ = 0;
+  std::span<const char> content_;
+  std::string content_before_split_;
 };
 
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
@@ -130,6 +148,7 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   PageDigests& digests = handle.inode->page_digests;
   restored_pages = digests.restore_zeroed_bytes(pages, content);
   if (restored_pages) pages.bytes = *restored_pages;
+  check.record_partial_write(pages);
   const auto erased_offset =
       digests.find_erased_tail({pages.offset, pages.offset + pages.bytes.size()});
   if (erased_offset) pages.bytes = pages.bytes.substr(0, *erased_offset - pages.offset);

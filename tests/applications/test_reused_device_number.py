@@ -4,16 +4,12 @@ import os
 import signal
 import subprocess
 
-import pytest
-
 from applications.system_calls import open_descriptor
 from support.processes import wait_until
 from support.users import needs_root
 
 
 @needs_root
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="detach_moved_mount() identifies its mount by a reusable device number")
 def test_daemon_that_replaced_a_dead_mount_leaves_its_successor(cluster):
     mount = cluster.mount(name="shared")
     with open_descriptor(mount.path, os.O_PATH):

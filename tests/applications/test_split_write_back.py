@@ -4,8 +4,6 @@ import contextlib
 import os
 import sys
 
-import pytest
-
 from applications.marks import needs_shared_mappings
 
 SIZE = 2 << 20
@@ -18,8 +16,6 @@ with mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0) as mapping:
 
 
 @needs_shared_mappings
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a repeated write-back takes its own first part for another's write")
 def test_stores_are_saved_while_another_machine_reads(cluster):
     root = cluster.mount(config_path=cluster.write_client_config(write_buffer="64KiB")).path
     other_root = cluster.mount().path

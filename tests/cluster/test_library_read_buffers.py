@@ -4,8 +4,6 @@ import signal
 import subprocess
 import sys
 
-import pytest
-
 from support.build import LIBRARY_BUILD_DIRECTORY
 
 READ_INTO_MAPPING = """
@@ -22,8 +20,6 @@ assert library.leasefs_pread(file, buffer, len(buffer), 0) == 4
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="prefault_buffer() accesses the whole buffer")
 def test_short_read_into_a_mapping_of_an_equally_short_file(cluster):
     result = subprocess.run(
         [sys.executable, "-c", READ_INTO_MAPPING, LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so"],

@@ -42,8 +42,6 @@ def test_writes_that_are_repeated_since_the_last_sync_allow_the_rename(cluster):
     client.rename_file("/state.tmp", "/state")
 
 
-@pytest.mark.xfail(strict=False, raises=ClientError,
-                   reason="close does not wait for the report that nothing was lost")
 def test_file_that_is_closed_after_an_expiry_replaces_another(start_cluster):
     cluster = start_cluster(lease="4s")
     client, writers = cluster.start_client(), {}

@@ -213,6 +213,12 @@ class OpenFile final : public File {
       }
       if (!status) file_->seen_write_loss_count = file_->write_loss_count;
       CO_RETURN_IF_ERROR(status);
+      // Unlike a mount, a program may exit next, before it has reported that nothing was lost.
+      const Layout& layout = handle_->get_layout();
+      if (!layout.get_lease()->get_options().marks_lost_writes && !layout.is_closed() &&
+          !has_error(layout.get_status(), ErrorCode::kTimeout)) {
+        std::ignore = co_await session_.get_loss_reporter().wait_until_reported();
+      }
     } else {
       session_.close_read_only({handle_, attributes_}, reopen_request_);
     }
