@@ -10,11 +10,10 @@ the timeout of 10 s grows by the time that the largest payload takes at that rat
 
 **Cost.** One paced scan per second of the files with an irregular placement. Each file learns of a bad target by itself and holds its share of the
 copy budget for 10 s meanwhile, so a large repair is slower until the target is fixed or stopped. If the source is the isolated server, the file tries
-each target in turn. The log names the target; `status` does not.
+each target in turn. The log and `status` name the target.
 
 **Test.** `test_repair_of_closed_files_leaves_an_isolated_target`.
 
 **Regression**, found by an independent tester, a model (`rebalance_to_isolated_target` in `reproducers/handovers/scenarios.py`). A stalled
-rebalance move took any other target and was planned again, so replicas moved between balanced servers without end. The detector now skips a
-stripe of a closed file that has all its mirrors and no draining server. Such a rebalance waits, and holds its share of the budget for moves,
-until the target is fixed or stopped. Test: `test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged`.
+rebalance move took any other target and was planned again, so replicas moved between balanced servers without end. Such a move is now
+[cancelled](bug-stalled-rebalance-blocks-drain.md). Test: `test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged`.

@@ -107,13 +107,26 @@ StatusService::DrainDependencies StatusService::find_drain_dependencies() const 
        file_id = file_ids.find_next(file_id)) {
     const auto stripes = state.files.at(file_id).placement.stripes.get_explicit_stripes();
     stripe_count += stripes.size() + 1;
-    for (const auto& entry : stripes) add_drain_dependencies(entry.value, dependencies);
+    for (const auto& entry : stripes) add_drain_dependencies(file_id, entry.value, dependencies);
   }
   dependencies.is_complete = file_id == 0;
   return dependencies;
 }
 
-void StatusService::add_drain_dependencies(const StripePlacement& stripe,
+bool StatusService::has_unstalled_target(const StripePlacement& stripe) const {
+  const auto is_draining = [&](ServerId id) { return term_.state.get_server(id).is_draining(); };
+  return std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
+    const auto occupies_domain = [&](const ReplicaPlacement& replica) {
+      return replica.state == pb::REPLICA_IN_SYNC && !is_draining(replica.server_id) &&
+             servers_.get_server(replica.server_id).domain_index == server.domain_index;
+    };
+    return server.is_up() && !server.report.is_full() && !is_draining(server.id) &&
+           !repair_.get_stall_detector().has_stalled(server.id) &&
+           std::ranges::none_of(stripe.replicas, occupies_domain);
+  });
+}
+
+void StatusService::add_drain_dependencies(FileId file_id, const StripePlacement& stripe,
                                            DrainDependencies& dependencies) const {
   if (count_syncing_replicas(stripe) == 0) return;
   for (const ReplicaPlacement& replica : stripe.replicas) {
@@ -127,6 +140,15 @@ void StatusService::add_drain_dependencies(const StripePlacement& stripe,
           get_remaining_maintenance(term_, server.id) > 0s) {
         dependencies.stopped_target_ids[replica.server_id] = server.id;
       }
+      if (peer.state == pb::REPLICA_SYNCING &&
+          repair_.get_stall_detector().has_stalled(server.id) &&
+          !dependencies.stalled_target_ids.contains(replica.server_id) &&
+          !has_unstalled_target(stripe)) {
+        dependencies.stalled_target_ids[replica.server_id] = server.id;
+      }
+    }
+    if (!has_other_source && replica.state != pb::REPLICA_IN_SYNC) {
+      dependencies.sourceless_file_ids.try_emplace(replica.server_id, file_id);
     }
     if (!has_other_source) dependencies.sole_source_ids.insert(replica.server_id);
   }
@@ -185,9 +207,26 @@ std::string StatusService::describe_drain_obstacle(ServerId server_id, bool is_u
   const ServerId* target_id = find_value(dependencies.stopped_target_ids, server_id);
   const std::optional<ServerId> awaited_id =
       target_id != nullptr ? *target_id : repair_.find_awaited_server(server_id);
-  if (!awaited_id) return {};
-  return fmt::format("the drain cannot proceed until {}, which is in maintenance, is up again",
-                     term_.state.get_server(*awaited_id).name());
+  if (awaited_id) {
+    return fmt::format("the drain cannot proceed until {}, which is in maintenance, is up again",
+                       term_.state.get_server(*awaited_id).name());
+  }
+  // A fault of the only source explains the obstacles below.
+  if (dependencies.sole_source_ids.contains(server_id) &&
+      !describe_problem(servers_.get_server(server_id), is_up).empty()) {
+    return {};
+  }
+  if (const FileId* file_id = find_value(dependencies.sourceless_file_ids, server_id)) {
+    return fmt::format(
+        "the drain cannot proceed: a stripe of file {} has no replica that is in sync and up; "
+        "`leasefs fsck` lists such files",
+        *file_id);
+  }
+  if (const ServerId* stalled_id = find_value(dependencies.stalled_target_ids, server_id)) {
+    return fmt::format("the drain cannot proceed until {} can copy from the other data servers",
+                       term_.state.get_server(*stalled_id).name());
+  }
+  return {};
 }
 
 std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
@@ -212,6 +251,10 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   if (server.report.is_full()) return "it is full";
   if (term_.runtime.get_time() < server.slow_until) return "its disk is far slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
+  if (!term_.state.get_server(server.id).is_draining() &&
+      repair_.get_stall_detector().has_stalled(server.id)) {
+    return "its copies from other data servers have stalled";
+  }
   return {};
 }
 

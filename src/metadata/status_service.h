@@ -36,13 +36,19 @@ class StatusService {
   struct DrainDependencies {
     // By draining server, a target that is stopped for maintenance.
     std::map<ServerId, ServerId> stopped_target_ids;
+    // By draining server, a stalled target that no other server can replace.
+    std::map<ServerId, ServerId> stalled_target_ids;
+    // By draining server, a file with a stripe of which no replica is in sync and up.
+    std::map<ServerId, FileId> sourceless_file_ids;
     absl::btree_set<ServerId> sole_source_ids;  // Draining servers.
     bool is_complete = true;                    // False if there were too many stripes to visit.
   };
 
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
   [[nodiscard]] DrainDependencies find_drain_dependencies() const;
-  void add_drain_dependencies(const StripePlacement& stripe, DrainDependencies& dependencies) const;
+  [[nodiscard]] bool has_unstalled_target(const StripePlacement& stripe) const;
+  void add_drain_dependencies(FileId file_id, const StripePlacement& stripe,
+                              DrainDependencies& dependencies) const;
   [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server, bool is_up,
                                                      const DrainDependencies& dependencies) const;
   [[nodiscard]] std::string describe_drain_obstacle(ServerId server_id, bool is_up,

@@ -17,6 +17,13 @@ CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers, Cal
   scope_.spawn(check_copies());
 }
 
+bool CopyStallDetector::has_stalled(ServerId server_id, Duration period) const {
+  const LocalTime* stall_time = find_value(stall_times_, server_id);
+  const RegisteredServer& server = servers_.get_server(server_id);
+  return stall_time != nullptr && term_.runtime.get_time() - *stall_time < period &&
+         std::max(server.last_copy_time, server.health_change_time) < *stall_time;
+}
+
 // A rate-limited copy is idle between two transfers.
 Duration CopyStallDetector::get_stall_timeout(const File& file,
                                               const StripePlacement& stripe) const {
@@ -34,17 +41,9 @@ std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& fi
   const auto is_source = [&](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
   };
-  const auto is_draining = [&](const ReplicaPlacement& replica) {
-    return term_.state.get_server(replica.server_id).is_draining();
-  };
   std::map<ServerId, Duration> timeouts;
   for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
     if (std::ranges::none_of(stripe.replicas, is_source)) continue;
-    // The rebalance of a closed file keeps its target: another one would not improve the balance.
-    if (file.writer_ids.empty() && servers_.count_available_replicas(stripe) >= file.mirror_count &&
-        std::ranges::none_of(stripe.replicas, is_draining)) {
-      continue;
-    }
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
@@ -74,6 +73,7 @@ Task<> CopyStallDetector::check_copies() {
         if (now - idle_time < timeout) {
           idle_times[{id, server_id, timeout}] = idle_time;
         } else {
+          stall_times_[server_id] = now;
           on_stall_(file, server_id);
         }
       }

@@ -14,6 +14,10 @@ class CopyStallDetector {
   // has copied nothing, although a source in sync is up. It may change the file's placement.
   CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall);
 
+  // True if the server had a stall within `period`, and has neither copied nor restarted since.
+  [[nodiscard]] bool has_stalled(ServerId server_id,
+                                 Duration period = FailureDetector::kAvoidanceDuration) const;
+
  private:
   [[nodiscard]] Duration get_stall_timeout(const File& file, const StripePlacement& stripe) const;
   // Returns the stall timeout of each idle target.
@@ -23,6 +27,7 @@ class CopyStallDetector {
   Term& term_;
   const DataServers& servers_;
   Callback on_stall_;
+  std::map<ServerId, LocalTime> stall_times_;
   TaskScope scope_;
 };
 

@@ -1,6 +1,7 @@
 #include "metadata/placement/move_budget.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace leasefs::metadata {
 namespace {
@@ -26,6 +27,35 @@ uint64_t get_unreserved_bytes(const Term& term, const RegisteredServer& server,
 
 uint64_t limit_bytes(absl::uint128 bytes, uint64_t limit) {
   return static_cast<uint64_t>(std::min<absl::uint128>(bytes, limit));
+}
+
+struct DrainSpace {
+  uint64_t needed_bytes = 0;
+  uint64_t available_bytes = 0;
+
+  // `scope` qualifies "the draining servers" in the error message.
+  [[nodiscard]] Status check_fit(std::string_view scope) const {
+    if (needed_bytes <= available_bytes) return {};
+    return make_error(ErrorCode::kNoSpace,
+                      "the draining servers{} hold {}, and the others have room for {} above their "
+                      "reserve of {}% and the room for replacing replicas that are being written",
+                      scope, format_size(needed_bytes), format_size(available_bytes),
+                      kReservePercent);
+  }
+};
+
+// Estimates the bytes on `server` that cannot leave its failure domain, because their files need a
+// mirror in each of the `domain_count` domains.
+uint64_t estimate_confined_bytes(const State& state, const RegisteredServer& server,
+                                 size_t domain_count) {
+  const ServerReplicas& replicas = state.replicas.get_replicas(server.id);
+  if (replicas.colocated_stripe_count > 0) return 0;
+  uint64_t bytes = estimate_stored_bytes(state, server);
+  for (const absl::uint128 unconfined_bytes :
+       replicas.estimated_bytes_by_mirror_count | std::views::take(domain_count)) {
+    bytes -= limit_bytes(unconfined_bytes, bytes);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -62,21 +92,30 @@ uint64_t estimate_stored_bytes(const State& state, const RegisteredServer& serve
 
 Status check_drain_space(const Term& term, const DataServers& servers) {
   const State& state = term.state;
-  uint64_t needed_bytes = 0;
-  uint64_t available_bytes = 0;
+  DrainSpace total_space;
+  // Of the failure domains that remain after the drains, by index.
+  absl::flat_hash_map<uint32_t, DrainSpace> domain_spaces;
+  std::vector<const RegisteredServer*> draining_servers;
   for (const RegisteredServer& server : servers.get_servers()) {
-    if (!server.is_up()) continue;
-    if (state.get_server(server.id).is_draining()) {
-      needed_bytes += estimate_stored_bytes(state, server);
-    } else if (!server.report.is_full()) {
-      available_bytes += get_unreserved_bytes(term, server);
+    if (!state.get_server(server.id).is_draining()) {
+      const uint64_t bytes =
+          server.is_up() && !server.report.is_full() ? get_unreserved_bytes(term, server) : 0;
+      total_space.available_bytes += bytes;
+      domain_spaces[server.domain_index].available_bytes += bytes;
+    } else if (server.is_up()) {
+      total_space.needed_bytes += estimate_stored_bytes(state, server);
+      draining_servers.push_back(&server);
     }
   }
-  if (needed_bytes <= available_bytes) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "the draining servers hold {}, and the others have room for {} above their "
-                    "reserve of {}% and the room for replacing replicas that are being written",
-                    format_size(needed_bytes), format_size(available_bytes), kReservePercent);
+  RETURN_IF_ERROR(total_space.check_fit(""));
+  for (const RegisteredServer* server : draining_servers) {
+    DrainSpace* space = find_value(domain_spaces, server->domain_index);
+    if (space == nullptr) continue;
+    space->needed_bytes += estimate_confined_bytes(state, *server, domain_spaces.size());
+    RETURN_IF_ERROR(
+        space->check_fit(" of failure domain " + state.get_server(server->id).failure_domain()));
+  }
+  return {};
 }
 
 }  // namespace leasefs::metadata

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kWaitingPlanInterval = 30s;
+// Each retry holds a part of the copy budget until it stalls again.
+constexpr Duration kStallRetryDelay = 20s;
+// For a source to delete a moved replica and to report its usage.
+constexpr Duration kUsageReportDelay = 3s;
 constexpr SizeLimit kQueuedFileCount{"queued_rebalance_files", 100'000};
 // Bounds the search for interrupted moves. With more irregular files, repairs distort the plan
 // anyway.
@@ -23,22 +27,27 @@ bool is_awaited(const Term& term, const RegisteredServer& server) {
   return !server.is_up() && !term.state.get_server(server.id).is_draining();
 }
 
+// Overwrites of a sparse file count as data in the estimate from file sizes.
+bool is_overestimated(const State& state, const RegisteredServer& server) {
+  return estimate_stored_bytes(state, server) <
+         state.replicas.get_replicas(server.id).estimated_bytes;
+}
+
 }  // namespace
 
-// The projected load of the servers. It uses estimates from file sizes rather than reported usage,
-// which lags behind moves and includes preallocated space.
+// The projected load of the servers. It uses estimates from file sizes. The reported usage is only
+// their limit, because it lags behind moves and includes preallocated space.
 class Rebalancer::Balance {
  public:
-  Balance(const DataServers& servers, const ReplicaIndex& replicas) : servers_(servers) {
+  Balance(const State& state, const DataServers& servers, std::span<const Candidate> targets)
+      : servers_(servers) {
     for (const RegisteredServer& server : servers.get_servers()) {
-      loads_.push_back(static_cast<double>(replicas.get_replicas(server.id).estimated_bytes));
+      loads_.push_back(static_cast<double>(estimate_stored_bytes(state, server)));
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
       if (server.is_up()) sources_.emplace(get_utilization(server.id, 0), server.id);
     }
-    for (const Candidate& candidate : servers.get_candidates()) {
-      // The planner would choose another target, and the imbalance would start the move again.
-      if (candidate.is_suspected) continue;
+    for (const Candidate& candidate : targets) {
       targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
     }
   }
@@ -70,22 +79,29 @@ class Rebalancer::Balance {
         ++total_count;
       }
     }
-    // No server gets more than its share of one file, which would slow that file down.
+    // No server gets more than its share of one file, which would slow that file down. In a
+    // small failure domain all servers exceed that share, so the source's count is a limit too.
     const size_t max_count = (total_count + targets_.size() - 1) / targets_.size();
     for (const auto& entry : file.stripes.get_entries()) {
       const uint32_t stripe = entry.index;
-      const uint64_t bytes = estimate_replica_bytes(file, stripe);
       const StripePlacement& placement = file.placement.stripes[stripe];
       if (placement.replicas.size() != file.mirror_count ||
           servers_.count_available_replicas(placement) != file.mirror_count) {
         continue;
       }
-      const auto move = find_move(placement, static_cast<double>(bytes), [&](ServerId server_id) {
-        return replica_counts[server_id] < max_count;
-      });
+      uint64_t bytes = estimate_replica_bytes(file, stripe);
+      for (const ReplicaPlacement& replica : placement.replicas) {
+        bytes = std::min(bytes, servers_.get_server(replica.server_id).report.used_bytes());
+      }
+      const auto move = find_move(
+          placement, static_cast<double>(bytes), [&](ServerId source_id, ServerId target_id) {
+            const size_t target_count = replica_counts[target_id];
+            return target_count < std::max(max_count, replica_counts[source_id] - 1);
+          });
       if (!move) continue;
       add_load(move->source_id, -static_cast<double>(bytes));
       add_load(move->target_id, static_cast<double>(bytes));
+      --replica_counts[move->source_id];
       ++replica_counts[move->target_id];
       result.moves[stripe] = *move;
       result.bytes += bytes;
@@ -94,6 +110,8 @@ class Rebalancer::Balance {
   }
 
  private:
+  using SharePredicate = absl::FunctionRef<bool(ServerId source_id, ServerId target_id)>;
+
   [[nodiscard]] double get_utilization(ServerId id, double added_bytes) const {
     return (loads_[id - 1] + added_bytes) / capacities_[id - 1];
   }
@@ -106,13 +124,26 @@ class Rebalancer::Balance {
     if (is_target) targets_.emplace(get_utilization(id, 0), id);
   }
 
-  [[nodiscard]] std::optional<PlacementHints::Move> find_move(
-      const StripePlacement& stripe, double bytes,
-      absl::FunctionRef<bool(ServerId)> is_below_share) const {
-    const ServerId source_id =
-        std::ranges::max(stripe.replicas, {}, [&](const ReplicaPlacement& replica) {
-          return get_utilization(replica.server_id, 0);
-        }).server_id;
+  // Prefers the fullest mirror as the source, but only a mirror in the target's failure domain can
+  // move there.
+  [[nodiscard]] std::optional<PlacementHints::Move> find_move(const StripePlacement& stripe,
+                                                              double bytes,
+                                                              SharePredicate is_below_share) const {
+    auto sources = stripe.replicas;
+    std::ranges::sort(sources, {}, [&](const ReplicaPlacement& replica) {
+      return std::pair(-get_utilization(replica.server_id, 0), replica.server_id);
+    });
+    for (const ReplicaPlacement& source : sources) {
+      if (const auto target_id = find_target(stripe, source.server_id, bytes, is_below_share)) {
+        return PlacementHints::Move{source.server_id, *target_id};
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<ServerId> find_target(const StripePlacement& stripe,
+                                                    ServerId source_id, double bytes,
+                                                    SharePredicate is_below_share) const {
     const double limit = get_utilization(source_id, 0) / kMinImprovement;
     for (const auto& [utilization, target_id] : targets_) {
       if (utilization >= limit) break;
@@ -123,8 +154,8 @@ class Rebalancer::Balance {
                    servers_.get_server(replica.server_id).domain_index == domain_index;
           });
       if (!shares_domain && get_utilization(target_id, bytes) < limit &&
-          is_below_share(target_id)) {
-        return PlacementHints::Move{source_id, target_id};
+          is_below_share(source_id, target_id)) {
+        return target_id;
       }
     }
     return std::nullopt;
@@ -161,41 +192,63 @@ std::string Rebalancer::describe_obstacle() const {
                        term_.state.get_server(server.id).name(),
                        is_in_maintenance ? "in maintenance" : "down");
   }
-  return {};
+  if (!awaited_target_) return {};
+  const auto [target_id, start_time] = *awaited_target_;
+  const std::string& name = term_.state.get_server(target_id).name();
+  if (is_stalled(target_id)) {
+    return fmt::format("the rebalance cannot finish until {} can copy from the other data servers",
+                       name);
+  }
+  // A suspicion that is not renewed has expired by then.
+  if (term_.runtime.get_time() - start_time <= FailureDetector::kAvoidanceDuration) return {};
+  return fmt::format("the rebalance cannot finish while {} is slow or a client cannot reach it",
+                     name);
 }
 
 Task<> Rebalancer::run_rebalance() {
   bool has_made_progress = true;
   size_t target_count = 0;  // When the last plan started.
   LocalTime plan_time;
-  bool has_waited = false;  // For a server, while the files may have changed.
+  LocalTime usage_report_time;  // From then on, the reported usage reflects all moves.
+  bool has_waited = false;      // For a server, while the files may have changed.
   const auto has_changed_health = [&](const RegisteredServer& server) {
     return server.health_change_time > plan_time;
   };
   while (true) {
     co_await sleep_for(term_.runtime, kStepInterval);
     if (!term_.state.settings.is_rebalancing()) continue;
+    if (!running_moves_.empty()) usage_report_time = term_.runtime.get_time() + kUsageReportDelay;
     std::erase_if(running_moves_, [&](const FileMoves& entry) {
       const File* file = term_.state.find_file(entry.file_id);
       return file == nullptr || count_syncing_replicas(*file) == 0;
     });
     if (queued_moves_.empty()) {
       if (!is_ready_to_plan()) continue;
+      if (term_.runtime.get_time() < usage_report_time &&
+          std::ranges::any_of(servers_.get_servers(),
+                              std::bind_front(is_overestimated, std::cref(term_.state)))) {
+        continue;
+      }
       // A plan of which no move could start would only be planned again.
       if (std::exchange(has_made_progress, false)) {
-        target_count = servers_.get_candidates().size();
+        target_count = list_unavoided_targets().size();
         plan_time = term_.runtime.get_time();
-        co_await plan_moves();
+        co_await update_plan();
       }
       if (queued_moves_.empty() &&
-          (servers_.get_candidates().size() > target_count ||
+          (list_unavoided_targets().size() != target_count ||
            std::ranges::any_of(servers_.get_servers(), has_changed_health))) {
         has_made_progress = true;
         continue;
       }
     }
     if (queued_moves_.empty()) {
-      if (std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
+      if (awaited_target_ && term_.state.get_server(awaited_target_->server_id).is_draining()) {
+        awaited_target_.reset();
+        has_waited = true;
+      }
+      if (awaited_target_ ||
+          std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
             return is_awaited(term_, server);
           })) {
         has_waited = true;
@@ -236,14 +289,44 @@ bool Rebalancer::is_ready_to_plan() const {
   return true;
 }
 
-Task<> Rebalancer::plan_moves() {
-  Balance balance(servers_, term_.state.replicas);
-  const size_t max_file_count = term_.runtime.get_size_limit(kQueuedFileCount);
+bool Rebalancer::is_stalled(ServerId server_id) const {
+  return repair_.get_stall_detector().has_stalled(server_id, kStallRetryDelay);
+}
+
+// The planner would replace a suspected target, and the imbalance would start the move again.
+std::vector<Candidate> Rebalancer::list_unavoided_targets() const {
+  std::vector<Candidate> targets = servers_.get_candidates();
+  std::erase_if(targets, [&](const Candidate& target) {
+    return target.is_suspected || is_stalled(target.server_id);
+  });
+  return targets;
+}
+
+Task<> Rebalancer::update_plan() {
+  const std::vector<Candidate> all_targets = servers_.get_candidates();
+  const std::vector<Candidate> targets = list_unavoided_targets();
+  queued_moves_ = co_await plan_moves(targets, term_.runtime.get_size_limit(kQueuedFileCount));
+  std::deque<FileMoves> postponed_moves;
+  if (queued_moves_.empty() && targets.size() < all_targets.size()) {
+    postponed_moves = co_await plan_moves(all_targets, 1);
+  }
+  if (postponed_moves.empty()) {
+    awaited_target_.reset();
+    co_return;
+  }
+  awaited_target_ = {postponed_moves.front().moves.begin()->second.target_id,
+                     awaited_target_ ? awaited_target_->start_time : term_.runtime.get_time()};
+}
+
+Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candidate> targets,
+                                                               size_t max_file_count) {
+  Balance balance(term_.state, servers_, targets);
+  std::deque<FileMoves> planned_moves;
   ScanPacer pacer(term_.runtime);
   FileIdSet planned_ids;
   // Files with writers come last, because their moves wait.
   std::deque<FileId> written_ids;
-  while (queued_moves_.size() < max_file_count) {
+  while (planned_moves.size() < max_file_count) {
     FileId file_id = balance.take_next_file(term_.state.replicas);
     const bool is_written_phase = file_id == 0;
     if (is_written_phase) {
@@ -261,9 +344,10 @@ Task<> Rebalancer::plan_moves() {
       continue;
     }
     FileMoves entry = balance.plan_file(*file);
-    if (!entry.moves.empty()) queued_moves_.push_back(std::move(entry));
+    if (!entry.moves.empty()) planned_moves.push_back(std::move(entry));
     if (pacer.count_file(*file)) co_await pacer.pause_scan();
   }
+  co_return planned_moves;
 }
 
 Task<> Rebalancer::start_queued_moves() {
@@ -272,7 +356,12 @@ Task<> Rebalancer::start_queued_moves() {
     FileMoves entry = std::move(queued_moves_.front());
     queued_moves_.pop_front();
     const File* file = term_.state.find_file(entry.file_id);
-    if (file == nullptr) continue;
+    // The planner would replace these targets by arbitrary ones.
+    std::erase_if(entry.moves, [&](const auto& move) {
+      const ServerId target_id = move.second.target_id;
+      return is_stalled(target_id) || term_.state.get_server(target_id).is_draining();
+    });
+    if (file == nullptr || entry.moves.empty()) continue;
     if (!repair_.admit_moves(*file)) {
       queued_moves_.push_back(std::move(entry));
       continue;

@@ -8,7 +8,7 @@ namespace leasefs::metadata {
 class Rebalancer {
  public:
   // Runs while Settings::is_rebalancing is set, and clears it when no move improves the balance
-  // and every server is up or draining.
+  // and every server is up or draining. A move to an avoided server counts, and is awaited.
   Rebalancer(Term& term, const DataServers& servers, Repair& repair);
 
   // An estimate from file sizes.
@@ -22,11 +22,20 @@ class Rebalancer {
     std::map<uint32_t, PlacementHints::Move> moves;  // By stripe.
     uint64_t bytes = 0;
   };
+  struct AwaitedTarget {
+    ServerId server_id = 0;
+    LocalTime start_time;
+  };
   class Balance;
 
   Task<> run_rebalance();
   [[nodiscard]] bool is_ready_to_plan() const;
-  Task<> plan_moves();
+  [[nodiscard]] bool is_stalled(ServerId server_id) const;
+  // A server is *avoided* while it is suspected or stalled.
+  [[nodiscard]] std::vector<Candidate> list_unavoided_targets() const;
+  Task<std::deque<FileMoves>> plan_moves(std::vector<Candidate> targets, size_t max_file_count);
+  // Sets queued_moves_, or else awaited_target_ if an avoided server should receive a replica.
+  Task<> update_plan();
   Task<> start_queued_moves();
 
   Term& term_;
@@ -34,6 +43,7 @@ class Rebalancer {
   Repair& repair_;
   std::deque<FileMoves> queued_moves_;
   std::vector<FileMoves> running_moves_;
+  std::optional<AwaitedTarget> awaited_target_;
   TaskScope scope_;
 };
 

@@ -118,6 +118,12 @@ void Repair::reject_stalled_target(const File& file, ServerId server_id) {
     spdlog::warn("data server {} copies nothing of file {}; check that it reaches the other ones",
                  term_.state.get_server(server_id).name(), file.id);
   }
+  // A rebalance move is cancelled, because another target would not improve the balance.
+  std::erase_if(hints.moves, [&](const auto& entry) {
+    const StripePlacement stripe = file.placement.stripes[entry.first];
+    const ReplicaPlacement* replica = find_replica(stripe, server_id);
+    return replica != nullptr && replica->state == pb::REPLICA_SYNCING;
+  });
   hints.stall_expiry = term_.runtime.get_time() + FailureDetector::kAvoidanceDuration;
   LocalTime& move_deadline = move_deadlines_[file.id];
   move_deadline = std::max(move_deadline, hints.stall_expiry);
@@ -168,7 +174,10 @@ bool Repair::admit_moves(const File& file) {
 }
 
 void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves) {
-  hints_[file.id].moves = std::move(moves);
+  PlacementHints& hints = hints_[file.id];
+  // The rebalancer decides when to retry a stalled target.
+  for (const auto& [stripe, move] : moves) hints.stalled_server_ids.erase(move.target_id);
+  hints.moves = std::move(moves);
   plan_background_file(file);
 }
 

@@ -42,6 +42,7 @@ class Repair {
   [[nodiscard]] bool is_move_blocked(ServerId server_id) const;
   // Returns a server in maintenance whose return the drain of `server_id` waits for.
   [[nodiscard]] std::optional<ServerId> find_awaited_server(ServerId server_id) const;
+  [[nodiscard]] const CopyStallDetector& get_stall_detector() const { return stall_detector_; }
 
  private:
   struct CopyLoad {

@@ -39,9 +39,12 @@ class SizeEstimator {
   absl::uint128 stored_fraction_;  // With 64 fractional bits.
 };
 
-void add_size(ServerReplicas& server, const ReplicaPlacement& replica, ReplicaSize size) {
+void add_size(ServerReplicas& server, const File& file, const ReplicaPlacement& replica,
+              ReplicaSize size) {
   server.logical_bytes += size.logical_bytes;
   server.estimated_bytes += size.stored_bytes;
+  server.estimated_bytes_by_mirror_count[std::min<uint32_t>(file.mirror_count, kMaxMirrorCount)] +=
+      size.stored_bytes;
   if (replica.state == pb::REPLICA_SYNCING) server.syncing_bytes += size.stored_bytes;
 }
 
@@ -124,7 +127,7 @@ void ReplicaIndex::resize_file(File& file, uint64_t size, Allocation allocation)
     if (growth.logical_bytes == 0 && growth.stored_bytes == 0) continue;
     for (const ReplicaPlacement& replica : file.placement.stripes[entry.index].replicas) {
       ServerReplicas& server = servers_[replica.server_id - 1].replicas;
-      add_size(server, replica, growth);
+      add_size(server, file, replica, growth);
       if (is_truncated) server.removed_bytes -= absl::Uint128Low64(growth.stored_bytes);
     }
   }
@@ -143,7 +146,7 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
     ServerReplicas& server = servers_[replica.server_id - 1].replicas;
     server.replica_count += sign;
     if (replica.state == pb::REPLICA_SYNCING) server.syncing_count += sign;
-    add_size(server, replica, {size.logical_bytes * sign, size.stored_bytes * sign});
+    add_size(server, file, replica, {size.logical_bytes * sign, size.stored_bytes * sign});
     if (replica.state == pb::REPLICA_IN_SYNC) set.second.push_back(replica.server_id);
   }
   count_mirror_set(std::move(set), sign);

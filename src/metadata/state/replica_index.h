@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/numeric/int128.h>
 
+#include <array>
 #include <deque>
 
 #include "metadata/state/allocation.h"
@@ -26,6 +27,7 @@ struct ServerReplicas {
   uint64_t replica_count = 0;  // With data.
   absl::uint128 logical_bytes = 0;  // With holes, and before compression.
   absl::uint128 estimated_bytes = 0;
+  std::array<absl::uint128, kMaxMirrorCount + 1> estimated_bytes_by_mirror_count{};
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
   uint64_t syncing_count = 0;       // The same part of replica_count.
   // The total by which deletions and truncations have lowered estimated_bytes. It wraps around.

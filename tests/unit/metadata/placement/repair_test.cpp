@@ -349,12 +349,47 @@ TEST_F(RepairTest, WriteToAFullServerWaitsForAServerThatMayReturn) {
   EXPECT_EQ(get_error_code(report_error(layout, victim_, true)), ErrorCode::kNoSpace);
 }
 
-TEST_F(RepairTest, RebalanceEndsAlthoughTheEmptiestServerIsSuspected) {
+TEST_F(RepairTest, RebalanceAwaitsASuspectedTargetWithoutOtherMoves) {
   get_value(report_error(client_.open_file("/open"), victim_, false));
   for (int index = 0; index < 20; ++index) write_file(fmt::format("/{}", index));
   get_value(operator_->call<pb::Rebalance>({}));
   simulator_.run_for(20s);
+  set_copies_finishing(false);
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_status().syncing_replica_count(), 0);
+  EXPECT_TRUE(get_status().is_rebalancing());
+  EXPECT_EQ(get_status().rebalance_problem(), "");
+  set_copies_finishing(true);
+  simulator_.run_for(40s);
   EXPECT_FALSE(get_status().is_rebalancing());
+  EXPECT_GE(get_server_status(victim_).replica_count(), 20);
+}
+
+TEST_F(RepairTest, RebalanceEndsIfASuspectedServerNeedsNoReplica) {
+  for (int index = 0; index < 20; ++index) write_file(fmt::format("/{}", index), 60 * kMiB);
+  get_value(report_error(client_.open_file("/open"), victim_, false));
+  get_value(operator_->call<pb::Rebalance>({}));
+  simulator_.run_for(20s);
+  EXPECT_THAT(get_server_status(victim_).problem(), HasSubstr("cannot reach"));
+  EXPECT_FALSE(get_status().is_rebalancing());
+}
+
+TEST_F(RepairTest, RebalanceCancelsNamesAndRetriesStalledMoves) {
+  for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index), 60 * kMiB);
+  FakeDataServer& target = add_data_server();
+  target.start_process();
+  wait_for_data_servers();
+  set_copies_finishing(false);
+  get_value(operator_->call<pb::Rebalance>());
+  simulator_.run_for(15s);
+  EXPECT_EQ(get_status().syncing_replica_count(), 0);
+  EXPECT_THAT(get_status().rebalance_problem(), HasSubstr(get_server_status(target).name()));
+  EXPECT_THAT(get_server_status(target).problem(), HasSubstr("stalled"));
+  set_copies_finishing(true);
+  simulator_.run_for(25s);
+  EXPECT_FALSE(get_status().is_rebalancing());
+  EXPECT_NEAR(get_server_status(target).replica_count(), get_server_status(victim_).replica_count(),
+              2);
 }
 
 TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
