@@ -59,7 +59,8 @@ only with a FLUSH, and still has its children then. The daemon inspects that pro
 Cost: those reads of `/proc` in each `close` of a writable file. With the capability, the opener's own `close` calls need none.
 
 The 2 s remain for a descriptor that was sent over a socket or registered with io_uring, for processes outside the daemon's PID namespace, and on a kernel without `CONFIG_PROC_CHILDREN`.
-For that reason the inspection only adds suspicion, and a file that is closed milliseconds before `umount -f` is still refused.
+For that reason the inspection only adds suspicion, and a file that is closed milliseconds before `umount -f` is still refused
+(`test_files_that_are_closed_just_before_a_forced_unmount_replace_others`, an expected failure).
 
 Tests: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`, `test_child_that_dies_of_a_detaching_unmount_replaces_no_file` and
 `test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`.

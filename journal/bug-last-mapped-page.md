@@ -10,7 +10,8 @@ in that range for as long as the page stayed cached, so `msync` confirmed a stor
 
 It now ignores a zero only at a byte where the file had another value at that write-back, and only until a write-back shows another value there. A hole
 has no such byte. If there is one, the mount also drops the page in the background, so that the mapping shows the file again. Until then a
-store of zero to such a byte cannot be told from the kernel's.
+store of zero to such a byte cannot be told from the kernel's, and is lost without an error.
+`test_zero_over_saved_bytes_after_a_write_back_beside_an_extension` reproduces that, as an expected failure.
 
 Test: `test_zeros_are_saved_after_a_write_back_beside_an_extension`.
 
@@ -45,5 +46,6 @@ I first sent a `FUSE_NOTIFY_STORE` of no bytes, to raise the kernel's size witho
 would replace a program's store.
 
 What remains: another machine commits into that page during the resize, and the page is first read between the mount's reply and the kernel's use of it.
+`test_local_growth_keeps_a_concurrent_commit_of_another_machine` runs those three calls concurrently, but has not reproduced it.
 
 Tests: `test_local_growth_keeps_the_bytes_of_another_machine`, `test_store_that_a_local_growth_erases_is_reported`.

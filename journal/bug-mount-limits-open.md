@@ -53,3 +53,4 @@ detection optional, and any signal ends the wait.
 
 The waits for the inode lock and for a write-back are uninterruptible in the kernel, which sends no INTERRUPT for them. The mount could end them only by
 failing the holder's call, which has no signal, or the write-back, whose stores the kernel would then drop. Both end at `operation_timeout`.
+Expected failures: `test_signal_ends_a_wait_for_the_inode_lock` and `test_signal_ends_a_wait_for_a_write_back`.

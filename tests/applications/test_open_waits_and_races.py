@@ -1,0 +1,194 @@
+"""Open bugs: uninterruptible waits, and races with the kernel's page cache and RELEASE queue."""
+
+import concurrent.futures
+import contextlib
+import errno
+import mmap
+import os
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from applications.contention import repeat_for
+from applications.interpreter import (execute_line, execute_successfully, send_line,
+                                      start_interpreter)
+from applications.machines import Machines
+from applications.marks import needs_shared_mappings
+from applications.system_calls import open_descriptor, start_script
+from applications.test_lost_checkpoints import write_bytes_at
+from applications.test_mapped_stores import map_and_append, store_past_length
+from applications.test_mount_shutdown import FILE_COUNT, MNT_FORCE
+from applications.test_signals import EXIT_TIMEOUT, pause_servers
+from applications.test_unchecked_writes import lose_write
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
+from support.cluster import Cluster
+from support.releases import FIRST_RELEASE, get_release_binary
+from support.users import needs_root
+
+RACE_DURATION = 5
+CALL_START_DELAY = 1
+WRITE_FROM_EVICTED_MAPPING = """
+import mmap, threading, time
+library, client, file = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
+assert library.leasefs_connect(None, ctypes.byref(client)) == 0
+assert library.leasefs_open(client, b"/file", os.O_RDWR, 0, None, ctypes.byref(file)) == 0
+descriptor = os.open(sys.argv[2], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+size = len(mapping)
+buffer = (ctypes.c_char * size).from_buffer(mapping)
+def evict_pages():
+    while True:
+        mapping.madvise(mmap.MADV_DONTNEED)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        time.sleep(0.001)
+threading.Thread(target=evict_pages, daemon=True).start()
+deadline = time.monotonic() + int(sys.argv[3])
+while time.monotonic() < deadline:
+    signal.alarm(8)  # Below the lease, whose expiry ends the deadlock.
+    assert library.leasefs_pwrite(file, buffer, size, 0) == size
+os._exit(0)
+"""
+
+
+def expect_failure(reason: str, strict: bool = True) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+
+
+def run_concurrently(*calls: tuple[float, Callable[[], object]]) -> None:
+    """Each of `calls` is a delay in seconds and a function, and gets its own thread."""
+    def run_call(call: tuple[float, Callable[[], object]]) -> None:
+        delay, function = call
+        time.sleep(delay)
+        function()
+
+    with concurrent.futures.ThreadPoolExecutor(len(calls)) as executor:
+        list(executor.map(run_call, calls))
+
+
+def kill_during_call(interpreter: subprocess.Popen, line: str) -> bool:
+    """Returns whether `interpreter` exits within EXIT_TIMEOUT of a SIGKILL during `line`."""
+    send_line(interpreter, line)
+    time.sleep(CALL_START_DELAY)
+    interpreter.kill()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        interpreter.wait(EXIT_TIMEOUT)
+    return interpreter.returncode is not None
+
+
+@expect_failure("the kernel's wait for the inode lock is uninterruptible")
+def test_signal_ends_a_wait_for_the_inode_lock(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(lease="60s")
+    path = cluster.mount().path / "file"
+    with start_interpreter(path) as holder, start_interpreter(path) as waiter:
+        execute_successfully(waiter, "pass")
+        execute_successfully(holder, "os.write(descriptor, b'data')")
+        with pause_servers(cluster, "mds", "ds"):
+            send_line(holder, "os.fsync(descriptor)")
+            time.sleep(CALL_START_DELAY)
+            assert kill_during_call(waiter, "os.pwrite(descriptor, b'more', 4)")
+
+
+@needs_shared_mappings
+@expect_failure("the kernel's wait for a write-back is uninterruptible")
+def test_signal_ends_a_wait_for_a_write_back(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(lease="60s")
+    path = cluster.mount().path / "file"
+    path.write_bytes(b"old")
+    with start_interpreter(path) as writer:
+        execute_successfully(writer, "import mmap; mapping = mmap.mmap(descriptor, 0)",
+                             "mapping[:] = b'new'")
+        with pause_servers(cluster, "mds", "ds"):
+            assert kill_during_call(writer, "mapping.flush()")
+
+
+@expect_failure("a mount of 0.1.0 does not know lost ranges")
+def test_earlier_descriptor_on_a_mount_of_the_first_release_reads_no_zeros(
+        start_cluster: Callable[..., Cluster]) -> None:
+    machines = Machines(start_cluster(lease="3s"), 2)
+    machines.cluster.binary = get_release_binary(FIRST_RELEASE)
+    old_mount = machines.cluster.mount()
+    machines.cluster.binary = BINARY
+    write_bytes_at(machines.paths[1] / "file", 4, b"tail")
+    with start_interpreter(old_mount.path / "file") as reader:
+        execute_successfully(reader, "pass")
+        lose_write(machines, "file", 0, "LOST")
+        assert execute_line(reader, "os.pread(descriptor, 4, 0)") == "EIO"
+
+
+@needs_root
+@expect_failure("the kernel drops the queued RELEASEs", strict=False)
+def test_files_that_are_closed_just_before_a_forced_unmount_replace_others(
+        cluster: Cluster) -> None:
+    machines, refused_count = Machines(cluster, 2), 0
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(
+            writer, f"for index in range({FILE_COUNT}): os.write(os.open("
+            "f'{sys.argv[1]}{index}', os.O_WRONLY | os.O_CREAT), b'saved')",
+            f"os.closerange(descriptor, {2 * FILE_COUNT}); "
+            f"libc.umount2({bytes(machines.paths[0])!r}, {MNT_FORCE})")
+        machines.mounts[0].process.wait(60)
+    for index in range(FILE_COUNT):
+        try:
+            os.rename(machines.paths[1] / f"new{index}", machines.paths[1] / "state")
+        except OSError:
+            refused_count += 1
+    assert refused_count == 0
+
+
+@needs_shared_mappings
+@expect_failure("a store of zero cannot be told from the kernel's zeroing", strict=False)
+def test_zero_over_saved_bytes_after_a_write_back_beside_an_extension(cluster: Cluster) -> None:
+    roots = Machines(cluster, 2).paths
+    for index in repeat_for(RACE_DURATION):
+        paths = [root / str(index) for root in roots]
+        try:
+            with map_and_append(paths) as (descriptor, mapping):
+                mapping[:1] = b"s"
+                run_concurrently(
+                    (0.001, lambda: os.pwrite(descriptor, b"x", 2 * mmap.PAGESIZE)),
+                    (0.0001 * (index % 40), lambda: os.pread(descriptor, 1, 0)))
+                store_past_length(mapping, 150, b"\0")
+                mapping.flush()
+        except OSError as error:
+            if error.errno != errno.EIO:  # A reported loss is permitted.
+                raise
+        else:
+            assert paths[1].read_bytes()[150] == 0
+
+
+@needs_shared_mappings
+@expect_failure("the kernel zeroes a page that is first read during the resize", strict=False)
+def test_local_growth_keeps_a_concurrent_commit_of_another_machine(cluster: Cluster) -> None:
+    roots = Machines(cluster, 2).paths
+    for index in repeat_for(RACE_DURATION):
+        path, other_path = [root / str(index) for root in roots]
+        path.write_bytes(b"a" * 100)
+        try:
+            with (open_descriptor(path) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+                  open(os.memfd_create("copy"), "wb", buffering=0) as copy):
+                # The page fault inside write() does not hold the interpreter's lock.
+                run_concurrently((0, lambda: write_bytes_at(other_path, 100, b"b" * 100)),
+                                 (0.0005 * (index % 13), lambda: os.ftruncate(descriptor, 250)),
+                                 (0.0005 * (index % 29), lambda: copy.write(mapping)))
+                mapping[:1] = b"s"
+                mapping.flush()
+        except OSError as error:
+            if error.errno != errno.EIO:  # A reported loss is permitted.
+                raise
+        else:
+            assert other_path.read_bytes()[100:200] == b"b" * 100
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("mapped_name", ["other", pytest.param("file", marks=expect_failure(
+    "the page fault waits for a commit that waits for the call", strict=False))])
+def test_mapped_buffer_may_be_evicted_during_a_library_write(cluster: Cluster,
+                                                             mapped_name: str) -> None:
+    root = cluster.mount().path
+    for name in ("file", "other"):
+        (root / name).write_bytes(os.urandom(1 << 20))
+    writer = start_script(WRITE_FROM_EVICTED_MAPPING, LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so",
+                          root / mapped_name, RACE_DURATION, env=cluster.environment)
+    assert writer.wait() == 0
