@@ -12,7 +12,9 @@ transport failure, and fetches the server map. It also closes the connection, so
 
 **Remains.** The check needs both sides: clients of 8280f62 send no name, and its servers ignore it. The inspection requests of the operator's
 commands name no server; they change nothing, and use a server map from the same command.
-RESERVE, PING and ticket renewals name no server either. From reading, not reproduced: they store and acknowledge no data, but the wrong server's
-reply resets the link's failure time, which can delay the client's report of an unreachable server.
+
+**Requests without a name.** RESERVE, PING, READCLOCKS and ticket renewals name no server either. They store and acknowledge no data, but the wrong server's
+reply reset the link's failure time, so the client might never report its server as unreachable. After a refusal, only a reply to a request with the name, or a new address,
+now resets that time. Test: `ResendTest.RepliesOfAnotherServerDoNotHideAnUnreachableOne`.
 
 **Tests.** `test_writes_survive_an_exchange_of_addresses`; `RefusesRequestsThatNameAnotherServer` in `tests/unit/data/data_server_test.cpp`.

@@ -1,4 +1,4 @@
-# A late copy of a drain request undid the undrain
+# A late copy of a drain request undid the undrain (open)
 
 Found in the simulator by its author, a model, with a duplicated frame. On a real network, a command that is killed or changes its connection leaves such a copy.
 
@@ -6,6 +6,10 @@ Commands hold no lease, so their requests have no outcome. Journaled request ids
 So each transmission carries its cluster time, and the server answers `kRetryLater` if the subject has changed since: the server or key of that name, any quota, any retention time, or for
 `accept-loss` any new loss. A command that still waits sends it again.
 
-It is not exactly once: a command whose reply is lost repeats its request while it waits, and so wins over a concurrent one. Older commands send no time.
+A command whose reply was lost then still repeated its request with a new time, and so undid a concurrent one. It now keeps its time until it gets `kRetryLater`. The server keeps
+the replies to the last 4,096 successful requests of its term, and answers a copy from them. Older commands send no time, or a new one in each transmission.
 
-Cost: one more round trip after a failover or beside another command. Test: `test_copy_of_a_drain_request_does_not_undo_the_undrain`.
+Still open: the replies are not journaled, so a request is executed again after a failover (`test_copy_of_a_drain_request_is_recognized_after_a_failover`, an expected failure). That needs a new field in records and
+snapshots, and was not tried. From reading, so is one whose first execution is still running, as the removal of a server can be.
+
+Cost: one more round trip after a failover or beside another command. Tests: `tests/cluster/test_late_commands.py` and `ResendTest.CommandGetsANewSendTimeOnlyAfterRetryLater`.

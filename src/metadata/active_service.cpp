@@ -72,6 +72,10 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
   if (status) status = admit_request(*caller, context, policy);
   if constexpr (requires { call.request.has_send_time(); }) {
+    if (auto earlier_reply = command_order_.find_reply<M>(call.request); status && earlier_reply) {
+      sessions_.finish_request(*caller, nullptr);
+      co_return rpc::Response<M>(std::move(*earlier_reply));
+    }
     if (status) status = command_order_.admit_request(call.request);
   }
   const bool is_admitted = status.has_value();
@@ -125,6 +129,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   }
   if (!reply) trash_.annotate_error(reply.error());
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
+  if constexpr (requires { call.request.has_send_time(); }) {
+    command_order_.record_reply<M>(call.request, *reply);
+  }
   co_return rpc::Response<M>(std::move(*reply));
 }
 

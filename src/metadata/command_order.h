@@ -2,6 +2,7 @@
 // have no lease, and so no journaled outcome. See journal/bug-late-operator-request.md.
 #pragma once
 
+#include "common/checksum.h"
 #include "metadata/term.h"
 
 namespace leasefs::metadata {
@@ -25,10 +26,34 @@ class CommandOrder {
     return {};
   }
 
+  // Returns the reply to an earlier copy of `request` that has succeeded in this term.
+  template <typename M>
+  [[nodiscard]] std::optional<typename M::Reply> find_reply(
+      const typename M::Request& request) const {
+    const auto entry = replies_.find(get_request_key(request));
+    typename M::Reply reply;
+    if (entry == replies_.end() || !reply.ParseFromString(entry->second)) return std::nullopt;
+    return reply;
+  }
+  template <typename M>
+  void record_reply(const typename M::Request& request, const typename M::Reply& reply) {
+    if (!request.has_send_time() || request.send_time() > term_.get_time()) return;
+    replies_[get_request_key(request)] = reply.SerializeAsString();
+    if (replies_.size() > kMaxReplyCount) replies_.erase(replies_.begin());
+  }
+
  private:
+  using RequestKey = std::pair<ClusterTime, uint32_t>;  // The send_time and a checksum.
+
+  static constexpr size_t kMaxReplyCount = 4096;
   // Subjects share slots, so the times are upper bounds.
   static constexpr size_t kSlotCount = 256;
 
+  template <typename Request>
+  static RequestKey get_request_key(const Request& request) {
+    return {request.send_time(),
+            compute_crc32c(request.GetTypeName() + request.SerializeAsString())};
+  }
   template <typename Request>
   ClusterTime& get_change_time(const Request& request) {
     if constexpr (std::is_same_v<Request, pb::AcceptLoss::Request>) {
@@ -46,6 +71,7 @@ class CommandOrder {
   const Term& term_;
   ClusterTime loss_time_;  // Of the last mark or abort in any file.
   std::vector<ClusterTime> change_times_;
+  std::map<RequestKey, std::string> replies_;
 };
 
 }  // namespace leasefs::metadata

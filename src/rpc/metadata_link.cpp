@@ -105,10 +105,11 @@ Duration MetadataLink::get_remaining_time(const Attempts& attempts) const {
   return std::max(attempts.deadline - runtime_.get_time(), 0ns);
 }
 
-ClusterTime MetadataLink::get_send_time(bool is_resend) {
+ClusterTime MetadataLink::get_send_time(Attempts& attempts, bool is_resend) {
   if (is_resend) request_probe(0s);  // The lower bound may be far behind.
+  if (attempts.send_time) return *attempts.send_time;
   const auto interval = clock_.get_interval(term_, runtime_.get_time());
-  return interval ? interval->earliest : 0;
+  return attempts.send_time.emplace(interval ? interval->earliest : 0);
 }
 
 Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) {
@@ -136,6 +137,7 @@ Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) 
 Task<Status> MetadataLink::prepare_retry(Attempts& attempts, ChannelPointer channel, Error error) {
   if (error.code == ErrorCode::kRetryLater) {
     attempts.last_cause = error.message;
+    attempts.send_time.reset();
     if (error.is_progressing) attempts.deadline = start_attempts(attempts.timeout).deadline;
     const Duration delay = attempts.backoff.get_next_delay();
     co_await sleep_for(runtime_, std::min(delay, get_remaining_time(attempts)));

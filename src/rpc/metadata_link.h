@@ -38,7 +38,8 @@ class MetadataLink {
   // Sends `request` until it gets an outcome: again after kRetryLater, and again on each new
   // channel. After `timeout`, fails with kTimeout and the last cause in the message. Checks
   // `precondition` before each transmission. A request with a send_time gets a lower bound of the
-  // cluster time of each transmission, by which the server recognizes a copy that is outdated.
+  // cluster time of its first transmission, and a new one only after kRetryLater. By that the
+  // server recognizes a copy that is outdated or that it has executed.
   template <typename M>
   Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout,
                                        Precondition* precondition = nullptr) {
@@ -47,7 +48,7 @@ class MetadataLink {
       CO_ASSIGN_OR_RETURN(ChannelPointer channel, co_await wait_for_channel(attempts));
       CO_RETURN_IF_ERROR(check_precondition(precondition, is_resend));
       if constexpr (requires { request.set_send_time(0); }) {
-        request.set_send_time(get_send_time(is_resend));
+        request.set_send_time(get_send_time(attempts, is_resend));
       }
       auto response = co_await channel->call<M>(request, get_remaining_time(attempts));
       if (response) co_return std::move(response->reply);
@@ -94,6 +95,7 @@ class MetadataLink {
     LocalTime deadline;
     Backoff backoff;
     std::string last_cause;
+    std::optional<ClusterTime> send_time;  // Of a transmission that may have taken effect.
   };
   struct Candidate {
     ChannelPointer channel;
@@ -102,7 +104,7 @@ class MetadataLink {
 
   [[nodiscard]] Attempts start_attempts(Duration timeout) const;
   [[nodiscard]] Duration get_remaining_time(const Attempts& attempts) const;
-  ClusterTime get_send_time(bool is_resend);
+  ClusterTime get_send_time(Attempts& attempts, bool is_resend);
   Task<Result<ChannelPointer>> wait_for_channel(Attempts& attempts);
   Task<Status> prepare_retry(Attempts& attempts, ChannelPointer channel, Error error);
 

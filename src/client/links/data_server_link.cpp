@@ -46,6 +46,7 @@ void DataServerLink::set_address(const pb::ServerAddress& address) {
   is_up_ = address.is_up();
   if (address_ == address.address()) return;
   address_ = address.address();
+  is_misdirected_ = false;
   first_failure_time_.reset();
   close_channels();
 }
@@ -93,10 +94,13 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
   const rpc::ChannelPointer used_channel = channel;
   auto response = co_await used_channel->call<M>(request, timeout, std::move(payload));
   if (response || !is_transport_error(response.error())) {
-    first_failure_time_.reset();
+    // Any server answers a request without a server_name.
+    if constexpr (requires { request.server_name(); }) is_misdirected_ = false;
+    if (!is_misdirected_) first_failure_time_.reset();
   } else if (response.error().code != ErrorCode::kTimeout) {
     record_failure();
     // It is still open if it leads to another server. A new one resolves the host name again.
+    is_misdirected_ |= used_channel->is_open();
     used_channel->close();
   } else if (runtime_.get_time() - used_channel->get_last_receive_time() >= kCallTimeout) {
     used_channel->close();

@@ -120,6 +120,7 @@ class DataServerLink {
   std::string name_;
   std::string address_;
   bool is_up_ = false;
+  bool is_misdirected_ = false;  // Another server has refused the latest request with `name_`.
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
   uint64_t acknowledged_write_count_ = 0;
