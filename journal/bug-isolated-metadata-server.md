@@ -19,9 +19,24 @@ while most data servers are silent, for at most 15 s plus ten times `failure_tim
 
 **Cost.** A dead client keeps its layouts and locks up to 30 s longer if most data servers fail with it.
 A new field of `Entry`, which older servers ignore; a handover needs a new leader and a new standby. It takes about 20 s.
-While most data servers are down, records wait up to 200 ms once in 3 s. A leader that half of the data servers reach stays active, even if no client does.
+While most data servers are down, records wait up to 200 ms once in 3 s.
 
 **Tests.** `tests/cluster/test_isolated_metadata_server.py` and `JournalTest.Handover*`.
 
 **A gap in that fix**, found by another tester: if the isolation ended before the handover, the postponed expiries ran before the clients had reconnected. The leases are now
 extended by the length of the isolation, to at most one lease after its end, which delays the expiry of a dead client. Test: `test_clients_survive_an_isolation_that_ends_before_the_handover`.
+
+## A server that no client reached
+
+Only data servers counted for a handover, so a leader that half of them reached stayed active while all clients timed out.
+
+A leader without any unexpired client now makes an offer that no number of data servers satisfies. A standby accepts it if a client has waited for it in LOCATE for 12 s.
+Three rules bound what one client can cause: any other client's lease prevents the offer; per-user keys do not count; and a standby accepts for a client once in
+10 minutes, doubling up to a day. A restart of the standby resets that backoff.
+
+**Cost.** The leases expire before the handover, so uncommitted writes are lost, with an error. While there is no client, records wait up to 200 ms once in 3 s.
+A waiting client also satisfies an offer for data servers. If those do not reach the successor, a second handover follows.
+
+**Limits.** The leader stays if one client still reaches it, or if all clients have per-user keys.
+
+**Tests.** `test_standby_replaces_a_server_that_no_client_reaches`, `test_partitioned_client_causes_no_failover`, `test_client_causes_one_handover_per_server`.

@@ -73,6 +73,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   void start_term(uint64_t term) override {
     spdlog::info("{} is active in term {} with {} inodes, {} clients and {} layouts", options_.name,
                  term, state_.inodes.size(), state_.clients.size(), state_.layouts.size());
+    handover_policy_.record_term_start();
     service_.emplace(runtime_, journal_, state_, options_, metrics_, term, *dispatcher_);
     activated_.notify_all();
   }
@@ -92,7 +93,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     if (!service_) return 0;
     return handover_policy_.prepare_offer(service_->get_term(), service_->get_data_servers());
   }
-  size_t count_waiting_peers() override { return handover_policy_.count_waiting_servers(); }
+  size_t count_waiting_peers() override { return handover_policy_.count_waiting_peers(); }
 
   int64_t get_leader_time() override { return service_ ? service_->get_term().get_time() : 0; }
   void record_leader_time(uint64_t term, int64_t time) override {

@@ -5,8 +5,16 @@ from collections.abc import Callable
 
 import pytest
 
-from support.client import ClientError
+from cluster.test_user_keys import UNKNOWN_USER_ID, write_user_config
 from support.cluster import Cluster
+from support.processes import wait_until
+
+HANDOVER_DURATION = 25
+
+
+def count_handovers(cluster: Cluster) -> int:
+    return sum(cluster.read_log(node).count("taking over from a leader")
+               for node in cluster.list_nodes("mds"))
 
 
 def test_standby_replaces_a_server_that_reaches_only_etcd(
@@ -50,8 +58,6 @@ def test_uncommitted_writes_survive_an_isolated_server(
         assert client.read_file("/file") == b"uncommitted"
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="only the connections of data servers count for a handover")
 def test_standby_replaces_a_server_that_no_client_reaches(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(is_partitionable=True)
@@ -59,3 +65,29 @@ def test_standby_replaces_a_server_that_no_client_reaches(
     client.write_file("/file", b"saved")
     with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
         assert client.read_file("/file") == b"saved"
+
+
+@pytest.mark.parametrize("cause", ["user_key", "other_client"])
+def test_partitioned_client_causes_no_failover(start_cluster: Callable[..., Cluster],
+                                               cause: str) -> None:
+    cluster = start_cluster(is_partitionable=True)
+    config_path = write_user_config(cluster, UNKNOWN_USER_ID) if cause == "user_key" else None
+    cluster.start_client("client0", config_path)
+    if cause == "other_client":
+        cluster.start_client("client1").write_file("/file", b"saved")
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+        time.sleep(HANDOVER_DURATION)
+    assert count_handovers(cluster) == 0
+
+
+def test_client_causes_one_handover_per_server(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(is_partitionable=True, metadata_servers=2)
+    client = cluster.start_client("client0")
+    client.write_file("/file", b"saved")
+    for index in range(2):
+        with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+            wait_until(lambda: count_handovers(cluster) > index, "a standby takes over")
+            assert client.read_file("/file") == b"saved"
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+        time.sleep(HANDOVER_DURATION)
+    assert count_handovers(cluster) == 2

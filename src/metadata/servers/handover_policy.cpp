@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 namespace leasefs::metadata {
 namespace {
@@ -15,6 +16,18 @@ constexpr Duration kLocateMemory = 4s;
 // that follows the leader.
 constexpr Duration kMinBackoffDelay = 30s;
 constexpr Duration kMaxBackoffDelay = 24h;
+// No number of waiting data servers satisfies this offer.
+constexpr uint32_t kClientOffer = std::numeric_limits<uint32_t>::max();
+// Above the connect timeout of commands, and the time for which a connected client still searches.
+constexpr Duration kMinClientWait = 12s;
+// Doubles with each term that a waiting client has caused, until kMaxBackoffDelay passes without
+// one.
+constexpr Duration kMinClientBackoffDelay = 10min;
+
+bool has_client_with_lease(const State& state) {
+  return std::ranges::any_of(state.clients,
+                             [](const auto& entry) { return !entry.second.identity.is_expired(); });
+}
 
 bool is_silent(const Term& term, const RegisteredServer& server) {
   return !server.is_connected() ||
@@ -54,7 +67,7 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
   const bool was_offering = std::exchange(is_offering_, !has_quorum);
   if (has_quorum) {
     backoff_delay_ = {};
-    return 0;
+    return has_client_with_lease(term.state) ? 0 : kClientOffer;
   }
   if (!was_offering) {
     spdlog::warn(
@@ -64,6 +77,15 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
   return reachable_count + 1;
 }
 
+void HandoverPolicy::record_term_start() {
+  if (!std::exchange(is_accepting_for_client_, false)) return;
+  const LocalTime now = runtime_.get_time();
+  if (now - client_backoff_end_time_ > kMaxBackoffDelay) client_backoff_delay_ = {};
+  client_backoff_delay_ =
+      std::clamp(2 * client_backoff_delay_, kMinClientBackoffDelay, kMaxBackoffDelay);
+  client_backoff_end_time_ = now + client_backoff_delay_;
+}
+
 void HandoverPolicy::record_term_end() {
   if (!std::exchange(is_offering_, false)) return;
   backoff_delay_ = std::clamp(2 * backoff_delay_, kMinBackoffDelay, kMaxBackoffDelay);
@@ -71,22 +93,37 @@ void HandoverPolicy::record_term_end() {
 }
 
 void HandoverPolicy::record_failed_locate(const rpc::ChannelPointer& channel) {
-  if (channel->get_peer().role != rpc::Role::kServer || !channel->is_open()) return;
-  locate_times_[channel] = runtime_.get_time();
-  if (runtime_.get_time() >= next_expiry_time_) remove_expired_locates();
+  const rpc::Peer& peer = channel->get_peer();
+  if (peer.user_id || !channel->is_open()) return;
+  const LocalTime now = runtime_.get_time();
+  if (now >= next_expiry_time_) remove_expired_locates();
+  const WaitingPeer new_peer{peer.role == rpc::Role::kServer, now, now};
+  waiting_peers_.try_emplace(channel, new_peer).first->second.last_locate_time = now;
 }
 
-size_t HandoverPolicy::count_waiting_servers() {
+size_t HandoverPolicy::count_waiting_peers() {
   remove_expired_locates();
-  return runtime_.get_time() < backoff_end_time_ ? 0 : locate_times_.size();
+  const LocalTime now = runtime_.get_time();
+  if (now < backoff_end_time_) return 0;
+  size_t server_count = 0;
+  bool has_waiting_client = false;
+  for (const auto& [channel, peer] : waiting_peers_) {
+    if (peer.is_data_server) {
+      ++server_count;
+    } else if (peer.last_locate_time - peer.first_locate_time >= kMinClientWait) {
+      has_waiting_client = true;
+    }
+  }
+  is_accepting_for_client_ = has_waiting_client && now >= client_backoff_end_time_;
+  return is_accepting_for_client_ ? kClientOffer : server_count;
 }
 
 void HandoverPolicy::remove_expired_locates() {
   const LocalTime now = runtime_.get_time();
   next_expiry_time_ = now + kLocateMemory;
-  std::erase_if(locate_times_, [now](const auto& entry) {
+  std::erase_if(waiting_peers_, [now](const auto& entry) {
     const rpc::ChannelPointer channel = entry.first.lock();
-    return !channel || !channel->is_open() || now - entry.second > kLocateMemory;
+    return !channel || !channel->is_open() || now - entry.second.last_locate_time > kLocateMemory;
   });
 }
 

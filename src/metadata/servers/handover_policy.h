@@ -1,6 +1,7 @@
 // Decides when a standby replaces an active server that most data servers cannot reach. The active
 // server cannot tell that from stopped data servers, so it only makes an offer. A standby accepts
-// the offer if more data servers wait for it than the active server has.
+// the offer if more data servers wait for it than the active server has. Likewise, a server without
+// clients makes an offer, which a standby accepts if a client waits for it.
 #pragma once
 
 #include "metadata/servers/data_servers.h"
@@ -16,24 +17,35 @@ class HandoverPolicy {
  public:
   explicit HandoverPolicy(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns the number of waiting data servers that a successor needs, or 0 for no offer.
+  // Returns the count_waiting_peers() that a successor needs, or 0 for no offer.
   uint32_t prepare_offer(const Term& term, const DataServers& servers);
+  void record_term_start();
   void record_term_end();
 
   // A LOCATE on `channel` has timed out. Its sender closes the channel once it has found a leader.
   void record_failed_locate(const rpc::ChannelPointer& channel);
-  // Returns 0 during the backoff after a term that ended while this server made offers.
-  size_t count_waiting_servers();
+  // Returns the number of waiting data servers, or the maximum if a client waits. Returns 0 during
+  // the backoff after a term that ended without half of the data servers.
+  size_t count_waiting_peers();
 
  private:
+  struct WaitingPeer {
+    bool is_data_server = false;
+    LocalTime first_locate_time;
+    LocalTime last_locate_time;
+  };
+
   void remove_expired_locates();
 
   Runtime& runtime_;
-  std::map<std::weak_ptr<rpc::Channel>, LocalTime, std::owner_less<>> locate_times_;
+  std::map<std::weak_ptr<rpc::Channel>, WaitingPeer, std::owner_less<>> waiting_peers_;
   LocalTime next_expiry_time_;
   bool is_offering_ = false;
   Duration backoff_delay_{};
   LocalTime backoff_end_time_;
+  bool is_accepting_for_client_ = false;
+  Duration client_backoff_delay_{};
+  LocalTime client_backoff_end_time_;
 };
 
 }  // namespace leasefs::metadata
