@@ -55,8 +55,7 @@ def assert_copy_has_no_zeros(cluster: Cluster) -> None:
     assert zero_count == 0
 
 
-@pytest.mark.parametrize("are_mirrors_late", [
-    False, mark_known_issue(True, "the adoption of a replica replaces the file's lost ranges")])
+@pytest.mark.parametrize("are_mirrors_late", [False, True])
 def test_inventory_keeps_the_mark_of_a_mount(
         start_cluster: StartCluster, are_mirrors_late: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
@@ -85,8 +84,7 @@ def test_inventory_keeps_the_mark_of_a_mount(
     assert_copy_has_no_zeros(cluster)
 
 
-@pytest.mark.parametrize("restore_count", [
-    1, mark_known_issue(2, "a replaced disk counts as complete from its second start on")])
+@pytest.mark.parametrize("restore_count", [1, 2])
 def test_repeated_restore_keeps_the_mark_of_a_lost_stripe(
         start_cluster: StartCluster, restore_count: int) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -105,8 +103,7 @@ def test_repeated_restore_keeps_the_mark_of_a_lost_stripe(
         assert_copy_has_no_zeros(cluster)
 
 
-@pytest.mark.parametrize("mirror_count", [
-    2, mark_known_issue(1, "a disk that was replaced since the backup counts as complete")])
+@pytest.mark.parametrize("mirror_count", [2, 1])
 def test_restore_after_a_disk_replacement_returns_no_zeros(
         start_cluster: StartCluster, mirror_count: int) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -123,8 +120,7 @@ def test_restore_after_a_disk_replacement_returns_no_zeros(
     assert_copy_has_no_zeros(cluster)
 
 
-@pytest.mark.parametrize("is_backup_current", [
-    True, mark_known_issue(False, "each adopted file gets the time of its inventory entry")])
+@pytest.mark.parametrize("is_backup_current", [True, False])
 def test_restore_keeps_the_order_of_modification_times(
         start_cluster: StartCluster, is_backup_current: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -168,8 +164,7 @@ def test_fsck_ignores_a_stale_replica_with_untrimmed_records(
 
 
 @pytest.mark.skipif(not HAS_SHARED_MAPPINGS, reason="shared mappings need Linux 6.6")
-@pytest.mark.parametrize("is_backup_current", [
-    True, mark_known_issue(False, "a failed write-back leaves no abort record on the replicas")])
+@pytest.mark.parametrize("is_backup_current", [True, False])
 def test_restore_keeps_the_mark_of_lost_stores(
         start_cluster: StartCluster, is_backup_current: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

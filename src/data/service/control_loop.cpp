@@ -118,28 +118,32 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
 // The identity names a restore only once the metadata server knows the replicas from before it, and
 // before the first update that follows it.
 Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply) {
-  const bool is_complete = !server_.has_missing_disk && !disks_.has_replaced_disk();
-  pb::ServerList servers;
+  pb::ReportInventory::Request last_page;
+  last_page.set_is_partial(server_.has_missing_disk || disks_.has_replaced_disk());
+  last_page.set_empty_disk_incarnation(disks_.get_identity().empty_disk_incarnation());
   if (reply.needs_inventory()) {
     CO_RETURN_IF_ERROR(
         co_await report_stored_replicas(server_, router_, channel, reply.restore().number()));
-    CO_ASSIGN_OR_RETURN(servers, co_await server_lists_.load_lists());
+    CO_ASSIGN_OR_RETURN(*last_page.mutable_servers(), co_await server_lists_.load_lists());
     if (channel != channel_.lock()) {
       co_return make_error(ErrorCode::kNotReady, "the disks have changed during the inventory");
     }
   }
   const pb::DiskIdentity& identity = disks_.get_identity();
+  const bool has_empty_disk = identity.cluster_id() == 0 || disks_.has_replaced_disk();
   if (reply.needs_inventory() || identity.cluster_id() == 0 ||
+      (has_empty_disk && !identity.has_unreported_disk()) ||
       identity.restore().id() != reply.restore().id()) {
     pb::DiskIdentity changes;
     changes.set_cluster_id(reply.cluster_id());
     if (identity.cluster_id() == 0) changes.set_first_boot_id(boot_id_);
+    if (has_empty_disk) changes.set_empty_disk_incarnation(reply.incarnation());
     *changes.mutable_restore() = reply.restore();
     if (identity.has_unreported_disk()) changes.set_has_unreported_disk(false);
     CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
   }
   if (!reply.needs_inventory()) co_return Status();
-  co_return co_await finish_inventory(std::move(channel), !is_complete, std::move(servers));
+  co_return co_await finish_inventory(std::move(channel), std::move(last_page));
 }
 
 ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(

@@ -203,6 +203,8 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
                       "it belongs to another restore of the metadata than the other directories");
   }
   identity_.set_cluster_id(stored.cluster_id());
+  identity_.set_empty_disk_incarnation(
+      std::max(identity_.empty_disk_incarnation(), stored.empty_disk_incarnation()));
   if (is_started_) return {};
   if (identity_.first_boot_id() == 0) identity_.set_first_boot_id(stored.first_boot_id());
   if (stored.generation() >= identity_.generation())
@@ -294,9 +296,14 @@ Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
     DiskProbe& probe = disk->get_probe();
     // With several disks, the probes store the other fields.
     const bool is_deferred = slots_.size() > 1 || changes.completed_scrub_id() == 0;
-    if (is_deferred && is_same_cluster(probe.get_stored_identity(), identity_)) continue;
+    const pb::DiskIdentity& stored = probe.get_stored_identity();
+    const bool is_optional = is_deferred && is_same_cluster(stored, identity_);
+    if (is_optional && (disk->is_stalled() ||
+                        stored.empty_disk_incarnation() >= changes.empty_disk_incarnation())) {
+      continue;
+    }
     const Status status = co_await probe.store_identity(identity_);
-    if (status) continue;
+    if (status || is_optional) continue;
     spdlog::error("cannot save the identity in {}: {}", disk->get_path(), status.error().message);
     co_return status;
   }

@@ -67,7 +67,12 @@ Task<Result<pb::InventoryEntry>> describe_replica(RoutedReplica source) {
         encode_uncommitted_batches(image, *entry);
         entry->set_end_offset(image.index->get_end_offset());
         uint64_t visible_bytes = 0;
-        for (const StoredExtent& extent : *image.index) visible_bytes += extent.length;
+        ClusterTime last_stamp = 0;
+        for (const StoredExtent& extent : *image.index) {
+          visible_bytes += extent.length;
+          last_stamp = std::max(last_stamp, extent.stamp);
+        }
+        entry->set_last_stamp(last_stamp);
         entry->set_visible_bytes(visible_bytes);
       });
   co_return std::move(*entry);
@@ -201,12 +206,8 @@ Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
   co_return Status();
 }
 
-Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial,
-                              pb::ServerList servers) {
-  pb::ReportInventory::Request request;
+Task<Status> finish_inventory(rpc::ChannelPointer channel, pb::ReportInventory::Request request) {
   request.set_is_last(true);
-  request.set_is_partial(is_partial);
-  *request.mutable_servers() = std::move(servers);
   CO_RETURN_IF_ERROR(co_await channel->call<pb::ReportInventory>(request, kCallTimeout));
   co_return Status();
 }

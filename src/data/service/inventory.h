@@ -11,6 +11,6 @@ namespace leasefs::data {
 // "diverged-`restore_number`-". Repeats the load of a replica until it succeeds or `channel` fails.
 Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
                                     rpc::ChannelPointer channel, uint32_t restore_number);
-Task<Status> finish_inventory(rpc::ChannelPointer channel, bool is_partial, pb::ServerList servers);
+Task<Status> finish_inventory(rpc::ChannelPointer channel, pb::ReportInventory::Request request);
 
 }  // namespace leasefs::data

@@ -120,7 +120,7 @@ Result<pb::ReportInventory::Reply> ControlService::process_inventory(
   }
   if (request.is_last() && is_inventory_missing(term_.state.get_server(server_id))) {
     servers_.adopt_members(request.servers());
-    servers_.finish_inventory(server_id, request.is_partial());
+    servers_.finish_inventory(server_id, request);
     server_list_copies_.request_copy(server_id);
     updates_.restart_stream(server_id, /*needs_listing=*/true);
     lost_stripe_marker_.request_scan();

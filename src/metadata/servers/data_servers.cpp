@@ -9,6 +9,7 @@
 #include "common/checksum.h"
 #include "metadata/layout/serialized_field.h"
 #include "metadata/servers/inventory.h"
+#include "metadata/state/restoration.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -114,6 +115,18 @@ stored::Server reset_if_removed(const stored::Server& previous) {
   return server;
 }
 
+// True if `member` was added after the backup, and has registered as a new `server` with empty
+// disks before any list named it.
+bool has_rejoined_without_disks(const State& state, const stored::Server& server,
+                                const pb::ServerList::Member& member) {
+  const uint64_t boundary = get_restore_id_boundary(state);
+  return server.inventory() == stored::INVENTORY_COMPLETE && !server.is_removed() &&
+         server.rejoin_count() <= member.rejoin_count() && member.first_incarnation() < boundary &&
+         boundary <= server.first_incarnation() &&
+         (server.first_boot_id() != member.first_boot_id() ||
+          server.empty_disk_incarnation() > member.first_incarnation());
+}
+
 }  // namespace
 
 DataServers::DataServers(Term& term)
@@ -166,7 +179,9 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();
   if (has_started) {
     stored.set_boot_id(request.boot_id());
-    stored.set_incarnation(term_.allocate_id(record));
+    const uint64_t incarnation = term_.allocate_id(record);
+    if (stored.incarnation() == 0) stored.set_first_incarnation(incarnation);
+    stored.set_incarnation(incarnation);
     spdlog::info("data server {} has started at {}", request.name(), request.address());
   }
   if (stored.SerializeAsString() != previous.SerializeAsString()) {
@@ -195,8 +210,13 @@ void DataServers::adopt_members(const pb::ServerList& list) {
     const ServerId id = find_server_id(member.name()).value_or(servers_.size() + 1);
     if (id > kMaxServerCount) continue;
     if (term_.state.has_server(id)) {
+      stored::Server known = term_.state.get_server(id);
+      if (has_rejoined_without_disks(term_.state, known, member)) {
+        known.set_first_incarnation(member.first_incarnation());
+        known.set_inventory(stored::INVENTORY_PARTIAL);
+        write_server(known);
+      }
       // The list may be from before the removal.
-      const stored::Server& known = term_.state.get_server(id);
       if (!known.is_removed() || member.rejoin_count() <= known.rejoin_count()) continue;
     }
     stored::Record record;
@@ -207,6 +227,7 @@ void DataServers::adopt_members(const pb::ServerList& list) {
     stored.set_failure_domain(member.failure_domain());
     stored.set_first_boot_id(member.first_boot_id());
     stored.set_rejoin_count(member.rejoin_count());
+    stored.set_first_incarnation(member.first_incarnation());
     stored.set_inventory(stored::INVENTORY_AWAITED);
     stored.set_incarnation(term_.allocate_id(record));
     spdlog::info("data server {} was added after the backup, and has not reported", member.name());
@@ -227,12 +248,23 @@ pb::ServerList DataServers::encode_members() const {
     member.set_failure_domain(server.failure_domain());
     member.set_first_boot_id(server.first_boot_id());
     member.set_rejoin_count(server.rejoin_count());
+    member.set_first_incarnation(server.first_incarnation());
   }
   return list;
 }
 
-void DataServers::finish_inventory(ServerId id, bool is_partial) {
+void DataServers::finish_inventory(ServerId id, const pb::ReportInventory::Request& last_page) {
   stored::Server stored = term_.state.get_server(id);
+  for (const pb::ServerList::Member& member : last_page.servers().members()) {
+    if (member.name() == stored.name()) stored.set_first_incarnation(member.first_incarnation());
+  }
+  // A disk that was replaced between the backup and the restore may have had the only replicas.
+  const uint64_t incarnation = last_page.empty_disk_incarnation();
+  stored.set_empty_disk_incarnation(incarnation);
+  const bool is_partial =
+      last_page.is_partial() || (incarnation > stored.first_incarnation() &&
+                                 incarnation >= term_.state.settings.first_lost_id() &&
+                                 incarnation < get_restore_id_boundary(term_.state));
   stored.set_inventory(is_partial ? stored::INVENTORY_PARTIAL : stored::INVENTORY_COMPLETE);
   spdlog::info("data server {} has reported its replicas from before the restore", stored.name());
   write_server(stored);

@@ -8,6 +8,7 @@
 
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/state/restoration.h"
+#include "metadata/state/restored_times.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -107,6 +108,11 @@ pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId 
   change.set_stripe(entry.stripe());
   change.set_server_id(server_id);
   if (newer) *change.mutable_newer() = *newer;
+  const stored::Settings& settings = term.state.settings;
+  if (newer && file.is_restored && entry.has_last_stamp() && settings.has_stamp_mapping()) {
+    change.set_modify_time_ns(
+        convert_stamp_to_wall_time(settings.stamp_mapping(), entry.last_stamp()));
+  }
   term.add_epoch_fence(record, file);
   term.write_record(std::move(record));
   return pb::ReportInventory::KEEP;

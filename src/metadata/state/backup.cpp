@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/state/restoration.h"
+#include "metadata/state/restored_times.h"
 #include "metadata/state/snapshot.h"
 #include "metadata/state/state.h"
 #include "metadata/state/unreported_losses.h"
@@ -10,7 +11,6 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kRestoreTimeGap = std::chrono::years(2);
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;
 
@@ -55,9 +55,11 @@ void extend_trash_retention(State& state, int64_t wall_time_ns) {
   const TrashTable::Entries entries = state.trash.get_entries();
   for (const auto& [entry_id, previous] : entries) {
     stored::TrashEntry entry = *previous;
-    entry.set_expiry_time_ns(wall_time_ns +
-                             std::max(entry.expiry_time_ns() - entry.delete_time_ns(),
-                                      Duration(kMinRestoredRetention).count()));
+    const int64_t retention_ns = std::max(entry.expiry_time_ns() - entry.delete_time_ns(),
+                                          Duration(kMinRestoredRetention).count());
+    const ClusterTime time = state.settings.time_ceiling();
+    entry.set_expiry_time_ns(wall_time_ns + std::min(retention_ns, INT64_MAX - wall_time_ns));
+    entry.set_expiry_cluster_time(time + std::min(retention_ns, INT64_MAX - time));
     state.trash.remove_entry(entry_id);
     state.trash.add_entry(entry);
   }
@@ -76,7 +78,6 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   const bool is_old_format = state.format_version <= 2;
   const absl::flat_hash_set<FileId> marked_file_ids = mark_files_with_unreported_losses(state);
   RETURN_IF_ERROR(remove_all_clients(state));
-  extend_trash_retention(state, wall_time_ns);
   const uint32_t previous_number = state.settings.restore().number();
   if (restore.number() == 0) restore.set_number(previous_number + 1);
   if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
@@ -87,6 +88,12 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   *state.settings.mutable_restore() = restore;
   state.settings.set_awaits_key_policies(true);
   const uint32_t gap_count = restore.number() - previous_number;
+  *state.settings.mutable_stamp_mapping() = create_stamp_mapping(state, gap_count, wall_time_ns);
+  // A backup that still awaits inventories lacks the same history as the previous one.
+  if (std::ranges::count(state.servers, stored::INVENTORY_AWAITED, &stored::Server::inventory) ==
+      0) {
+    state.settings.set_first_lost_id(first_lost_id);
+  }
   state.next_id += gap_count * kRestoreIdGap;
   for (stored::Server& server : state.servers) {
     // A drained server may have been undrained after the backup.
@@ -106,6 +113,7 @@ Result<std::string> prepare_restored_state(std::string_view snapshot,
   }
   state.settings.set_time_ceiling(state.settings.time_ceiling() +
                                   gap_count * kRestoreTimeGap.count());
+  extend_trash_retention(state, wall_time_ns);
   return serialize_snapshot(state);
 }
 

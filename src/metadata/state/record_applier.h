@@ -78,6 +78,7 @@ class RecordApplier {
   void remove_stripes(const File& file);
   Status commit_transaction(const stored::Commit& commit);
   void abort_transaction(File& file, LayoutId layout_id);
+  void queue_abort_record(File& file, LayoutId layout_id);
   Status flush_aborts(FileId file_id);
   Status set_size(const stored::SetSize& change);
   Status advance_epoch(FileId file_id);

@@ -80,6 +80,11 @@ RestoredView compute_restored_view(const File& file) {
       uncertain_ranges.push_back({0, view.size});
     }
   }
+  RangeSet reported = RangeSet::decode_ranges(restoration.reported_ranges());
+  if (truncate.epoch() > restoration.report_epoch() && truncate.stripe_count() > 0) {
+    reported = reported.intersect({0, truncate.size()});
+  }
+  for (const ByteRange range : reported.get_ranges()) view.lost_ranges.add_range(range);
   // The aborted writer may have marked any hole, overwrite or tail as lost.
   if (view.has_abort) uncertain_ranges.push_back({0, std::max<uint64_t>(view.size, 1)});
   view.hides_lost_ranges |= !uncertain_ranges.empty();
@@ -161,6 +166,7 @@ void RecordApplier::fork_file(File& file) {
     effects_.files_with_new_aborts.push_back(file.id);
   }
   restoration.clear_lost_ranges();
+  restoration.clear_reported_ranges();
   restoration.clear_stripes();
   for (const auto& [index, stripe] : file.stripes.get_entries()) {
     stored::RestoredStripe& message = *restoration.add_stripes();
@@ -240,7 +246,17 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     // The lost writer may have been unprivileged.
     Inode& inode = state_.inodes.at(file->id);
     inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
+    const int64_t previous_time_ns = inode.attributes.modify_time_ns();
     update_modify_time(inode);
+    if (change.has_modify_time_ns()) {
+      // Another stripe may have a later write. The time changes with the content in any case.
+      const bool has_adopted_stripe = std::ranges::any_of(file->restorations.back().stripes(),
+                                                          &stored::RestoredStripe::version);
+      inode.attributes.set_modify_time_ns(
+          has_adopted_stripe && previous_time_ns < INT64_MAX
+              ? std::max(change.modify_time_ns(), previous_time_ns + 1)
+              : change.modify_time_ns());
+    }
   }
   store_stripe(file->restorations.back(), change.newer());
   if (change.newer().has_abort()) {

@@ -198,9 +198,13 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
 }
 
 void RecordApplier::abort_transaction(File& file, LayoutId layout_id) {
+  ++file.lost_transaction_count;
+  queue_abort_record(file, layout_id);
+}
+
+void RecordApplier::queue_abort_record(File& file, LayoutId layout_id) {
   file.aborted_layout_ids.insert(layout_id);
   state_.file_ids_with_aborts.set_membership(file.id, true);
-  ++file.lost_transaction_count;
   effects_.files_with_new_aborts.push_back(file.id);
 }
 

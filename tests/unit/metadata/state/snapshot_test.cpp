@@ -156,6 +156,21 @@ TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
   EXPECT_GT(Duration(state.settings.time_ceiling()), 24h * 365);
 }
 
+TEST(SnapshotTest, RestoreRestartsTheTrashRetentionInClusterTime) {
+  const std::string records[] = {
+      serialize_record(kRecordText), serialize_record(R"pb(
+        format_version: 3
+        mutations {
+          add_trash_entry { entry_id: 25 file_id: 5 path: "/old" expiry_cluster_time: 9 }
+        }
+      )pb")};
+  State state;
+  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  EXPECT_EQ(
+      Duration(state.trash.find_entry(25)->expiry_cluster_time() - state.settings.time_ceiling()),
+      kMinRestoredRetention);
+}
+
 TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
   const std::string records[] = {serialize_record(kRecordText), serialize_record(R"pb(
                                    format_version: 2
