@@ -23,8 +23,6 @@ def make_column(index):
     return [(12 * row + 4 * index, b"part") for row in range(300)]
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="repeated writes that were committed implicitly spoil the range checksum")
 def test_writes_that_are_repeated_since_the_last_sync_allow_the_rename(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")
@@ -39,6 +37,26 @@ def test_writes_that_are_repeated_since_the_last_sync_allow_the_rename(cluster):
         file.close()
     with client.open_file("/state.tmp", "w") as file:
         file.write_pieces(make_column(1) + make_column(2))
+    client.rename_file("/state.tmp", "/state")
+
+
+@pytest.mark.parametrize("row", [0, 150, 299])
+def test_one_unrepeated_byte_of_a_column_keeps_the_rename_refused(cluster, row):
+    client, pieces = cluster.start_client(), make_column(2)
+    client.write_file("/state", b"old")
+    file = client.open_file("/state.tmp", "w")
+    file.write_pieces(pieces)
+    cluster.run_command("evict", client.client_id)
+    with pytest.raises(ClientError):
+        file.close()
+    offset, content = pieces[row]
+    pieces[row] = (offset, content[:3])
+    with client.open_file("/state.tmp", "w") as file:
+        file.write_pieces(make_column(1) + pieces)
+    with pytest.raises(ClientError):
+        client.rename_file("/state.tmp", "/state")
+    with client.open_file("/state.tmp", "w") as file:
+        file.write_pieces(make_column(2))
     client.rename_file("/state.tmp", "/state")
 
 

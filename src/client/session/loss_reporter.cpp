@@ -30,7 +30,7 @@ void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Sta
   start_report(layout, std::move(request));
 }
 
-void LossReporter::retain_loss(const Layout& layout, const Writer& writer) {
+void LossReporter::retain_loss(const Layout& layout, Writer& writer) {
   const RangeSet ranges = writer.get_uncommitted_ranges();
   if (ranges.is_empty()) return;
   if (retained_losses_.size() == kMaxRetainedLossCount) retained_losses_.pop_front();
@@ -38,10 +38,14 @@ void LossReporter::retain_loss(const Layout& layout, const Writer& writer) {
       LostTransaction{layout.get_file_id(),
                       layout.get_ticket(),
                       ranges,
-                      {ranges, writer.get_uncommitted_checksum()}}));
+                      {ranges, writer.get_uncommitted_checksum(),
+                       writer.get_repeated_writes().get_uncommitted_ranges()}}));
 }
 
 void LossReporter::track_repeated_writes(const Layout& layout, Writer& writer) {
+  if (!layout.get_lease()->get_options().marks_lost_writes) {
+    writer.get_repeated_writes().enable_range_log();
+  }
   for (const auto& loss : retained_losses_) {
     if (loss->file_id != layout.get_file_id()) continue;
     writer.get_repeated_writes().add_loss(loss, [this, loss, lease = layout.get_lease()] {

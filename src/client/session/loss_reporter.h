@@ -27,7 +27,7 @@ class LossReporter {
   void report_no_loss(const Layout& layout) { start_report(layout, {}); }
   // In place of report_loss(): leaves the file with an unreported loss, until later handles have
   // repeated and committed the uncommitted writes of `writer`.
-  void retain_loss(const Layout& layout, const Writer& writer);
+  void retain_loss(const Layout& layout, Writer& writer);
   // Must be called for each new writable handle.
   void track_repeated_writes(const Layout& layout, Writer& writer);
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }

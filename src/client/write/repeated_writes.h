@@ -4,18 +4,23 @@
 #include <functional>
 #include <memory>
 
+#include "client/write/strided_ranges.h"
 #include "protocol/lost_writes.h"
 
 namespace leasefs::client {
 
 // The lost writes of one layout.
 struct LostTransaction {
-  // What has not been repeated. Either member proves that nothing remains.
+  // What has not been repeated. Each member proves that nothing remains.
   struct Remainder {
     RangeSet ranges;              // A superset.
     uint64_t range_checksum = 0;  // That of the lost writes minus that of the repeated ones.
+    std::optional<StridedRangeSet> strided_ranges;
 
-    [[nodiscard]] bool is_empty() const { return ranges.is_empty() || range_checksum == 0; }
+    [[nodiscard]] bool is_empty() const {
+      return ranges.is_empty() || range_checksum == 0 ||
+             (strided_ranges && strided_ranges->is_empty());
+    }
   };
 
   FileId file_id = 0;
@@ -32,6 +37,11 @@ class RepeatedWrites {
     entries_.push_back({loss->remainder, std::move(loss), std::move(on_repeated)});
   }
   [[nodiscard]] bool has_losses() const { return !entries_.empty(); }
+  // Call it before the first write, if this handle's own writes may have to be repeated.
+  void enable_range_log() { range_log_.emplace(); }
+  [[nodiscard]] std::optional<StridedRangeSet> get_uncommitted_ranges() const {
+    return range_log_ ? range_log_->get_ranges() : std::nullopt;
+  }
 
   void record_write(ByteRange range, uint64_t transaction_number);
   void record_commit(uint64_t transaction_number);
@@ -45,6 +55,7 @@ class RepeatedWrites {
   };
 
   std::vector<Entry> entries_;
+  std::optional<UncommittedRangeLog> range_log_;
 };
 
 }  // namespace leasefs::client
