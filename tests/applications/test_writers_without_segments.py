@@ -39,8 +39,6 @@ def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster):
     assert client.read_file("/state").count(0) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="after its empty report, a handle has no layout until its next call")
 def test_file_of_a_crashed_writer_replaces_no_other_after_an_earlier_expiry(start_cluster):
     cluster = start_cluster(lease="4s")
     client, writer = cluster.start_client(), cluster.start_client("writer")
@@ -56,3 +54,14 @@ def test_file_of_a_crashed_writer_replaces_no_other_after_an_earlier_expiry(star
     with contextlib.suppress(OSError):
         client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state") == b"old"
+
+
+def test_writer_renames_its_open_file_directly_after_an_eviction(cluster):
+    writer = cluster.start_client()
+    writer.write_file("/state", b"old")
+    with writer.open_file("/state.tmp", "w") as file:
+        file.write(0, b"new")
+        file.sync()
+        cluster.run_command("evict", writer.client_id)
+        writer.rename_file("/state.tmp", "/state")
+    assert writer.read_file("/state") == b"new"

@@ -30,6 +30,26 @@ void LossReporter::report_ranges(const Layout& layout, RangeSet lost_ranges, Sta
   start_report(layout, std::move(request));
 }
 
+void LossReporter::report_no_loss(const Layout& layout) {
+  if (const auto entry = reopen_callbacks_.extract(layout.get_id())) {
+    entry.mapped()();
+  } else {
+    start_report(layout, {});
+  }
+}
+
+void LossReporter::finish_reopen() {
+  ++finished_reopen_count_;
+  finished_.notify_all();
+}
+
+Task<> LossReporter::wait_until_reopened() {
+  const LocalTime deadline = runtime_.get_time() + operation_timeout_;
+  while (finished_reopen_count_ < started_reopen_count_ && runtime_.get_time() < deadline) {
+    co_await finished_.wait(deadline - runtime_.get_time());
+  }
+}
+
 void LossReporter::retain_loss(const Layout& layout, Writer& writer) {
   const RangeSet ranges = writer.get_uncommitted_ranges();
   if (ranges.is_empty()) return;

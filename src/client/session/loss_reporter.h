@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "client/write/writer.h"
 
@@ -24,7 +25,20 @@ class LossReporter {
   void report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp,
                      std::span<const pb::LostWrite> lost_writes = {});
   // The same for a writable layout that the metadata server may have aborted, with nothing lost.
-  void report_no_loss(const Layout& layout) { start_report(layout, {}); }
+  // If the layout has a reopen callback, removes and invokes that instead.
+  void report_no_loss(const Layout& layout);
+  // For a File that is still open. It calls report_no_loss() again once it has a new layout, so
+  // that a crash leaves an unreported loss at any time.
+  void set_reopen_callback(LayoutId layout_id, std::function<void()> callback) {
+    reopen_callbacks_[layout_id] = std::move(callback);
+  }
+  void remove_reopen_callback(LayoutId layout_id) { reopen_callbacks_.erase(layout_id); }
+  // Surround the reopen that such a callback starts with these two.
+  void begin_reopen() { ++started_reopen_count_; }
+  void finish_reopen();
+  [[nodiscard]] uint64_t get_finished_reopen_count() const { return finished_reopen_count_; }
+  // Returns when no reopen is running, or after the operation timeout.
+  Task<> wait_until_reopened();
   // In place of report_loss(): leaves the file with an unreported loss, until later handles have
   // repeated and committed the uncommitted writes of `writer`.
   void retain_loss(const Layout& layout, Writer& writer);
@@ -48,6 +62,9 @@ class LossReporter {
   Duration operation_timeout_;
   ReplyCallback on_reply_;
   std::deque<std::shared_ptr<LostTransaction>> retained_losses_;
+  std::map<LayoutId, std::function<void()>> reopen_callbacks_;
+  uint64_t started_reopen_count_ = 0;
+  uint64_t finished_reopen_count_ = 0;
   size_t pending_count_ = 0;
   LocalTime last_loss_time_;
   Condition finished_;

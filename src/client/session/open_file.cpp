@@ -6,6 +6,8 @@
 namespace leasefs::client {
 namespace {
 
+constexpr Duration kReopenRetryDelay = 100ms;
+
 Result<ByteRange> get_hull(std::span<const WritePiece> pieces) {
   ByteRange hull;
   for (const WritePiece& piece : pieces) {
@@ -53,8 +55,11 @@ class OpenFile final : public File {
         write_loss_count_(file_->seen_write_loss_count),
         reopen_mutex_(session.get_runtime(), 1) {
     if (options_.lock_owner) file_->has_lost_locks[*options_.lock_owner] = false;
+    register_reopen_callback();
   }
   ~OpenFile() override {
+    reopen_scope_.cancel_all();
+    remove_reopen_callback();
     if (options_.lock_owner) file_->has_lost_locks.erase(*options_.lock_owner);
     if (is_closed_ && !reopen_request_.write()) return;  // The handle may be in use again.
     handle_->get_layout().end({ErrorCode::kBadHandle, "the handle was released without close"});
@@ -207,6 +212,8 @@ class OpenFile final : public File {
     const auto permit = co_await reopen_mutex_.acquire();
     if (reopen_request_.write()) {
       const Status status = co_await commit_handle(handle_, Writer::CommitMode::kClose);
+      remove_reopen_callback();
+      if (ended_handle_) unreported_handles_.push_back(std::exchange(ended_handle_, nullptr));
       if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
       for (const auto& handle : std::exchange(unreported_handles_, {})) {
         session_.get_loss_reporter().report_no_loss(handle->get_layout());
@@ -340,14 +347,45 @@ class OpenFile final : public File {
                            "cannot reopen file {}: {}", get_file_id(), error.message);
     }
     if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
+    remove_reopen_callback();
     handle_ = std::move(opened->handle);
+    register_reopen_callback();
     // The reply to an OPEN whose layout had ended has only the file id.
     if (attributes_.mode() == 0) attributes_ = std::move(opened->attributes);
+    if (ended_handle_ && handle_->get_layout().get_status()) {
+      LossReporter& reporter = session_.get_loss_reporter();
+      reporter.report_no_loss(std::exchange(ended_handle_, nullptr)->get_layout());
+      co_return co_await reporter.wait_until_reported();
+    }
     co_return Status();
   }
 
  private:
   static Task<Status> do_nothing() { co_return Status(); }
+
+  void register_reopen_callback() {
+    if (!reopen_request_.write() || !handle_->get_layout().get_status()) return;
+    session_.get_loss_reporter().set_reopen_callback(handle_->get_layout().get_id(), [this] {
+      ended_handle_ = handle_;
+      reopen_scope_.spawn(reopen_in_background());
+    });
+  }
+
+  void remove_reopen_callback() {
+    session_.get_loss_reporter().remove_reopen_callback(handle_->get_layout().get_id());
+  }
+
+  // After a failure, the report of ended_handle_ is left to the next call or to close().
+  Task<> reopen_in_background() {
+    session_.get_loss_reporter().begin_reopen();
+    const absl::Cleanup on_exit = [this] { session_.get_loss_reporter().finish_reopen(); };
+    Status status;
+    do {
+      co_await sleep_for(session_.get_runtime(), status ? 0s : kReopenRetryDelay);
+      if (!ended_handle_ || is_closed_) co_return;
+      status = co_await reopen_handle();
+    } while (status || has_error(status, ErrorCode::kTimeout));
+  }
 
   // Excludes the uncommitted writes of other handles.
   [[nodiscard]] uint64_t get_own_size() const {
@@ -440,11 +478,13 @@ class OpenFile final : public File {
   pb::Attributes attributes_;
   std::shared_ptr<Handle> handle_;
   std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
+  std::shared_ptr<Handle> ended_handle_;  // Its empty report waits for a new layout.
   std::shared_ptr<SharedFile> file_;
   uint64_t lock_loss_count_;   // Of file_, at open.
   uint64_t write_loss_count_;  // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
   Semaphore reopen_mutex_;
+  TaskScope reopen_scope_;
 };
 
 }  // namespace

@@ -88,7 +88,14 @@ class ConnectedSession final : public Session {
   }
   Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) override {
     request.set_flushes_own_writers(true);
-    return state_.call<pb::Rename>(std::move(request));
+    LossReporter& reporter = state_.get_loss_reporter();
+    const uint64_t reopen_count = reporter.get_finished_reopen_count();
+    auto reply = co_await state_.call<pb::Rename>(request);
+    if (!has_error(reply, ErrorCode::kDataLost)) co_return reply;
+    // The request may have overtaken the empty report that follows a reopen of the source.
+    co_await reporter.wait_until_reopened();
+    if (reporter.get_finished_reopen_count() == reopen_count) co_return reply;
+    co_return co_await state_.call<pb::Rename>(std::move(request));
   }
   Task<Result<pb::GetExtendedAttributes::Reply>> call(
       pb::GetExtendedAttributes::Request request) override {
