@@ -6,6 +6,12 @@ restore, `fsck` kept printing `data is stored on`, for which the manual says to 
 **Cause.** `fsck` ignored the version of the replica.
 
 **Fix.** `DescribeLayout` returns the trimmed versions of a restored file. A replica below that version cannot be brought up to date, so
-`fsck` does not count it. Any other replica still counts.
+`fsck` does not count it.
 
-**Tests.** In `tests/cluster/test_restore_marks.py`: `test_fsck_ignores_a_stale_replica_of_a_deleted_file`.
+A second tester showed that this was incomplete: a replica at that version can lack the batches of the later commits. `fsck` now sends those records in
+`InspectReplica`, and counts no replica if all together have fewer batches of a commit than it lists.
+
+**Cost.** Three protocol fields. Only about the last 4,096 records of a file are checked, and none on a data server of an earlier release.
+
+**Tests.** In `tests/cluster/test_restore_marks.py`: `test_fsck_ignores_a_stale_replica_of_a_deleted_file`. In `tests/cluster/test_restore_evidence.py`:
+`test_fsck_ignores_a_stale_replica_with_untrimmed_records`.

@@ -46,18 +46,33 @@ struct ReplicaSearch {
   std::set<std::string> holder_names;
   std::set<std::string> unavailable_names;  // Servers that may have a replica.
   uint64_t trimmed_version = 0;  // A replica below it lacks records that nobody can send again.
+  pb::StripeRecords records;     // The last ones after `trimmed_version`.
+  std::map<int, uint64_t> stored_batch_counts;  // By index in `records`, on all replicas together.
 
   void add_result(const std::string& server_name, const Inspection& inspection) {
     if (!inspection) {
       unavailable_names.insert(server_name);
-    } else if (inspection->reply.exists() &&
-               inspection->reply.readable_version() >= trimmed_version) {
-      holder_names.insert(server_name);
+      return;
     }
+    const pb::InspectReplica::Reply& replica = inspection->reply;
+    if (!replica.exists()) return;
+    if (replica.readable_version() >= trimmed_version) holder_names.insert(server_name);
+    // An earlier release sends no counts, and may have every batch.
+    const auto& counts =
+        replica.batch_counts().empty() ? records.batch_counts() : replica.batch_counts();
+    for (int index = 0; index < counts.size(); ++index) stored_batch_counts[index] += counts[index];
+  }
+
+  [[nodiscard]] bool lacks_committed_batches() const {
+    return std::ranges::any_of(stored_batch_counts, [&](const auto& entry) {
+      const auto [index, count] = entry;
+      return index < std::min(records.kinds_size(), records.batch_counts_size()) &&
+             records.kinds(index) == pb::RECORD_COMMIT && count < records.batch_counts(index);
+    });
   }
 
   [[nodiscard]] std::string describe_result() const {
-    if (!holder_names.empty()) {
+    if (!holder_names.empty() && !lacks_committed_batches()) {
       return fmt::format("no replica is in sync and up, but data is stored on {}",
                          fmt::join(holder_names, ", "));
     }
@@ -71,6 +86,11 @@ struct ReplicaSearch {
                        fmt::join(names, ", "));
   }
 };
+
+pb::StripeRecords get_latest_records(const pb::DescribeLayout::Reply& layout, uint32_t stripe) {
+  const auto entry = layout.latest_records().find(stripe);
+  return entry != layout.latest_records().end() ? entry->second : pb::StripeRecords();
+}
 
 // True if `server` may store replicas that it cannot report.
 bool is_server_unavailable(const pb::DataServerStatus& server) {
@@ -111,7 +131,8 @@ class ReplicaComparison {
             &problems,
             {},
             unavailable_names_,
-            trimmed == layout.trimmed_versions().end() ? 0 : trimmed->second};
+            trimmed == layout.trimmed_versions().end() ? 0 : trimmed->second,
+            get_latest_records(layout, stripe)};
         for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
           if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
         }
@@ -166,6 +187,7 @@ class ReplicaComparison {
     call.address = servers_[replica.server_id].address();
     call.request.set_file_id(replica.layout->attributes().file_id());
     call.request.set_stripe(replica.stripe);
+    *call.request.mutable_records() = get_latest_records(*replica.layout, replica.stripe);
     replicas_.push_back(replica);
   }
 

@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the time of find_drain_dependencies().
 constexpr size_t kMaxCheckedStripeCount = 100'000;
+// Bounds the size of a reply to DescribeLayout.
+constexpr size_t kMaxDescribedRecordCount = 4096;
 
 // Returns what a comparison of the file with its replicas cannot show.
 std::string describe_file_problem(const State& state, const DataServers& servers,
@@ -290,6 +292,11 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   if (file->is_restored) {
     for (const auto& [index, stripe] : file->stripes.get_entries()) {
       (*reply.mutable_trimmed_versions())[index] = stripe.get_trimmed_version();
+      if (servers_.count_available_replicas(file->placement.stripes[index]) > 0) continue;
+      const size_t record_count =
+          std::min(stripe.records.size(), kMaxDescribedRecordCount / file->stripes.size() + 1);
+      append_stripe_records(std::span(stripe.records).last(record_count),
+                            (*reply.mutable_latest_records())[index]);
     }
   }
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
