@@ -143,17 +143,22 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
+- [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
+- [A late copy of a drain request undid the undrain (open)](bug-late-operator-request.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [The room for a replacement was too small (open)](bug-replacement-room-is-too-small.md)
+- [A restore undoes a `chmod` and keeps the later bytes (open)](bug-restore-undoes-chmod.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
+- [A write stalls if two data servers have slow links (open)](bug-two-slow-servers.md)
+- [A crashed writer without a write segment leaves no unreported loss (open)](bug-writers-without-segments.md)
 
 Fixed; an entry names any part that remains:
 
@@ -163,6 +168,7 @@ Fixed; an entry names any part that remains:
 - [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
 - [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
 - [A forward step of the wall clock emptied the trash](bug-clock-step-empties-trash.md)
+- [A successful close left an unreported loss](bug-close-preceded-empty-report.md)
 - [Copies took the space of returned writes](bug-commit-fails-in-rare-seeds.md)
 - [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
 - [Documents that contradicted each other](bug-contradictions.md)
@@ -183,9 +189,11 @@ Fixed; an entry names any part that remains:
 - [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
 - [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
+- [A drain waited silently for a stripe without a source](bug-drain-without-source.md)
 - [A mirror with an empty disk superseded the absent, intact one](bug-emptied-mirror-replaces-absent-one.md)
 - [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
 - [An empty path named the root](bug-empty-path-names-root.md)
+- [A crash after an earlier expiry left no unreported loss](bug-empty-report-preceded-reopen.md)
 - [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
 - [A file that entered a quota took the room of uncommitted writes](bug-entering-file-ignores-grants.md)
 - [Error messages printed the control characters of names](bug-error-prints-control-characters.md)
@@ -200,6 +208,7 @@ Fixed; an entry names any part that remains:
 - [A process exited with 0 before its commit](bug-exit-before-commit.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
 - [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
+- [Three tests that failed intermittently](bug-flaky-tests.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
 - [`fsck` counted a stale replica of a deleted file as its data](bug-fsck-counts-stale-replica.md)
@@ -219,6 +228,7 @@ Fixed; an entry names any part that remains:
 - [Without free inodes, `write` succeeded and `close` failed](bug-inode-exhaustion.md)
 - [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
 - [An invalid compressed block was committed](bug-invalid-compressed-block.md)
+- [An inventory erased the mark of a mount that had outlived a restore](bug-inventory-erases-mark.md)
 - [A new replica that could not reach its sources failed commits](bug-isolated-copy-target.md)
 - [A metadata server that reached only etcd stayed active](bug-isolated-metadata-server.md)
 - [The repair of a closed file never left a target that could not reach its source](bug-isolated-target-of-closed-files.md)
@@ -227,7 +237,6 @@ Fixed; an entry names any part that remains:
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes](bug-last-mapped-page.md)
 - [A late mark damaged what was saved after the loss](bug-late-mark.md)
-- [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
 - [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
@@ -271,7 +280,9 @@ Fixed; an entry names any part that remains:
 - [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
 - [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
 - [A data server reported read errors after they had ended](bug-read-error-outlives-repair.md)
+- [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
 - [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
+- [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
@@ -282,6 +293,7 @@ Fixed; an entry names any part that remains:
 - [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
 - [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
 - [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
+- [Repeated writes between lost ranges kept a rename refused](bug-repeated-writes-in-gaps.md)
 - [The library's documented recovery ended in a refused rename](bug-repeated-writes-refused-rename.md)
 - [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
 - [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
@@ -290,8 +302,10 @@ Fixed; an entry names any part that remains:
 - [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
 - [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
+- [After a restore, a stripe on a replaced disk read as zeros](bug-restore-after-disk-replacement.md)
 - [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
 - [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
+- [A restore dropped the mark of a failed write-back](bug-restore-drops-mark-of-lost-stores.md)
 - [A restore dropped the mark of a lost tail or overwrite](bug-restore-drops-mark-without-holes.md)
 - [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
 - [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
@@ -301,6 +315,7 @@ Fixed; an entry names any part that remains:
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
+- [A restore changed the order of modification times](bug-restore-reorders-modification-times.md)
 - [A second restore marked a file again after `accept-loss`](bug-restore-repeats-accepted-loss.md)
 - [`get` copied the holes of a restored file with an unreported loss](bug-restore-resets-hole-count.md)
 - [A restore did not wait for data servers that were added after the backup](bug-restore-skips-added-servers.md)
@@ -310,8 +325,10 @@ Fixed; an entry names any part that remains:
 - [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
 - [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
 - [After a restore, a replica that failed to load counted as empty](bug-restore-unreadable-replica.md)
+- [After a restore, the wall clock alone expired the trash](bug-restored-trash-expires-by-wall-clock.md)
 - [A process that resumed counted as a mirror of files that it lacked](bug-resumed-server-skips-listing.md)
 - [Of two copies on one server, the intact one was deleted](bug-returning-disk.md)
+- [A daemon detached a successor with its device number](bug-reused-device-number.md)
 - [`rm -r` followed a new link out of its tree](bug-rm-follows-new-symlink.md)
 - [`rm -rf` stopped at a file that had vanished](bug-rm-force-stops-at-vanished-file.md)
 - [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
@@ -331,7 +348,9 @@ Fixed; an entry names any part that remains:
 - [Spares kept too much room](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
+- [Another machine's read made a mapping lose its stores](bug-split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
+- [A rebalance to an isolated target waited silently, and blocked drains](bug-stalled-rebalance-blocks-drain.md)
 - [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
 - [`status` counted a restarted server as a mirror of batches that it had lost](bug-status-misses-batches-of-wide-files.md)

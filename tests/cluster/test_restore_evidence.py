@@ -11,7 +11,6 @@ import pytest
 
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
                               stop_data_servers, take_backup, wait_until_fsck_passes)
-from cluster.test_move_planning import mark_known_issue
 from cluster.workloads import MIB
 from support.cluster import Cluster
 from support.kernel import HAS_SHARED_MAPPINGS
@@ -140,8 +139,7 @@ def test_restore_keeps_the_order_of_modification_times(
     assert even_time <= odd_time
 
 
-@pytest.mark.parametrize("has_stale_replica", [
-    False, mark_known_issue(True, "a replica at the trimmed version counts without the batches")])
+@pytest.mark.parametrize("has_stale_replica", [False, True])
 def test_fsck_ignores_a_stale_replica_with_untrimmed_records(
         start_cluster: StartCluster, has_stale_replica: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
