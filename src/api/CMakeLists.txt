@@ -15,7 +15,7 @@ set_target_properties(leasefs_api PROPERTIES
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 configure_file(leasefs.pc.in leasefs.pc @ONLY)
-write_basic_package_version_file(leasefs-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(leasefs-config-version.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS leasefs_api EXPORT leasefs LIBRARY DESTINATION lib)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/leasefs DESTINATION include)
