@@ -97,7 +97,8 @@ def test_stored_cluster_has_its_content_on_every_mirror(
 
     client = cluster.start_client()
     client.write_file("/recent/abandoned", b"later", offset=2000)
-    assert client.read_file("/recent/abandoned")[100:] == bytes(1900) + b"later"
+    tail = (bytes(1900) + b"later").ljust(expected["recent/abandoned"]["size"] - 100, b"\0")
+    assert client.read_file("/recent/abandoned")[100:] == tail
     assert cluster.run_json_command("stat", "/settled/abandoned")["lost_transaction_count"] == 1
 
 
