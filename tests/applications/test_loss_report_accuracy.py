@@ -1,0 +1,138 @@
+"""Loss reports and unreported losses after an eviction or a forced unmount.
+
+In each test, the parameter values without an xfail mark are the controls.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import time
+
+import pytest
+
+from applications.interpreter import (execute_line, execute_successfully, send_line,
+                                      start_interpreter)
+from applications.machines import Machines
+from applications.marks import needs_shared_mappings
+from applications.test_mount_shutdown import (IDLE_SECONDS, MNT_FORCE, SYNCED_STORES, detach_mount,
+                                              start_machines_with_long_lease, try_rename)
+from support.client import ClientError
+from support.processes import wait_until
+from support.users import needs_root
+
+# Every second page, so that each has its own write-back request.
+STORE_OFFSETS = range(0, 40960, 8192)
+# The opener exits after its child has closed the descriptor and kept the mapping.
+FORK_WITH_MAPPING = (
+    "pipe = os.pipe(); os.fork() == 0 and (os.close(descriptor), os.write(pipe[1], b'x'), "
+    "sys.stdin.read(), ctypes.memmove(address, b'data', 4), os._exit(0)); "
+    "os.read(pipe[0], 1); os._exit(0)")
+
+
+def mark_failure(*values, reason: str, strict: bool = True):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=strict, raises=AssertionError,
+                                                         reason=reason))
+
+
+def list_holders(cluster, path: str) -> list[dict]:
+    return cluster.run_json_command("layout", path)["holders"]
+
+
+def is_byte_readable(descriptor: int, offset: int) -> bool:
+    try:
+        return len(os.pread(descriptor, 1, offset)) == 1
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("page_count, is_recalled", [
+    (1, False),
+    mark_failure(5, False, reason="the first report discards the abort time that later ones need"),
+    mark_failure(1, True, reason="a layout without a write segment has no abort time")])
+def test_lost_stores_hide_no_commit_of_the_next_lock_holder(cluster, page_count: int,
+                                                            is_recalled: bool) -> None:
+    machines, content = Machines(cluster, 2), os.urandom(STORE_OFFSETS.stop)
+    path = machines.paths[1] / "new"
+    path.write_bytes(content)
+    wait_until(lambda: not list_holders(cluster, "/new"), "the first handle is released")
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(
+            writer, "fcntl.flock(descriptor, fcntl.LOCK_EX)",
+            "import mmap; mapping = mmap.mmap(descriptor, 0)",
+            f"for offset in {STORE_OFFSETS[:page_count]}: mapping[offset] ^= 1")
+        holder, = list_holders(cluster, "/new")
+        if is_recalled:
+            with open(path, "ab") as file:
+                file.write(b"trailer")
+        cluster.run_command("evict", holder["client_name"])
+        with open(path, "r+b", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.write(content)
+            os.fsync(file.fileno())
+        if (result := execute_line(writer, "mapping.flush()")) != "EIO":
+            pytest.fail(f"msync gave {result!r}, expected EIO")
+    with open(path, "rb") as file:
+        assert [offset for offset in STORE_OFFSETS
+                if not is_byte_readable(file.fileno(), offset)] == []
+
+
+@pytest.mark.parametrize("is_reopened", [
+    False, mark_failure(True, reason="a reopened handle counts as opened after the abort")])
+def test_head_from_a_reopened_handle_is_no_rewrite(cluster, is_reopened: bool) -> None:
+    head_writer, tail_writer = cluster.start_client(), cluster.start_client("tail_writer")
+    head_writer.write_file("/state", b"old")
+    with head_writer.open_file("/new", "w") as file:
+        tail_writer.open_file("/new", "w").write(4, b"tail")
+        tail_writer.process.kill()
+        cluster.run_command("evict", tail_writer.client_id)
+        if is_reopened:
+            cluster.run_command("evict", head_writer.client_id)
+        file.sync()
+        file.write(0, b"head")
+    with contextlib.suppress(ClientError):
+        head_writer.rename_file("/new", "/state")
+    assert head_writer.read_file("/state") == b"old"
+
+
+@needs_root
+@needs_shared_mappings
+@pytest.mark.parametrize("idle_seconds", [
+    IDLE_SECONDS, mark_failure(0, reason="a process with only a mapping counts as no holder")])
+def test_child_with_a_mapping_replaces_no_file_after_a_forced_unmount(start_cluster,
+                                                                      idle_seconds: int) -> None:
+    machines = start_machines_with_long_lease(start_cluster)
+    with start_interpreter(machines.paths[0] / "new") as writer:
+        execute_successfully(writer, *SYNCED_STORES[:3])
+        send_line(writer, FORK_WITH_MAPPING)
+        writer.wait()
+        time.sleep(idle_seconds)
+        detach_mount(machines, MNT_FORCE)
+    machines.mounts[0].process.wait(60)
+    try_rename(machines)
+    assert (machines.paths[1] / "state").read_bytes() == b"old"
+
+
+@pytest.mark.parametrize("is_concurrent", [
+    False, mark_failure(True, reason="each handle overwrites the remainder with its own copy")])
+def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent: bool) -> None:
+    client = cluster.start_client()
+    client.write_file("/state", b"old")
+    client.write_file("/new", b"saved", offset=8)
+    file = client.open_file("/new", "w")
+    file.write(0, b"headtail")
+    cluster.run_command("evict", client.client_id)
+    with pytest.raises(ClientError):
+        file.close()
+    with client.open_file("/new", "w") as file:
+        file.write(0, b"head")
+        if is_concurrent:
+            client.write_file("/new", b"tail", offset=4)
+    if not is_concurrent:
+        client.write_file("/new", b"tail", offset=4)
+    with contextlib.suppress(ClientError):
+        client.rename_file("/new", "/state")
+    assert client.read_file("/state") == b"headtailsaved"
