@@ -6,6 +6,7 @@ import os
 import pytest
 
 from history import faults, storage_faults
+from history.clock import LocalClock
 from history.recording import (INTERFACES, SERVER_COUNT, Recording, list_application_errors,
                                repeat_in_background)
 from support.build import BINARY
@@ -20,6 +21,7 @@ SMALL_DISK_SIZE = 128 << 20
 CLIENT_DELAYS = [(3000, 50), (50, 3000), (50, 50), (2000, 50), (50, 2000)]
 # The same for one holder of directory leases, whose revocations arrive after a change could end.
 LEASE_HOLDER_DELAYS = (50, 20_000)
+METRICS_SAMPLE_COUNT = 200
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
@@ -116,20 +118,37 @@ def test_full_disks_refuse_writes_and_lose_none(start_cluster, request, is_soak)
                 if "[Errno 28]" not in error and "(mapped file)" not in error], report.format_text()
 
 
+def sample_intervals_without_request(cluster, server: str, method: str) -> list[tuple[int, int]]:
+    """Returns (start, end) times of LocalClock between which `server` answered no `method`."""
+    start_times, end_times = {}, {}  # By the count of requests.
+    for _ in range(METRICS_SAMPLE_COUNT):
+        request_time = LocalClock.get_earliest_time()
+        metrics = fetch_metrics(cluster, server, f'method="{method}"')
+        request_count = metrics["leasefs_metadata_request_duration_seconds_count"]
+        start_times.setdefault(request_count, LocalClock.get_latest_time())
+        end_times[request_count] = request_time
+    return list(zip(start_times.values(), end_times.values()))
+
+
 def test_cached_names_and_removed_open_files_stay_correct(start_cluster, is_soak):
     cluster = start_cluster(data_servers=SERVER_COUNT, is_partitionable=True)
     recording = Recording(cluster, lease=10, may_evict=False)
+    server = cluster.get_active_metadata_server()
 
-    def has_used_lease():
+    def has_used_lease() -> bool:
+        # The clock probe takes one round trip. A Stat request, which the server's count cannot tell
+        # from the library's, would add a second.
+        intervals = sample_intervals_without_request(cluster, server, "StatPath")
         return any(lookup.kind == "fetch" and lookup.size
-                   and lookup.end - lookup.start < 1000 * sum(LEASE_HOLDER_DELAYS)
+                   and lookup.end - lookup.start < 2 * 1000 * sum(LEASE_HOLDER_DELAYS)
+                   and any(start < lookup.start and lookup.end < end for start, end in intervals)
                    for lookup in recording.list_operations("client0"))
 
     with delay_traffic(BINARY.parent / "leasefs_packet_delay", cluster.get_group_id("client0"),
                        *LEASE_HOLDER_DELAYS):
         for interface in "mount", *INTERFACES:
             recording.start_recorder(interface, workload="names")
-        wait_until(has_used_lease, "a stat takes less than a round trip")
+        wait_until(has_used_lease, "a stat sends only a clock probe")
         group = faults.LeaseFaults(cluster, recording.log, 0.5, recording)
         faults.run_fault_groups([group], SOAK_DURATION * is_soak or 10)
         report = recording.finish_history()

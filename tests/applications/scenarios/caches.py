@@ -1,4 +1,4 @@
-"""What a mount answers without a request must not hide a change by another machine."""
+"""What a mount answers from its caches must not hide a change by another machine."""
 
 import contextlib
 import errno
