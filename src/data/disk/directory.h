@@ -6,6 +6,9 @@
 
 namespace leasefs::data {
 
+inline constexpr const char* kKeyPoliciesName = "key-policies";
+inline constexpr const char* kServerListName = "servers";
+
 inline constexpr std::string_view kIdentityName = "identity";
 
 struct DirectoryContents {

@@ -1,13 +1,9 @@
 #include "data/service/key_policy_store.h"
 
+#include "data/disk/directory.h"
 #include "data/service/message_file.h"
 
 namespace leasefs::data {
-namespace {
-
-constexpr const char* kFileName = "key-policies";
-
-}  // namespace
 
 void KeyPolicyStore::merge_policies(
     const google::protobuf::RepeatedPtrField<pb::KeyPolicy>& policies) {
@@ -20,7 +16,7 @@ void KeyPolicyStore::merge_policies(
 }
 
 Task<Result<std::string>> KeyPolicyStore::load_file(DiskPointer disk) {
-  CO_ASSIGN_OR_RETURN(const std::string body, co_await load_message_file(disk, kFileName));
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await load_message_file(disk, kKeyPoliciesName));
   pb::StoredKeyPolicies stored;
   if (!stored.ParseFromString(body) || stored.cluster_id() != disks_.get_identity().cluster_id()) {
     co_return "";
@@ -55,7 +51,7 @@ Task<Result<rpc::Response<pb::ExchangeKeyPolicies>>> KeyPolicyStore::exchange_po
   for (const auto& [disk, content] : contents) {
     Status result;
     if (content != merged && !policies_.empty())
-      result = co_await save_message_file(disk, kFileName, merged);
+      result = co_await save_message_file(disk, kKeyPoliciesName, merged);
     if (!status) status = std::move(result);
   }
   CO_RETURN_IF_ERROR(status);

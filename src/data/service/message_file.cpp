@@ -15,6 +15,13 @@ struct MessageHeader {
   uint32_t body_checksum;
 };
 
+Task<Status> write_file(Disk& directory, std::string name, Buffer blocks) {
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await directory.open_file(name, Disk::OpenMode::kCreateIfMissing));
+  CO_RETURN_IF_ERROR(co_await opened.file->write(0, BufferList(1, blocks)));
+  co_return co_await opened.file->sync();
+}
+
 }  // namespace
 
 Task<Result<std::string>> load_message_file(DiskPointer disk, std::string name) {
@@ -40,12 +47,12 @@ Task<Status> save_message_file(DiskPointer disk, std::string name, std::string c
   std::ranges::copy(content, blocks.data() + sizeof(MessageHeader));
   const std::string temporary_name = name + ".tmp";
   Disk& directory = disk->get_storage().get_disk();
-  CO_ASSIGN_OR_RETURN(
-      const OpenedFile opened,
-      co_await directory.open_file(temporary_name, Disk::OpenMode::kCreateIfMissing));
-  CO_RETURN_IF_ERROR(co_await opened.file->write(0, BufferList(1, blocks)));
-  CO_RETURN_IF_ERROR(co_await opened.file->sync());
-  CO_RETURN_IF_ERROR(co_await directory.rename_file(temporary_name, name));
+  Status status = co_await write_file(directory, temporary_name, blocks);
+  if (status) status = co_await directory.rename_file(temporary_name, name);
+  if (!status) {
+    std::ignore = co_await directory.remove_file(temporary_name);
+    co_return status;
+  }
   co_return co_await disk->get_storage().sync_directory();
 }
 

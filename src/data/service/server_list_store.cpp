@@ -4,17 +4,16 @@
 
 #include <set>
 
+#include "data/disk/directory.h"
 #include "data/service/message_file.h"
 
 namespace leasefs::data {
 namespace {
 
-constexpr const char* kFileName = "servers";
-
 Task<Status> update_file(DiskPointer disk, std::string content) {
-  const Result<std::string> stored = co_await load_message_file(disk, kFileName);
+  const Result<std::string> stored = co_await load_message_file(disk, kServerListName);
   if (stored && *stored == content) co_return Status();
-  co_return co_await save_message_file(disk, kFileName, content);
+  co_return co_await save_message_file(disk, kServerListName, content);
 }
 
 }  // namespace
@@ -42,10 +41,10 @@ Task<Result<pb::ServerList>> ServerListStore::load_lists() {
   pb::ServerList merged;
   std::set<std::string> seen_members;
   for (const DiskPointer& disk : router_.list_disks()) {
-    const Result<std::string> content = co_await load_message_file(disk, kFileName);
+    const Result<std::string> content = co_await load_message_file(disk, kServerListName);
     if (!content) {
       spdlog::error("cannot read {}/{} after a restore: {}; repair the disk, or remove the file",
-                    disk->get_path(), kFileName, content.error().message);
+                    disk->get_path(), kServerListName, content.error().message);
       co_return tl::unexpected(content.error());
     }
     pb::ServerList list;
