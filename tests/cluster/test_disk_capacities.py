@@ -144,6 +144,20 @@ def test_available_space_fits_beside_an_open_file(start_cluster) -> None:
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="df ignores the reserve for its own mount's files, which may be closed")
+def test_available_space_fits_beside_an_open_file_of_the_same_mount(start_cluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
+    client, directory = start_client(cluster), cluster.mount().path
+    create_file(client, "/open", 84)
+    with open(directory / "open", "ab", buffering=0) as file:
+        file.write(b"x")
+        time.sleep(SPACE_REPORT_SECONDS)
+        status = os.statvfs(directory)
+        block_count = status.f_bavail * status.f_frsize // MIB * 3 // 4
+        assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
 def test_one_small_server_does_not_limit_the_available_space(start_cluster) -> None:
     cluster = start_cluster(data_servers=8, metadata_servers=1, capacity="96MiB")
     cluster.reconfigure_node("ds7", capacity="20MiB")

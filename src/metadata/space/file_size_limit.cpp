@@ -22,18 +22,56 @@ struct Member {
   }
 };
 
-// Returns the space that `replica_count` replicas of equal size can fill on the disks.
-uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_count) {
+bool has_other_writer(const Term& term, FileId file_id, ClientId client_id) {
+  const File* file = term.state.find_file(file_id);
+  return file != nullptr && std::ranges::any_of(file->writer_ids, [&](LayoutId layout_id) {
+           return term.state.layouts.at(layout_id).client_id != client_id;
+         });
+}
+
+// Returns, by server, the size of the replicas that other clients write, which bounds the reserve
+// for their replacement. The files of `client_id` may be closed already: the kernel releases a file
+// after close() has returned, and replacement_bytes includes it until the next heartbeat.
+absl::flat_hash_map<ServerId, uint64_t> sum_foreign_replica_bytes(const Term& term,
+                                                                  ClientId client_id) {
+  absl::flat_hash_map<ServerId, uint64_t> sums;
+  for (const auto& [file_id, file] : term.space_ledger.get_files()) {
+    if (file.target_count == 0 || !has_other_writer(term, file_id, client_id)) continue;
+    for (const auto& [stripe, byte_count] : file.stored_bytes) {
+      if (stripe >= file.placement.stripes.size()) continue;
+      const StripePlacement placement = file.placement.stripes[stripe];
+      for (const ReplicaPlacement& replica : placement.replicas) {
+        if (replica.is_writable()) sums[replica.server_id] += byte_count;
+      }
+    }
+  }
+  return sums;
+}
+
+// Returns the space that `replica_count` replicas of equal size can fill on the disks, if those
+// keep at most `max_reserved_bytes` of their reserve.
+uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_count,
+                                uint64_t max_reserved_bytes) {
   if (report.disks().empty()) return UINT64_MAX;
+  const double reserved_fraction =
+      max_reserved_bytes < report.reserved_bytes()
+          ? static_cast<double>(max_reserved_bytes) / report.reserved_bytes()
+          : 1;
+  std::vector<uint64_t> disk_sizes;
   uint64_t total_bytes = 0;
-  for (const pb::DiskFreeSpace& disk : report.disks()) total_bytes += disk.unreserved_bytes();
+  for (const pb::DiskFreeSpace& disk : report.disks()) {
+    const uint64_t reserved_bytes = subtract_saturating(disk.free_bytes(), disk.unreserved_bytes());
+    disk_sizes.push_back(subtract_saturating(
+        disk.free_bytes(), static_cast<uint64_t>(reserved_bytes * reserved_fraction)));
+    total_bytes += disk_sizes.back();
+  }
   // Each disk loses less than one replica, so this size fits.
   const uint64_t min_size = total_bytes / (replica_count + report.disks_size());
   if (min_size == 0) return 0;
   std::vector<uint64_t> sizes;
-  for (const pb::DiskFreeSpace& disk : report.disks()) {
-    for (uint64_t count = disk.unreserved_bytes() / min_size; count > 0; --count) {
-      sizes.push_back(disk.unreserved_bytes() / count);
+  for (const uint64_t disk_bytes : disk_sizes) {
+    for (uint64_t count = disk_bytes / min_size; count > 0; --count) {
+      sizes.push_back(disk_bytes / count);
     }
   }
   const auto size = sizes.end() - replica_count;
@@ -42,7 +80,7 @@ uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_
 }
 
 std::vector<Member> list_members(const Term& term, const DataServers& servers,
-                                 std::vector<Candidate> candidates) {
+                                 std::vector<Candidate> candidates, ClientId client_id) {
   count_default_replicas(candidates, term.options.mirror_count);
   std::erase_if(candidates, [](const Candidate& entry) { return entry.replica_count == 0; });
   std::vector<uint32_t> domain_indexes;
@@ -51,17 +89,20 @@ std::vector<Member> list_members(const Term& term, const DataServers& servers,
   const size_t target_count = count_replacement_targets(domain_indexes, term.options.mirror_count);
   const double max_count =
       std::ranges::max(candidates, {}, &Candidate::replica_count).replica_count;
+  auto foreign_bytes = sum_foreign_replica_bytes(term, client_id);
   std::vector<Member> members;
   for (const Candidate& candidate : candidates) {
     const double count = candidate.replica_count;
     const double incoming_count =
         target_count > 0 ? std::clamp(max_count / target_count, 1.0, count) : 0;
     const SpaceLedger::ServerSpace share = term.space_ledger.get_share(candidate.server_id);
+    const uint64_t reserved_bytes =
+        share.spare_bytes + std::min(share.replacement_bytes, foreign_bytes[candidate.server_id]);
     const uint64_t free_bytes =
-        std::min(subtract_saturating(share.free_bytes, share.copy_bytes + share.replacement_bytes +
-                                                           share.spare_bytes),
+        std::min(subtract_saturating(share.free_bytes, share.copy_bytes + reserved_bytes),
                  compute_fillable_bytes(servers.get_server(candidate.server_id).report.space(),
-                                        static_cast<uint32_t>(std::ceil(count + incoming_count))));
+                                        static_cast<uint32_t>(std::ceil(count + incoming_count)),
+                                        reserved_bytes));
     members.push_back(
         {candidate.domain_index, count, incoming_count, static_cast<double>(free_bytes)});
   }
@@ -106,11 +147,12 @@ bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t 
 
 }  // namespace
 
-uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t max_bytes) {
+uint64_t limit_file_size(const Term& term, const DataServers& servers, ClientId client_id,
+                         uint64_t max_bytes) {
   const uint32_t mirror_count = term.options.mirror_count;
   std::vector<Candidate> candidates = servers.get_candidates();
   if (count_domains(candidates) < mirror_count) return max_bytes;
-  std::vector<Member> members = list_members(term, servers, std::move(candidates));
+  std::vector<Member> members = list_members(term, servers, std::move(candidates), client_id);
   double stripe_count = 0;
   for (const Member& member : members) stripe_count += member.replica_count / mirror_count;
   double file_bytes = 0;
