@@ -88,3 +88,36 @@ A second independent reviewer, a model, read the changes up to `6450133`. It fou
 | `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | The replicas cannot tell that file from [one with a lost overwrite](bug-restore-drops-mark-without-holes.md) | The old test was not wrong; its assertion is now an expected failure |
 | `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` checks the final placement after the writer has left | It required [dropping the holder of uncommitted writes](bug-emptied-mirror-replaces-absent-one.md) | The old test was wrong; as strict |
 | `wait_for_state` in `several_disks_test.cpp` also waits for the heartbeat's reply | A read overtook that reply with half of all seeds, and a change of the random sequence made the test's seed one of them | The old test was wrong. A repeated read was weaker; this is the reviewer's version, which also checks the error |
+
+## Changes from `24c85e6` to `4958e3c`
+
+An independent reviewer, a model, read each changed or removed line of the existing tests and checkers. It ran nothing, so
+the corrections are untested. `spec/` and the seeds are unchanged.
+
+### Rejected
+
+| Change | Verdict | Correction |
+| --- | --- | --- |
+| `test_entry_of_the_previous_release_is_compared_with_its_directory` inverts its assertion for `owner` and `partial` | The old test was not wrong: `undelete` promised the mode, and the previous release restored it. [The restriction](bug-old-trash-entries-misjudge-directories.md) is safer, but it weakens that promise. `rotated` is stricter | Keep the new test. Restore the two old cases as strict expected failures, and name them in the README's known issues |
+| `kMaxEmptyDiskBytes` in `recovery_checks.cpp` is 3 blocks in place of 2 | The old limit lacked [the server list](bug-restore-skips-added-servers.md). The new one is looser: a disk without that file may leak one block | Use the limit `(disk->has_file("servers") ? 3 : 2) * kBlockSize` |
+| `is_cached` and the scenarios of repeated opens, own writes and cached bytes count requests in place of requiring zero elapsed time | The old tests were wrong: [a lease needs a probe](bug-stopped-clocks.md). The new ones are weaker: zero time excluded every awaited request, but `UncachedCallCounter` counts six methods, so a `close` that awaits LAYOUTRETURN passes | Also count `pb::ReadDirectory`, `pb::GetExtendedAttributes`, `pb::LayoutCommit`, `pb::LayoutReturn` and `pb::FinishRead` |
+
+### Accepted
+
+| Change | Old test | New test |
+| --- | --- | --- |
+| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expects 4 replicas in place of 5 | Outdated: [the surplus replica is now merged](bug-old-disk-of-last-mirror.md) | Stricter. The count is exact, the absent mirror must still stay, and the stripe must be degraded |
+| `write_to_two_silent_servers` selects servers that share no stripe | Wrong: it relied on the random placement. With both mirrors of a stripe isolated, no commit is possible | As strict, with two of four servers silent and the same limits |
+| The snapshot test refuses version 5 in place of 4 | Outdated: version 4 exists | As strict |
+| `test_replicas_that_appear_after_a_change` removes the `servers` files | Outdated: with them, the restore waits for the added servers, which `test_restore_waits_for_servers_that_were_added` checks | As strict. The servers again know only the backup's list, and the assertions are the same |
+| `crash_writer` waits for the next stripe version in place of version 2 | Correct, but only for one commit and one crash | As strict |
+| `test_dense_file_with_an_aborted_writer_is_readable` waits for a version sum of at least 4 | Outdated: [a changed loss status adds records](bug-restore-marks-intact-file.md) | As strict. The two commits alone cannot reach 4, and the bytes must now match |
+| `ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach` no longer blocks the metadata servers | Wrong: it required reads that are stale after a clock stop | It requires exactly one probe per read. [The cost in availability](bug-stopped-clocks.md) is recorded |
+| The name cache history awaits a lookup below two round trips in place of one | Wrong for the same reason | As strict. The probe takes the added round trip, and the server must count no `StatPath` meanwhile. The faults and the checker are the same |
+| `RebalanceAwaitsASuspectedTargetWithoutOtherMoves` | Wrong: it required [an unbalanced result](bug-rebalance-ends-unbalanced.md) | As strict. The other moves must still end within 20 s, and the target must get its replicas. A second test keeps the old assertion for a server that needs none |
+| `StepLengthTest` takes each step's minimum of two runs | Wrong: one inflated sample failed it. That cause is [inferred](bug-flaky-tests.md) | As strict for work that repeats: the ratio and the workload are the same, both runs always execute, and the minimum also lowers the bound. It misses a cost that only the first run of a process has |
+| `test_copy_of_a_drain_request_does_not_undo_the_undrain` expects success | Wrong: the refusal made a waiting command [execute again](bug-late-operator-request.md) | As strict. The state is still checked, and a new test requires the refusal of a first delivery |
+| `test_write_that_returns_keeps_its_space_against_other_programs` has an `operation_timeout` of 5 s | Not wrong, but the commit now waits for half of that timeout | As strict: the disk stays full during `close`, so a longer wait cannot pass. Any `ClientError` counts as the known bug; it should accept only `ENOSPC` |
+| `test_stored_cluster_has_its_content_on_every_mirror` pads the expected tail | Not wrong | Identical for versions 1 and 2. The new case, a restored version 3, takes its expected size from the system; it should require at most the 1,053,600 bytes of the abandoned write |
+| `check_order_after_clock_stop_and_failover`, `fill_cluster`, `fill_file_system`, `ScriptedMetadataServer`, the mutant `cached_degraded_count` | Not wrong | As strict. The existing cases have the same faults and assertions |
+| The unmount tests require the case without idle time, and add an orphan | Not wrong | Stricter |
