@@ -14,16 +14,19 @@ hole. Such an extent had been overwritten; any other stays readable. `accept-los
 
 An evicted client goes on writing until it learns of the eviction, perhaps after the next job. So the server lowers the stamp to the time of the abort.
 
-## Stores into a mapping
+## Stores into a mapping (open)
 
-Lost stores read as the older bytes too, because a page that differs from the file may also lack another machine's commit. After a failed write-back, the mount now reads the pages through a new handle.
-If their digests show that the file has not changed, the differences are exactly the stores. They get the time of their layout's abort.
+Lost stores read as the older bytes too, on a marked file. Two attempts were undone. In both, the mount read the pages through a new handle after a failed write-back.
+If their digests showed that the file had not changed, the differences were exactly the stores.
 
-A handle with a live layout first used the stamp of its report. That was undone: a process that had lost its lock on another file made the next holder's commit
-unreadable, as `test_store_into_a_mapping_is_not_saved` showed.
+1. They got the stamp of their report. A process that had lost its lock on another file then made the next holder's commit unreadable: `test_store_into_a_mapping_is_not_saved`.
+2. Only a handle with a revoked layout gave them a stamp, the time of its abort (d404234). A process that stored after losing its lock then made committed bytes unreadable, on which the next holder relies.
+   CI found it: `test_stores_beside_a_failed_descriptor_fail_visibly[lock]` failed in half of its runs. The first of the file's handles reports, and they are ordered by address.
+   A fixed order would only hide the bug, because a single handle shows it every time: `test_store_after_a_lost_lock_hides_no_committed_byte`.
 
-Cost: one open and one read for each failed write-back. The older bytes stay readable unless the handle has lost a lock or writes with its layout, and also if one of the pages was changed by another machine or already has a lost byte.
-Tests: `test_lost_store_does_not_read_as_the_older_bytes`, `test_lost_store_hides_no_other_byte`.
+The kernel sends no request for a store, so one before the abort and one after it produce the same write-back. No rule can hide the older bytes for the first and keep them for the second.
+
+Expected to fail: `test_lost_store_does_not_read_as_the_older_bytes`, `test_lost_store_beside_another_commit_is_unreadable` and the first case of `test_lost_store_hides_no_other_byte`.
 
 ## What remains
 

@@ -23,27 +23,12 @@ HandleList list_mappable_handles(const Request& request, FileId file_id) {
 }
 
 // Returns the count of bytes below the end of the file, and fills the rest of `pages` with zeros.
-Task<Result<uint64_t>> read_padded(std::shared_ptr<client::File> file, uint64_t offset,
-                                   std::span<char> pages) {
+Task<Result<uint64_t>> read_padded(FuseHandle& handle, uint64_t offset, std::span<char> pages) {
+  const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
   const client::ReadPiece piece{.offset = offset, .destination = pages, .must_be_committed = true};
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file->read({&piece, 1}));
   std::memset(pages.data() + byte_count, 0, pages.size() - byte_count);
-  co_return byte_count;
-}
-
-// A coroutine, because `handle.file` may be accessed only on the client's runtime.
-Task<Result<uint64_t>> read_padded(FuseHandle& handle, uint64_t offset, std::span<char> pages) {
-  co_return co_await read_padded(handle.file, offset, pages);
-}
-
-// As read_padded(), for a handle that may have lost writes or locks.
-Task<Result<uint64_t>> reopen_and_read(FuseHandle& handle, uint64_t offset, std::span<char> pages) {
-  const std::shared_ptr<client::File> file = handle.file;
-  if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await file->open_reader());
-  Result<uint64_t> byte_count = co_await read_padded(reader, offset, pages);
-  std::ignore = co_await reader->close();
   co_return byte_count;
 }
 
@@ -207,28 +192,10 @@ std::optional<std::string> read_mapped_page(const Request& request, FileId file_
   return std::nullopt;
 }
 
-// Returns the stores in `pages` after a failed write-back. Returns nothing if the file cannot be
-// read, or if a difference from it may be another machine's commit.
-std::optional<std::vector<client::WritePiece>> find_unsaved_stores(const Request& request,
-                                                                   FuseHandle& handle,
-                                                                   client::WritePiece pages) {
-  std::string content(round_up(pages.bytes.size(), get_page_size()), '\0');
-  const Result<uint64_t> byte_count =
-      request.get_file_system().context.run_task(reopen_and_read(handle, pages.offset, content));
-  PageDigests& digests = handle.inode->page_digests;
-  if (!byte_count || *byte_count != pages.bytes.size() ||
-      digests.find_erased_tail({pages.offset, pages.offset + pages.bytes.size()}) ||
-      digests.restore_zeroed_bytes(pages, content) || !digests.check_unchanged(pages, content)) {
-    return std::nullopt;
-  }
-  return find_differences(pages, content);
-}
-
-Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores,
-                                bool is_exact) {
+Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
-  co_return co_await file->report_lost_writes(stores, is_exact);
+  co_return co_await file->report_lost_writes(stores);
 }
 
 }  // namespace
@@ -295,15 +262,8 @@ Status write_back_pages(const Request& request, FuseHandle& handle, client::Writ
   } while (has_error(status, ErrorCode::kWouldBlock));
   if (status || request.must_restart()) return status;
   for (const auto& other_handle : handles) other_handle->has_lost_stores = true;
-  // After a timeout, another read would double the delay.
-  const auto stores = has_error(status, ErrorCode::kTimeout)
-                          ? std::nullopt
-                          : find_unsaved_stores(request, handle, pages);
-  const bool is_exact = stores && !stores->empty();
-  if (is_exact) changes = *stores;
   for (const auto& other_handle : handles) {
-    if (request.get_file_system().context.run_task(
-            report_lost_stores(*other_handle, changes, is_exact)))
+    if (request.get_file_system().context.run_task(report_lost_stores(*other_handle, changes)))
       break;
   }
   // The kernel would give the error to the next close() of any descriptor, which would then neither

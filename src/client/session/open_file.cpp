@@ -1,7 +1,6 @@
 #include "client/session/open_file.h"
 
 #include "client/session/locking.h"
-#include "protocol/lost_writes.h"
 
 namespace leasefs::client {
 namespace {
@@ -245,16 +244,7 @@ class OpenFile final : public File {
     co_return co_await close();
   }
 
-  Task<Result<std::shared_ptr<File>>> open_reader() override {
-    pb::Open::Request request;
-    *request.mutable_context() = reopen_request_.context();
-    *request.mutable_location() = reopen_request_.location();
-    request.set_read(true);
-    request.set_previous_ticket(get_ticket());
-    return open_file(session_, std::move(request), {});
-  }
-
-  Task<Status> report_lost_writes(std::span<const WritePiece> pieces, bool is_exact) override {
+  Task<Status> report_lost_writes(std::span<const WritePiece> pieces) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     if (range.is_empty()) co_return Status();
@@ -268,15 +258,8 @@ class OpenFile final : public File {
     if (status || is_closed_ || layout.get_ticket().empty()) co_return status;
     // A handle that has lost writes or locks gets no new layout. The metadata server then takes the
     // expiry of the old ticket for the time of the writes.
-    std::vector<pb::LostWrite> writes;
-    if (is_exact && !layout.get_status() && Layout::is_revocation(layout.get_status().error())) {
-      for (const ByteRange lost_range : ranges.get_ranges()) {
-        *writes.emplace_back().mutable_range() = encode_range(lost_range);
-        writes.back().set_stamp(INT64_MAX);
-      }
-    }
     LossReporter& reporter = session_.get_loss_reporter();
-    reporter.report_ranges(layout, std::move(ranges), {.time = INT64_MAX}, writes);
+    reporter.report_ranges(layout, std::move(ranges), {.time = INT64_MAX});
     co_await reporter.delay_failure();
     co_return Status();
   }

@@ -104,11 +104,7 @@ class File {
   virtual Task<Status> close_unfinished() = 0;
 
   // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
-  // With `is_exact`, each was certainly written. If the handle has failed for good with a
-  // revocation, the bytes there from before that revocation then become unreadable.
-  virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces, bool is_exact) = 0;
-  // Opens the file read-only with this handle's access, even if this one has lost writes or locks.
-  virtual Task<Result<std::shared_ptr<File>>> open_reader() = 0;
+  virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
 
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
