@@ -49,10 +49,7 @@ def is_byte_readable(descriptor: int, offset: int) -> bool:
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("page_count, is_recalled", [
-    (1, False),
-    mark_failure(5, False, reason="the first report discards the abort time that later ones need"),
-    mark_failure(1, True, reason="a layout without a write segment has no abort time")])
+@pytest.mark.parametrize("page_count, is_recalled", [(1, False), (5, False), (1, True)])
 def test_lost_stores_hide_no_commit_of_the_next_lock_holder(cluster, page_count: int,
                                                             is_recalled: bool) -> None:
     machines, content = Machines(cluster, 2), os.urandom(STORE_OFFSETS.stop)

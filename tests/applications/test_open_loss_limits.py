@@ -99,6 +99,8 @@ def test_head_from_a_late_writer_is_no_rewrite(machines: Machines) -> None:
 
 
 @needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a store has no stamp by which to find the bytes that it replaced")
 def test_lost_store_does_not_read_as_the_older_bytes(machines: Machines) -> None:
     (machines.paths[1] / "file").write_bytes(b"old")
     with start_interpreter(machines.paths[0] / "file") as writer:
