@@ -37,6 +37,6 @@ Three rules bound what one client can cause: any other client's lease prevents t
 **Cost.** The leases expire before the handover, so uncommitted writes are lost, with an error. While there is no client, records wait up to 200 ms once in 3 s.
 A waiting client also satisfies an offer for data servers. If those do not reach the successor, a second handover follows.
 
-**Limits.** The leader stays if one client still reaches it, or if all clients have per-user keys.
+**Limits.** The leader stays if one client still reaches it ([unless it took over for a client](bug-handover-locks-out-clients.md)), or if all clients have per-user keys.
 
 **Tests.** `test_standby_replaces_a_server_that_no_client_reaches`, `test_partitioned_client_causes_no_failover`, `test_client_causes_one_handover_per_server`.

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import pytest
 
+from cluster.test_isolated_metadata_server import count_handovers
 from cluster.workloads import MIB
 from support.client import ClientError
 from support.cluster import Cluster
@@ -21,10 +22,10 @@ def list_in_sync_servers(cluster: Cluster) -> list[str]:
     return [node for node, state in zip(stripe["servers"], stripe["states"]) if state == "in_sync"]
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="a merge leaves the unreachable replica as the only one in sync")
+@pytest.mark.parametrize("has_new_term", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=ClientError, reason="a new term cannot roll back a stalled merge"))])
 def test_mirror_that_returns_with_a_closed_port_blocks_no_commit(
-        start_cluster: Callable[..., Cluster]) -> None:
+        start_cluster: Callable[..., Cluster], has_new_term: bool) -> None:
     cluster = start_cluster(is_partitionable=True, metadata_servers=1)
     client = cluster.start_client("writer", cluster.write_client_config(operation_timeout="40s"))
     file, data = client.open_file("/file", "w", striping={"stripe_count": 1}), os.urandom(2 * MIB)
@@ -43,13 +44,15 @@ def test_mirror_that_returns_with_a_closed_port_blocks_no_commit(
         f"add rule inet partitions closed_port tcp dport {port} drop")
     cluster.start_node(absent)
     cluster.wait_for_server_state(absent, "up")
+    if has_new_term:
+        wait_until(lambda: list_in_sync_servers(cluster) == [absent], "the merge has started")
+        cluster.kill_nodes("mds0")
+        cluster.start_node("mds0")
     time.sleep(5)  # A correct server may leave the placement unchanged.
     file.close()
     assert client.read_file("/file") == data
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the lease of the client that caused a handover prevents the next one")
 def test_standby_that_one_client_reaches_locks_out_no_other(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(is_partitionable=True, metadata_servers=2)
@@ -64,3 +67,18 @@ def test_standby_that_one_client_reaches_locks_out_no_other(
         read = executor.submit(local_client.read_file, "/file")
         concurrent.futures.wait([read], HANDOVER_DURATION)
         cluster.start_client("job", config_path).write_file("/output", b"saved")
+
+
+def test_successor_stays_active_for_the_majority_of_clients(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(is_partitionable=True, metadata_servers=2)
+    client = cluster.start_client("client0")
+    client.write_file("/file", b"saved")
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+        wait_until(lambda: count_handovers(cluster) == 1, "the standby takes over")
+        assert client.read_file("/file") == b"saved"
+    for name in ("client1", "client2"):
+        cluster.start_client(name).write_file(f"/{name}", b"saved")
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
+        time.sleep(HANDOVER_DURATION)
+    assert count_handovers(cluster) == 1

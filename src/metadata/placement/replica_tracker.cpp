@@ -9,6 +9,11 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kTrimInterval = 250ms;
+// Below the timeout of CopyStallDetector, which would retire the targets of the merge.
+constexpr Duration kMergeStallTimeout = 5s;
+// Doubles with each rollback of a file's merges.
+constexpr Duration kMinMergeRetryDelay = 20s;
+constexpr Duration kMaxMergeRetryDelay = 1min;
 
 bool is_fully_replicated(const File& file) {
   return count_syncing_replicas(file) == 0 &&
@@ -41,6 +46,126 @@ void restart_copies(StripePlacement& stripe, ServerId source_id, uint64_t epoch)
   }
   stripe.changed_epoch = epoch;
 }
+
+// The source of a merge has only shown that it reaches its peers. If they cannot reach it, they
+// return to REPLICA_IN_SYNC. That is safe because they have stayed writable in one incarnation.
+class MergeMonitor {
+ public:
+  using RollbackCallback = absl::FunctionRef<void(FileId, uint32_t stripe, ServerId source_id)>;
+
+  MergeMonitor(Term& term, const DataServers& servers) : term_(term), servers_(servers) {}
+
+  [[nodiscard]] bool is_merge_postponed(FileId file_id) const {
+    const Backoff* backoff = find_value(backoffs_, file_id);
+    return backoff != nullptr && term_.runtime.get_time() < backoff->end_time;
+  }
+
+  // `previous` is the placement of `file` immediately before the merges.
+  void record_merges(const File& file, const Placement& previous) {
+    if (file.placement.epoch == previous.epoch) return;
+    for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
+      if (stripe.changed_epoch <= previous.epoch) continue;
+      const StripePlacement previous_stripe = previous.stripes[index];
+      Merge& merge = merges_[{file.id, index}];
+      for (const auto& [id, state] : stripe.replicas) {
+        if (state == pb::REPLICA_IN_SYNC) {
+          merge.source_ids.insert(id);
+          merge.targets.erase(id);
+        } else if (find_replica(previous_stripe, id)->state == pb::REPLICA_IN_SYNC &&
+                   !merge.source_ids.contains(id)) {
+          merge.targets[id] = {term_.state.get_server(id).incarnation(), term_.runtime.get_time()};
+        }
+      }
+    }
+  }
+
+  void roll_back_stalled_merges(RollbackCallback on_rollback) {
+    std::erase_if(backoffs_, [this](const auto& entry) {
+      return !term_.state.written_file_ids.contains(entry.first);
+    });
+    stored::Record record;
+    const LocalTime now = term_.runtime.get_time();
+    for (auto& [key, merge] : merges_) {
+      const auto [file_id, index] = key;
+      const File* file = term_.state.find_file(file_id);
+      const StripePlacement stripe =
+          file != nullptr ? file->placement.stripes[index] : StripePlacement();
+      update_targets(stripe, merge);
+      if (now < merge.next_check_time) continue;
+      if (has_finished(stripe, merge)) merge.targets.clear();
+      if (!has_stalled(merge)) continue;
+      for (const auto& [id, state] : stripe.replicas) {
+        if (merge.targets.contains(id)) {
+          add_state_change(record, file_id, index, id, pb::REPLICA_IN_SYNC);
+        } else if (state == pb::REPLICA_IN_SYNC) {
+          add_state_change(record, file_id, index, id, pb::REPLICA_SYNCING);
+        }
+      }
+      for (const ServerId id : merge.source_ids) on_rollback(file_id, index, id);
+      merge.next_check_time = now + kMergeStallTimeout;
+      postpone_merges(file_id);
+    }
+    std::erase_if(merges_, [](const auto& entry) { return entry.second.targets.empty(); });
+    if (!record.mutations().empty()) term_.write_record(std::move(record));
+  }
+
+ private:
+  struct Target {
+    uint64_t incarnation = 0;
+    LocalTime progress_time;
+  };
+  struct Merge {
+    absl::btree_set<ServerId> source_ids;  // Several if a merge has superseded an unfinished one.
+    std::map<ServerId, Target> targets;    // The replicas that were in sync before.
+    // A report from before a rollback can mark a target as syncing again, which needs another one.
+    LocalTime next_check_time;
+  };
+  struct Backoff {
+    Duration delay{};
+    LocalTime end_time;
+  };
+
+  // The other targets can copy from the first one that is in sync.
+  static bool has_finished(const StripePlacement& stripe, const Merge& merge) {
+    return std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
+      return replica.state == pb::REPLICA_IN_SYNC && !merge.source_ids.contains(replica.server_id);
+    });
+  }
+
+  // Keeps the targets that a rollback may mark as in sync.
+  void update_targets(const StripePlacement& stripe, Merge& merge) const {
+    std::erase_if(merge.targets, [&](const auto& entry) {
+      const ReplicaPlacement* replica = find_replica(stripe, entry.first);
+      return replica == nullptr || !replica->is_writable() ||
+             term_.state.get_server(entry.first).incarnation() != entry.second.incarnation;
+    });
+    for (auto& [id, target] : merge.targets) {
+      // A copy may be queued behind others of its server.
+      const RegisteredServer& server = servers_.get_server(id);
+      target.progress_time = server.is_up() ? std::max(target.progress_time, server.last_copy_time)
+                                            : term_.runtime.get_time();
+    }
+  }
+
+  [[nodiscard]] bool has_stalled(const Merge& merge) const {
+    return std::ranges::any_of(merge.targets, [this](const auto& entry) {
+      return term_.runtime.get_time() - entry.second.progress_time >= kMergeStallTimeout;
+    });
+  }
+
+  void postpone_merges(FileId file_id) {
+    if (is_merge_postponed(file_id)) return;
+    Backoff& backoff = backoffs_[file_id];
+    backoff.delay = std::clamp(2 * backoff.delay, kMinMergeRetryDelay, kMaxMergeRetryDelay);
+    backoff.end_time = term_.runtime.get_time() + backoff.delay;
+    spdlog::warn("the mirrors of file {} cannot copy from a replica that has returned", file_id);
+  }
+
+  Term& term_;
+  const DataServers& servers_;
+  std::map<std::pair<FileId, uint32_t>, Merge> merges_;
+  std::map<FileId, Backoff> backoffs_;
+};
 
 }  // namespace
 
@@ -263,6 +388,13 @@ void ReplicaTracker::merge_replicas(const File& file) {
       }
     }
     if (recovery.unmerged_server_ids.erase(source_id) > 0) {
+      // A last replica in sync may have restarted after the copy of the source ended without it.
+      for (const auto& [id, state] : stripe.replicas) {
+        if (state == pb::REPLICA_IN_SYNC && term_.state.get_server(id).may_lack_batches() &&
+            has_restarted_under_writer(term_.state, file, id) && !has_synced(file.id, index, id)) {
+          recovery.unmerged_server_ids.insert(id);
+        }
+      }
       record_sync(file, index, source_id);
       restart_copies(stripe, source_id, epoch);
     }
@@ -338,14 +470,26 @@ void ReplicaTracker::trim_file(const File& file) {
 }
 
 Task<> ReplicaTracker::trim_records() {
+  MergeMonitor merge_monitor(term_, servers_);
   while (true) {
     co_await sleep_for(term_.runtime, kTrimInterval);
     std::erase_if(recoveries_, [this](const auto& entry) {
       return !term_.state.written_file_ids.contains(entry.first);
     });
+    merge_monitor.roll_back_stalled_merges([this](FileId file_id, uint32_t stripe, ServerId id) {
+      if (auto* stripes = find_value(recoveries_, file_id)) {
+        (*stripes)[stripe].unmerged_server_ids.insert(id);
+      }
+    });
     // A new epoch restarts every copy of the file, so its stripes are merged together.
     for (const auto& [file_id, stripes] : recoveries_) {
-      if (!completing_file_ids_.contains(file_id)) merge_replicas(term_.state.files.at(file_id));
+      if (completing_file_ids_.contains(file_id) || merge_monitor.is_merge_postponed(file_id)) {
+        continue;
+      }
+      const File& file = term_.state.files.at(file_id);
+      const Placement previous = file.placement;
+      merge_replicas(file);
+      merge_monitor.record_merges(file, previous);
     }
     completing_file_ids_.clear();
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 
 namespace leasefs::metadata {
 namespace {
@@ -16,17 +15,17 @@ constexpr Duration kLocateMemory = 4s;
 // that follows the leader.
 constexpr Duration kMinBackoffDelay = 30s;
 constexpr Duration kMaxBackoffDelay = 24h;
-// No number of waiting data servers satisfies this offer.
-constexpr uint32_t kClientOffer = std::numeric_limits<uint32_t>::max();
+// Added to a number of clients, so that no number of waiting data servers satisfies the offer.
+constexpr uint32_t kClientCountOffset = 1U << 31;
 // Above the connect timeout of commands, and the time for which a connected client still searches.
 constexpr Duration kMinClientWait = 12s;
 // Doubles with each term that a waiting client has caused, until kMaxBackoffDelay passes without
 // one.
 constexpr Duration kMinClientBackoffDelay = 10min;
 
-bool has_client_with_lease(const State& state) {
-  return std::ranges::any_of(state.clients,
-                             [](const auto& entry) { return !entry.second.identity.is_expired(); });
+uint32_t count_clients_with_lease(const State& state) {
+  return std::ranges::count_if(
+      state.clients, [](const auto& entry) { return !entry.second.identity.is_expired(); });
 }
 
 bool is_silent(const Term& term, const RegisteredServer& server) {
@@ -67,7 +66,13 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
   const bool was_offering = std::exchange(is_offering_, !has_quorum);
   if (has_quorum) {
     backoff_delay_ = {};
-    return has_client_with_lease(term.state) ? 0 : kClientOffer;
+    const uint32_t lease_count = count_clients_with_lease(term.state);
+    if (lease_count == 0) return kClientCountOffset + 1;
+    // The clients that have caused this term may be the only ones that reach this server.
+    if (!is_accepting_for_client_) return 0;
+    // A former leader wins a tie, so that two clients do not cause alternating terms.
+    const bool is_former_leader = backoff_end_time_ != LocalTime();
+    return kClientCountOffset + lease_count + (is_former_leader ? 1 : 0);
   }
   if (!was_offering) {
     spdlog::warn(
@@ -78,7 +83,7 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
 }
 
 void HandoverPolicy::record_term_start() {
-  if (!std::exchange(is_accepting_for_client_, false)) return;
+  if (!is_accepting_for_client_) return;
   const LocalTime now = runtime_.get_time();
   if (now - client_backoff_end_time_ > kMaxBackoffDelay) client_backoff_delay_ = {};
   client_backoff_delay_ =
@@ -87,6 +92,8 @@ void HandoverPolicy::record_term_start() {
 }
 
 void HandoverPolicy::record_term_end() {
+  is_accepting_for_client_ = false;
+  backoff_end_time_ = std::max(backoff_end_time_, runtime_.get_time());
   if (!std::exchange(is_offering_, false)) return;
   backoff_delay_ = std::clamp(2 * backoff_delay_, kMinBackoffDelay, kMaxBackoffDelay);
   backoff_end_time_ = runtime_.get_time() + backoff_delay_;
@@ -106,16 +113,16 @@ size_t HandoverPolicy::count_waiting_peers() {
   const LocalTime now = runtime_.get_time();
   if (now < backoff_end_time_) return 0;
   size_t server_count = 0;
-  bool has_waiting_client = false;
+  size_t client_count = 0;
   for (const auto& [channel, peer] : waiting_peers_) {
     if (peer.is_data_server) {
       ++server_count;
     } else if (peer.last_locate_time - peer.first_locate_time >= kMinClientWait) {
-      has_waiting_client = true;
+      ++client_count;
     }
   }
-  is_accepting_for_client_ = has_waiting_client && now >= client_backoff_end_time_;
-  return is_accepting_for_client_ ? kClientOffer : server_count;
+  is_accepting_for_client_ = client_count > 0 && now >= client_backoff_end_time_;
+  return is_accepting_for_client_ ? kClientCountOffset + client_count : server_count;
 }
 
 void HandoverPolicy::remove_expired_locates() {

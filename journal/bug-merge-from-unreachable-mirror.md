@@ -1,0 +1,24 @@
+# A merge from an unreachable mirror blocked commits; after a failover it still does (open)
+
+**Found by** an independent tester, a model (`merge_unreachable_mirror` in `reproducers/outages/scenarios.py`). Both mirrors of a written stripe
+stopped. One restarted and got a new peer, and the other then returned with a closed port. `close` gave `ETIMEDOUT`, and the uncommitted writes were lost.
+
+**Cause.** A regression of [the merge](bug-old-disk-of-last-mirror.md), which leaves the returned replica as the only one in sync. That replica has only shown
+that it can copy from its peers. They could not copy from it, and the last replica in sync is never retired.
+
+**Fix.** `MergeMonitor` records which replicas were in sync before a merge. If none has finished and one has copied nothing for 5 s, those that have stayed
+writable without a restart are in sync again, and the source is syncing and unmerged. The file's next merge follows after 20 s, doubling up to a minute.
+
+**Cost.** Each attempt delays the stripe's commits by 5 s. If the source was only slow, the stripe stays degraded until the next attempt.
+
+**Open.** The record is not journaled. After a failover within those 5 s, commits wait until the unreachable server is stopped or reachable. From reading,
+so they do if all other mirrors restart or are retired in that time. No fix for these cases was tried.
+
+**Test.** `test_mirror_that_returns_with_a_closed_port_blocks_no_commit`; with `has_new_term` it is an expected failure.
+
+## A merge superseded the last replica in sync
+
+`test_stripe_is_degraded_until_the_writes_have_two_copies` failed once under load, without a rollback: `close` gave `EIO`. It did not repeat in 17 runs without this change.
+The probable cause, from reading: a replica completes its copy while the last replica in sync is down, and that one is up again before the merge, which follows within 500 ms.
+It was then not recorded as unmerged, so no peer copied its batches. A merge now records each replica in sync that has restarted and not synced since.
+No test forces this order, and a last replica that returns in that interval without a restart is not covered.
