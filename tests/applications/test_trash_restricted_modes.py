@@ -1,6 +1,7 @@
 """Undeletes of trash entries from commit 8280f62 whose directories are unidentified."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -14,12 +15,8 @@ from support.releases import get_release_binary
 from support.users import KeyHolder, needs_root, run_as_user
 
 
-@needs_root
-@pytest.mark.parametrize("is_upgraded", [
-    False, mark_xfail(True, "the restricted mode of another user's directory excludes the caller")])
-def test_deleting_user_restores_the_shared_tree_of_another_user(
-        start_cluster: Callable[..., Cluster], is_upgraded: bool) -> None:
-    cluster = start_trash_cluster(start_cluster, binary=get_release_binary("8280f62"))
+def delete_shared_tree(cluster: Cluster, is_upgraded: bool) -> Path:
+    """Deletes /project/run of user 2000 as user 2001, and returns the mount point."""
     root = cluster.mount().path
     root.chmod(0o777)
     run_script(2000, root, "umask 0; mkdir -p project/run; echo saved > project/run/file")
@@ -27,13 +24,34 @@ def test_deleting_user_restores_the_shared_tree_of_another_user(
     if is_upgraded:
         cluster.binary = BINARY
         fail_over(cluster)
+    return root
+
+
+@needs_root
+def test_refused_shared_tree_is_restored_with_a_target_path(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_trash_cluster(start_cluster, binary=get_release_binary("8280f62"))
+    root = delete_shared_tree(cluster, is_upgraded=True)
+    user = KeyHolder(cluster, "user-2001")
+    result = user.run_command("undelete", "/project/run", check=False)
+    assert "--to" in result.stdout + result.stderr
+    user.run_command("undelete", "/project/run", "--to", "/project/run")
+    assert run_as_user(2001, "cat", root / "project/run/file").stdout == "saved\n"
+
+
+@needs_root
+@pytest.mark.parametrize("is_upgraded", [
+    False, mark_xfail(True, "the parent directory is unidentified, so the tree needs --to")])
+def test_deleting_user_restores_the_shared_tree_of_another_user(
+        start_cluster: Callable[..., Cluster], is_upgraded: bool) -> None:
+    cluster = start_trash_cluster(start_cluster, binary=get_release_binary("8280f62"))
+    root = delete_shared_tree(cluster, is_upgraded)
     result = KeyHolder(cluster, "user-2001").run_command("undelete", "/project/run", check=False)
     assert run_as_user(2001, "cat", root / "project/run/file").stdout == "saved\n", result
 
 
 @needs_root
-@pytest.mark.parametrize("replacement", [
-    "mkdir", mark_xfail("undelete", "--to with the same last component counts as no move")])
+@pytest.mark.parametrize("replacement", ["mkdir", "undelete"])
 def test_directory_that_is_undeleted_to_the_path_exposes_no_entry(
         start_cluster: Callable[..., Cluster], replacement: str) -> None:
     cluster = start_trash_cluster(start_cluster, binary=get_release_binary("8280f62"))

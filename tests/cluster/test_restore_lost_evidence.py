@@ -42,10 +42,7 @@ def write_after_backup(cluster: Cluster) -> Path:
     return backup_path
 
 
-@pytest.mark.parametrize("change", [
-    "replacement",
-    mark_xfail("removal", "a removal from data_dir sets no empty_disk_incarnation"),
-    mark_xfail("replacement_during_outage", "only a registration saves empty_disk_incarnation")])
+@pytest.mark.parametrize("change", ["replacement", "removal", "replacement_during_outage"])
 def test_restore_after_a_disk_change_returns_no_zeros(
         start_cluster: StartCluster, change: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -72,8 +69,7 @@ def test_restore_after_a_disk_change_returns_no_zeros(
     assert_copy_has_no_zeros(cluster)
 
 
-@pytest.mark.parametrize("is_appended", [
-    False, mark_xfail(True, "mark_diverged() appends no abort record")])
+@pytest.mark.parametrize("is_appended", [False, True])
 def test_repeated_restore_keeps_the_mark_of_a_lost_stripe_after_an_append(
         start_cluster: StartCluster, is_appended: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -91,9 +87,7 @@ def test_repeated_restore_keeps_the_mark_of_a_lost_stripe_after_an_append(
     assert_copy_has_no_zeros(cluster)
 
 
-@pytest.mark.parametrize("operation", [
-    "none", mark_xfail("accept", "a loss status record counts as a write"),
-    mark_xfail("crash", "an abort record counts as a write")])
+@pytest.mark.parametrize("operation", ["none", "accept", "crash"])
 def test_restore_keeps_the_modification_time_of_an_unwritten_file(
         start_cluster: StartCluster, operation: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -131,8 +125,7 @@ def test_rewritten_file_is_readable_after_a_restore(
     assert cluster.run_command("get", "/file", "-", check=False).stdout == "x" * 10
 
 
-@pytest.mark.parametrize("is_backup_after_rewrite", [
-    False, mark_xfail(True, "the inventory ignores a loss status without a new aborted layout")])
+@pytest.mark.parametrize("is_backup_after_rewrite", [False, True])
 def test_restore_keeps_the_late_mark_of_an_evicted_mount(
         start_cluster: StartCluster, is_backup_after_rewrite: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -162,10 +155,10 @@ def test_restore_keeps_the_late_mark_of_an_evicted_mount(
     assert "incomplete" in result.stderr, result
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="queue_loss_status() skips files with LOSS_UNKNOWN")
+@pytest.mark.parametrize("is_truncated", [
+    False, mark_xfail(True, "a truncate to 0 resets lost_transaction_count")])
 def test_file_that_is_rewritten_after_an_upgrade_is_readable_after_a_restore(
-        start_cluster: StartCluster) -> None:
+        start_cluster: StartCluster, is_truncated: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1,
                             binary=get_release_binary("8280f62"))
     write_and_disconnect(cluster, 10, mirror_count=2)
@@ -174,6 +167,10 @@ def test_file_that_is_rewritten_after_an_upgrade_is_readable_after_a_restore(
     cluster.binary = BINARY
     for node in ("mds0", "ds0", "ds1"):
         cluster.reconfigure_node(node)
+    if is_truncated:
+        mount = cluster.mount()
+        (mount.path / "file").write_bytes(b"")
+        mount.unmount()
     write_and_disconnect(cluster, 10)
     restore_cluster(cluster, backup_path)
     assert cluster.run_command("get", "/file", "-", check=False).stdout == "x" * 10

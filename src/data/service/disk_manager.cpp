@@ -19,6 +19,9 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVerificationTimeout = 500ms;
 // Each return of a disk makes the server register again.
 constexpr Duration kMaxReuseDelay = 10min;
+// The checksum of the empty path. Its DirectoryRecord represents a replaced or removed disk until a
+// registration sets `empty_disk_incarnation`.
+constexpr uint32_t kLostDiskChecksum = 0;
 
 // The server starts without a disk that has any other error.
 bool is_configuration_error(const Status& status) {
@@ -30,6 +33,31 @@ uint32_t get_mount_depth(const pb::DiskIdentity& identity, const std::string& pa
   const auto record = std::ranges::find(identity.directories(), compute_crc32c(path),
                                         &pb::DirectoryRecord::path_checksum);
   return record != identity.directories().end() ? record->mount_depth() : 0;
+}
+
+bool has_directory(const pb::DiskIdentity& identity, uint32_t path_checksum) {
+  return std::ranges::count(identity.directories(), path_checksum,
+                            &pb::DirectoryRecord::path_checksum) > 0;
+}
+
+// True if the newest identity on `disks`, which is not empty, lists a directory that is neither in
+// `paths` nor has moved to one of them.
+bool has_removed_directory(const std::vector<DiskPointer>& disks,
+                           const std::vector<std::string>& paths) {
+  const DiskPointer newest_disk = std::ranges::max(disks, {}, [](const DiskPointer& disk) {
+    return disk->get_probe().get_stored_identity().generation();
+  });
+  const pb::DiskIdentity& identity = newest_disk->get_probe().get_stored_identity();
+  const auto is_listed = [&](const std::string& path) {
+    return has_directory(identity, compute_crc32c(path));
+  };
+  const auto is_moved = [&](const DiskPointer& disk) {
+    return disk->get_probe().get_stored_identity().cluster_id() != 0 &&
+           !is_listed(disk->get_path());
+  };
+  return has_directory(identity, kLostDiskChecksum) ||
+         std::ranges::count_if(paths, is_listed) + std::ranges::count_if(disks, is_moved) <
+             identity.directories_size();
 }
 
 Task<Status> verify_disk(DiskPointer disk, size_t& located_count) {
@@ -67,6 +95,10 @@ Task<Status> DiskManager::open_disks() {
     if (slots_.size() == 1) co_return tl::unexpected(error);
     co_return make_error(error.code, "cannot use the data directory {}: {}", failed->path,
                          error.message);
+  }
+  if (has_removed_directory(router_.list_disks(), shared_.options.directories)) {
+    has_replaced_disk_ = true;
+    record_mount_depth(kLostDiskChecksum, 0);
   }
   advance_generation();
   // A directory that is added to the server must name the cluster before it stores a replica.
@@ -147,9 +179,10 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
   // Before the disk names the present restore.
   if (is_unreported) require_inventory();
-  has_replaced_disk_ |= !location.has_identity &&
-                        std::ranges::count(identity_.directories(), compute_crc32c(slot.path),
-                                           &pb::DirectoryRecord::path_checksum) > 0;
+  if (!location.has_identity && has_directory(identity_, compute_crc32c(slot.path))) {
+    has_replaced_disk_ = true;
+    record_mount_depth(kLostDiskChecksum, 0);
+  }
   slot.mount.set_mount_depth(location.mount_depth);
   slot.mount.set_stored_mount_depth(get_mount_depth(probe.get_stored_identity(), slot.path));
   record_mount_depth(compute_crc32c(slot.path), location.mount_depth);
@@ -217,9 +250,7 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
   for (const pb::DirectoryRecord& record : stored.directories()) {
     const uint32_t checksum = record.path_checksum();
     const auto has_path = [&](const Slot& slot) { return compute_crc32c(slot.path) == checksum; };
-    if (std::ranges::any_of(slots_, has_path) &&
-        std::ranges::count(identity_.directories(), checksum,
-                           &pb::DirectoryRecord::path_checksum) == 0) {
+    if (std::ranges::any_of(slots_, has_path) && !has_directory(identity_, checksum)) {
       record_mount_depth(checksum, record.mount_depth());
     }
   }
@@ -290,6 +321,10 @@ Task<> DiskManager::release_disk(DiskPointer disk) {
 
 Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   if (changes.has_completed_scrub()) identity_.clear_completed_scrub();
+  if (changes.empty_disk_incarnation() != 0 && has_directory(identity_, kLostDiskChecksum)) {
+    // The records are sorted by checksum.
+    identity_.mutable_directories()->DeleteSubrange(0, 1);
+  }
   identity_.MergeFrom(changes);
   router_.set_keeping_copies(identity_.has_unreported_disk());
   for (const DiskPointer& disk : router_.list_disks()) {

@@ -49,11 +49,11 @@ bool add_reported_ranges(stored::Record& record, const File& file, const pb::Tic
   return true;
 }
 
-// A restore derives later marks from abort records, and a failed write-back aborts no layout.
+// A restore derives later marks from abort records. A failed write-back aborts no layout, and the
+// abort of an evicted client may precede the backup.
 bool needs_abort_record(const State& state, const File& file, LayoutId layout_id) {
   // A client from before a restore must not fork a file whose newest replicas may be unreported.
-  return !is_report_outstanding(file, layout_id) &&
-         (!file.is_restored || layout_id >= get_restore_id_boundary(state));
+  return !file.is_restored || layout_id >= get_restore_id_boundary(state);
 }
 
 }  // namespace

@@ -97,6 +97,17 @@ bool are_histories_disjoint(const File& file, const stored::Restoration& restora
          !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
 }
 
+// False if only abort records, which change no byte, have followed the backup.
+bool may_have_changed_content(const stored::Restoration& restoration,
+                              const pb::InventoryEntry& entry,
+                              const stored::RestoredStripe& newer) {
+  const LayoutId layout_id = entry.last_committed_layout_id();
+  const bool is_layout_unknown = layout_id == 0 && entry.end_offset() > 0;
+  return is_layout_unknown || layout_id >= restoration.first_open_layout_id() ||
+         newer.has_truncate() || newer.end_offset() > restoration.size() ||
+         !newer.uncommitted_ranges().empty();
+}
+
 pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId server_id,
                                          const pb::InventoryEntry& entry,
                                          const std::optional<stored::RestoredStripe>& newer) {
@@ -109,7 +120,10 @@ pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId 
   change.set_server_id(server_id);
   if (newer) *change.mutable_newer() = *newer;
   const stored::Settings& settings = term.state.settings;
-  if (newer && file.is_restored && entry.has_last_stamp() && settings.has_stamp_mapping()) {
+  if (newer && file.is_restored &&
+      !may_have_changed_content(file.restorations.back(), entry, *newer)) {
+    change.set_modify_time_ns(term.state.find_inode(file.id)->attributes.modify_time_ns());
+  } else if (newer && file.is_restored && entry.has_last_stamp() && settings.has_stamp_mapping()) {
     change.set_modify_time_ns(
         convert_stamp_to_wall_time(settings.stamp_mapping(), entry.last_stamp()));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/namespace/permissions.h"
 #include "protocol/trash.h"
 
 namespace leasefs::metadata {
@@ -136,10 +137,10 @@ Result<uint32_t> select_restored_mode(const State& state, const DirectoryChangeT
   const uint32_t mode = inode.attributes.mode();
   if (unidentified_path.empty() || has_private_ancestor || inode.is_symlink()) return mode;
   const uint32_t private_mode = mode & ~uint32_t{S_IRWXG | S_IRWXO};
-  // The mode is also that of the file's other names.
-  if (private_mode != mode && !inode.is_directory() && inode.link_count > 0) {
-    return make_refusal(unidentified_path);
-  }
+  // The caller must reach the entries below a directory. A file's other names share its mode.
+  const bool may_restrict =
+      inode.is_directory() ? is_owner_or_superuser(credentials, inode) : inode.link_count == 0;
+  if (private_mode != mode && !may_restrict) return make_refusal(unidentified_path);
   return private_mode;
 }
 

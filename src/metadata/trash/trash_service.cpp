@@ -270,13 +270,16 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   const bool has_ancestors = !entry->ancestors().empty();
   const bool keeps_name =
       item.target_path().ends_with(entry->path().substr(entry->path().rfind('/')));
+  // An entry below the path of --to keeps its position in the restored tree.
+  const bool is_moved = !keeps_name || (item.target_path() != entry->path() &&
+                                        item.target_path().size() <= item.chosen_prefix_length());
   const FileId directory_id = target.directory->get_id();
   const int64_t change_time_ns = change_times_.get_change_time_ns(*target.directory);
   term_.write_record(std::move(record));
   if (has_ancestors) return {};
   // The entries that follow in the same tree must find these directories unchanged.
   const Inode& restored = *state.find_inode(restored_id);
-  if (restored.is_directory() && !keeps_name) return {};
+  if (restored.is_directory() && is_moved) return {};
   change_times_.ignore_last_change(*state.find_inode(directory_id), change_time_ns);
   if (restored.is_directory()) change_times_.ignore_last_change(restored, /*previous_time_ns=*/0);
   return {};
