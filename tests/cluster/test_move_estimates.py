@@ -74,8 +74,7 @@ def test_file_that_fills_unequal_disks_survives_a_server_failure(
     assert catch_error(errno.ETIMEDOUT, file.close) is None, cluster.run_command("status").stdout
 
 
-@pytest.mark.parametrize("shortage_count", [
-    2, mark_known_issue(4, "a stored write does not restart the timeout of the wait for space")])
+@pytest.mark.parametrize("shortage_count", [2, 4])
 def test_write_survives_repeated_short_shortages_of_space(
         start_cluster: StartCluster, mount_disks: MountDisks, shortage_count: int) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -96,8 +95,7 @@ def test_write_survives_repeated_short_shortages_of_space(
         time.sleep(4)
 
 
-@pytest.mark.parametrize("write_count", [
-    1, mark_known_issue(10, "copy_bytes counts each overwrite of a sparse file")])
+@pytest.mark.parametrize("write_count", [1, 10])
 def test_drain_of_a_sparse_file_leaves_space_for_writers(
         start_cluster: StartCluster, mount_disks: MountDisks, write_count: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
@@ -147,8 +145,7 @@ def test_drain_to_fragmented_disks_finishes_or_names_its_obstacle(
     assert result.returncode == 0 or "cannot proceed" in result.stderr
 
 
-@pytest.mark.parametrize("write_count", [
-    1, mark_known_issue(20, "the plan takes one sparse replica for the whole usage of a server")])
+@pytest.mark.parametrize("write_count", [1, 20])
 def test_rebalance_moves_overwritten_sparse_files(
         start_cluster: StartCluster, write_count: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)

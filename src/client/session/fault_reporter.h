@@ -25,6 +25,8 @@ class FaultReporter {
   // Called after such a failure. Returns false once they have lasted for half of operation_timeout,
   // which leaves the rest of it to the commit.
   bool extend_space_wait();
+  // Called when a server has stored a batch that it had refused with kNoSpace.
+  void end_space_wait() { last_refusal_time_.reset(); }
 
  private:
   Task<> report_in_background(ServerId server_id, ServerFault fault);

@@ -170,15 +170,18 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
 Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& delivery) {
   Backoff& backoff = delivery.backoff;
   const DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
+  bool has_lacked_space = false;
   while (true) {
     const uint64_t write_count = link.get_acknowledged_write_count();
     auto reply = co_await transmit_batch(replication, delivery);
     if (reply) {
       layout_.get_progress_reporter().record_progress();
+      if (has_lacked_space) layout_.get_fault_reporter().end_space_wait();
       delivery.incarnation = reply->incarnation();
       replication.batch.changed.notify_all();
       co_return;
     }
+    has_lacked_space |= reply.error().code == ErrorCode::kNoSpace;
     // The time that a batch waits behind others does not count towards the operation timeout.
     if (link.get_acknowledged_write_count() > write_count &&
         (is_transport_error(reply.error()) || reply.error().code == ErrorCode::kFenced)) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/placement/replica_size_limit.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -235,11 +237,7 @@ void FilePlanner::record_obstacles(uint32_t stripe, bool lacks_target, FilePlan&
 }
 
 uint64_t FilePlanner::estimate_copy_bytes(uint32_t stripe) const {
-  // Overwrites of a sparse file count as data, but no replica exceeds what its server stores.
-  uint64_t max_bytes = 0;
-  for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
-    max_bytes = std::max(max_bytes, servers_.get_server(replica.server_id).report.used_bytes());
-  }
+  uint64_t max_bytes = get_replica_size_limit(servers_, file_.placement.stripes[stripe]);
   const uint64_t* stored_bytes = find_value(hints_.stored_bytes, stripe);
   if (stored_bytes != nullptr && hints_.sized_change_count == file_.change_count) {
     max_bytes = std::min(max_bytes, *stored_bytes);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/arithmetic.h"
 #include "metadata/placement/file_scan.h"
 
 namespace leasefs::metadata {
@@ -21,6 +22,9 @@ constexpr SizeLimit kQueuedFileCount{"queued_rebalance_files", 100'000};
 constexpr size_t kMaxCheckedFileCount = 10'000;
 // A move must lower the higher utilization of its two servers by this factor, so moves end.
 constexpr double kMinImprovement = 1.01;
+// A scaled size can be too low, so that the next plan reverts the move. Only this many plans of a
+// rebalance use such sizes.
+constexpr size_t kMaxScaledPlanCount = 3;
 
 // No plan covers such a server, or a stripe with a replica on it.
 bool is_awaited(const Term& term, const RegisteredServer& server) {
@@ -39,10 +43,14 @@ bool is_overestimated(const State& state, const RegisteredServer& server) {
 // their limit, because it lags behind moves and includes preallocated space.
 class Rebalancer::Balance {
  public:
-  Balance(const State& state, const DataServers& servers, std::span<const Candidate> targets)
-      : servers_(servers) {
+  Balance(const State& state, const DataServers& servers, std::span<const Candidate> targets,
+          bool scales_sparse_files)
+      : servers_(servers), scales_sparse_files_(scales_sparse_files) {
     for (const RegisteredServer& server : servers.get_servers()) {
       loads_.push_back(static_cast<double>(estimate_stored_bytes(state, server)));
+      usages_.push_back({.estimated_bytes = absl::Uint128Low64(std::min<absl::uint128>(
+                             state.replicas.get_replicas(server.id).estimated_bytes, UINT64_MAX)),
+                         .reported_bytes = server.report.used_bytes()});
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
       if (server.is_up()) sources_.emplace(get_utilization(server.id, 0), server.id);
@@ -70,6 +78,7 @@ class Rebalancer::Balance {
     if (targets_.empty()) return result;
     // Servers that have registered during the scan are no targets, but may hold replicas.
     loads_.resize(servers_.get_servers().size());
+    usages_.resize(loads_.size());
     capacities_.resize(loads_.size(), std::numeric_limits<double>::infinity());
     absl::flat_hash_map<ServerId, size_t> replica_counts;
     size_t total_count = 0;
@@ -89,15 +98,19 @@ class Rebalancer::Balance {
           servers_.count_available_replicas(placement) != file.mirror_count) {
         continue;
       }
-      uint64_t bytes = estimate_replica_bytes(file, stripe);
+      const uint64_t estimated_bytes = estimate_replica_bytes(file, stripe);
+      uint64_t bytes = scales_sparse_files_ && file.allocation.hole_bytes > 0
+                           ? scale_estimate(placement, estimated_bytes)
+                           : estimated_bytes;
       for (const ReplicaPlacement& replica : placement.replicas) {
         bytes = std::min(bytes, servers_.get_server(replica.server_id).report.used_bytes());
       }
-      const auto move = find_move(
-          placement, static_cast<double>(bytes), [&](ServerId source_id, ServerId target_id) {
-            const size_t target_count = replica_counts[target_id];
-            return target_count < std::max(max_count, replica_counts[source_id] - 1);
-          });
+      const auto move =
+          find_move(placement, static_cast<double>(bytes), estimated_bytes - bytes,
+                    [&](ServerId source_id, ServerId target_id) {
+                      const size_t target_count = replica_counts[target_id];
+                      return target_count < std::max(max_count, replica_counts[source_id] - 1);
+                    });
       if (!move) continue;
       add_load(move->source_id, -static_cast<double>(bytes));
       add_load(move->target_id, static_cast<double>(bytes));
@@ -111,6 +124,25 @@ class Rebalancer::Balance {
 
  private:
   using SharePredicate = absl::FunctionRef<bool(ServerId source_id, ServerId target_id)>;
+  struct Usage {
+    uint64_t estimated_bytes = 0;
+    uint64_t reported_bytes = 0;
+  };
+
+  // Returns the replica's largest proportional share of a mirror's reported usage, and at most
+  // `estimated_bytes`.
+  [[nodiscard]] uint64_t scale_estimate(const StripePlacement& stripe,
+                                        uint64_t estimated_bytes) const {
+    double max_ratio = 0;
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      const Usage& usage = usages_[replica.server_id - 1];
+      if (usage.reported_bytes >= usage.estimated_bytes) return estimated_bytes;
+      max_ratio = std::max(max_ratio, static_cast<double>(usage.reported_bytes) /
+                                          static_cast<double>(usage.estimated_bytes));
+    }
+    return std::min(estimated_bytes,
+                    static_cast<uint64_t>(static_cast<double>(estimated_bytes) * max_ratio));
+  }
 
   [[nodiscard]] double get_utilization(ServerId id, double added_bytes) const {
     return (loads_[id - 1] + added_bytes) / capacities_[id - 1];
@@ -125,16 +157,17 @@ class Rebalancer::Balance {
   }
 
   // Prefers the fullest mirror as the source, but only a mirror in the target's failure domain can
-  // move there.
+  // move there. `excess_bytes` is the part of the replica's estimate that `bytes` excludes.
   [[nodiscard]] std::optional<PlacementHints::Move> find_move(const StripePlacement& stripe,
-                                                              double bytes,
+                                                              double bytes, uint64_t excess_bytes,
                                                               SharePredicate is_below_share) const {
     auto sources = stripe.replicas;
     std::ranges::sort(sources, {}, [&](const ReplicaPlacement& replica) {
       return std::pair(-get_utilization(replica.server_id, 0), replica.server_id);
     });
     for (const ReplicaPlacement& source : sources) {
-      if (const auto target_id = find_target(stripe, source.server_id, bytes, is_below_share)) {
+      if (const auto target_id =
+              find_target(stripe, source.server_id, bytes, excess_bytes, is_below_share)) {
         return PlacementHints::Move{source.server_id, *target_id};
       }
     }
@@ -143,6 +176,7 @@ class Rebalancer::Balance {
 
   [[nodiscard]] std::optional<ServerId> find_target(const StripePlacement& stripe,
                                                     ServerId source_id, double bytes,
+                                                    uint64_t excess_bytes,
                                                     SharePredicate is_below_share) const {
     const double limit = get_utilization(source_id, 0) / kMinImprovement;
     for (const auto& [utilization, target_id] : targets_) {
@@ -153,7 +187,11 @@ class Rebalancer::Balance {
             return replica.server_id != source_id &&
                    servers_.get_server(replica.server_id).domain_index == domain_index;
           });
-      if (!shares_domain && get_utilization(target_id, bytes) < limit &&
+      // In the next plan, `excess_bytes` raises the target's load up to its reported usage.
+      const Usage& usage = usages_[target_id - 1];
+      const auto extra_bytes = static_cast<double>(
+          std::min(excess_bytes, subtract_saturating(usage.reported_bytes, usage.estimated_bytes)));
+      if (!shares_domain && get_utilization(target_id, bytes + extra_bytes) < limit &&
           is_below_share(source_id, target_id)) {
         return target_id;
       }
@@ -162,6 +200,8 @@ class Rebalancer::Balance {
   }
 
   const DataServers& servers_;
+  bool scales_sparse_files_;
+  std::vector<Usage> usages_;  // At the start of the plan.
   std::vector<double> loads_;
   std::vector<double> capacities_;
   // Both by utilization.
@@ -216,7 +256,10 @@ Task<> Rebalancer::run_rebalance() {
   };
   while (true) {
     co_await sleep_for(term_.runtime, kStepInterval);
-    if (!term_.state.settings.is_rebalancing()) continue;
+    if (!term_.state.settings.is_rebalancing()) {
+      plan_count_ = 0;
+      continue;
+    }
     if (!running_moves_.empty()) usage_report_time = term_.runtime.get_time() + kUsageReportDelay;
     std::erase_if(running_moves_, [&](const FileMoves& entry) {
       const File* file = term_.state.find_file(entry.file_id);
@@ -306,6 +349,7 @@ Task<> Rebalancer::update_plan() {
   const std::vector<Candidate> all_targets = servers_.get_candidates();
   const std::vector<Candidate> targets = list_unavoided_targets();
   queued_moves_ = co_await plan_moves(targets, term_.runtime.get_size_limit(kQueuedFileCount));
+  if (!queued_moves_.empty()) ++plan_count_;
   std::deque<FileMoves> postponed_moves;
   if (queued_moves_.empty() && targets.size() < all_targets.size()) {
     postponed_moves = co_await plan_moves(all_targets, 1);
@@ -320,7 +364,7 @@ Task<> Rebalancer::update_plan() {
 
 Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candidate> targets,
                                                                size_t max_file_count) {
-  Balance balance(term_.state, servers_, targets);
+  Balance balance(term_.state, servers_, targets, plan_count_ < kMaxScaledPlanCount);
   std::deque<FileMoves> planned_moves;
   ScanPacer pacer(term_.runtime);
   FileIdSet planned_ids;

@@ -44,6 +44,7 @@ class Rebalancer {
   std::deque<FileMoves> queued_moves_;
   std::vector<FileMoves> running_moves_;
   std::optional<AwaitedTarget> awaited_target_;
+  size_t plan_count_ = 0;  // Plans with moves in the current rebalance.
   TaskScope scope_;
 };
 

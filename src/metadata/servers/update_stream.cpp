@@ -5,6 +5,7 @@
 
 #include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
+#include "metadata/placement/replica_size_limit.h"
 #include "metadata/servers/inventory.h"
 
 namespace leasefs::metadata {
@@ -467,7 +468,8 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
         servers_.get_server(server_id).report.disks_size() > 1) {
       const uint64_t stored_bytes = term_.space_ledger.get_replica_bytes(file_id, index);
       message.set_copy_bytes(stored_bytes > 0 ? stored_bytes
-                                              : estimate_replica_bytes(*file, index));
+                                              : std::min(estimate_replica_bytes(*file, index),
+                                                         get_replica_size_limit(servers_, stripe)));
     }
     record_count += encode_records(*file, server_id, message);
   }
