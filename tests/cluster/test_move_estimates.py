@@ -53,6 +53,18 @@ def wait_for_compaction(cluster: Cluster, max_bytes: int) -> None:
         "the overwritten data is compacted")
 
 
+def allocate_free_space(path: Path) -> None:
+    """Retries if the data server allocates a block between statvfs and fallocate."""
+    with path.open("wb") as file:
+        while (status := os.statvfs(path)).f_bavail > 0:
+            try:
+                os.posix_fallocate(file.fileno(), path.stat().st_size,
+                                   status.f_bavail * status.f_frsize)
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+
 def run_move_command(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess:
     try:
         return cluster.run_command(*arguments, "--wait", check=False, timeout=40)
@@ -83,9 +95,7 @@ def test_write_survives_repeated_short_shortages_of_space(
     for index in range(shortage_count):
         file.write(0, b"obtains a space grant")
         file.sync()
-        status = os.statvfs(filler_path.parent)
-        subprocess.run(["fallocate", "-l", str(status.f_bavail * status.f_frsize), filler_path],
-                       check=True)
+        allocate_free_space(filler_path)
         timer = threading.Timer(2, filler_path.unlink)
         timer.start()
         catch_error(errno.ENOSPC, file.write, index * 6 * MIB, os.urandom(6 * MIB))
