@@ -7,5 +7,8 @@
 - **Cost.** Each library write updates a set of at most 256 ranges and a checksum; not measured. A client keeps its last 4,096 losses.
 - **Test.** `test_file_with_repeated_writes_replaces_another`, `test_rename_is_refused_until_every_lost_write_is_repeated` and
   `test_repeated_writes_do_not_hide_the_loss_of_another_client` in `tests/cluster/test_library_losses.py`.
-- **Remaining.** The rename stays refused if another client repeats the writes, if appends land at other offsets, or if one handle's loss is split among
-  handles that are open at once. A complete rewrite or `leasefs accept-loss` ends that.
+- **Another client's repeat.** The abort now lists a superset of the lost writes in up to 128 ranges. If those of all aborted layouts are known, rewriting
+  them suffices. Tests: `test_writes_that_another_client_repeats_allow_the_rename`, `test_known_lost_ranges_do_not_hide_a_crashed_writer`.
+- **Remaining.** The rename stays refused if appends land at other offsets. A client whose layout was revoked sends no abort, so only its own repeat counts: an earlier
+  server would take a MARKINCOMPLETE with a new field for a report of no loss. Expected to fail: `test_another_client_may_repeat_the_writes_of_an_evicted_one`.
+  A complete rewrite or `leasefs accept-loss` ends that.

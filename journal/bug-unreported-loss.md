@@ -43,14 +43,36 @@ the server would need a journaled notice before the first write of each transact
 
 An interleaved rewrite that writes some bytes twice, and one that leaves holes, are not recognized; their rename is refused.
 
-If the crashed rank had the tail and all others opened the file after its lease had expired, their writes look like a rewrite with a smaller size.
-
 ## Cost
 
 After a crash, a file that the client merely had open for writing cannot replace another one until its owner runs `accept-loss`. A client whose lease
 has expired sends one request for each writable handle. Until the loss ends, commits to the file carry up to 128 ranges.
 
 Tests: `test_file_of_a_silent_writer_replaces_no_other_file` and the two after it in `applications/test_lost_checkpoints.py`; `IncompleteFileScenario`.
+
+## Late writers of the head
+
+If the crashed rank had the tail and all others opened the file after its lease had expired, their writes looked like a rewrite with a smaller size.
+
+| How to tell them from a requeued job | Verdict |
+| --- | --- |
+| The job id | A requeued Slurm job keeps its id, and many writers have none |
+| A coarse upper bound of each writer's end | A requeued job ends below the bound too, and would be refused |
+| The exact end of each write | A round trip for each write |
+| The exact end of one write | Chosen. If the ranks' bytes are disjoint, the others cannot cover the file up to it, and the requeued job does |
+
+A handle announces its first write that starts at or after the end of the file, unless that starts at 0, continues its previous write, or is an append. It does so
+again in each epoch, because a truncate lowers the announced end. The metadata server keeps the maximum for each file until the last close, and journals only an increase.
+An abort copies it into the unreported loss, and a rewrite must reach it.
+
+Cost: that write waits for one LAYOUTGET and the journal, so a checkpoint has one more request for each rank and file. After a crash, a rewrite that ends
+before the announced write needs a truncate or `accept-loss`.
+
+Still open: the write waits for at most a tenth of a lease, since writes must continue during a failover. If no metadata server gets the notice before the crash, the old result remains.
+Expected to fail: `test_tail_that_is_lost_in_a_metadata_outage_needs_a_rewrite`. It also remains for clients of earlier releases, and if the late writers overwrite the
+start of the crashed one's bytes, which equals a requeued job with a smaller output.
+
+Tests: `test_head_from_a_late_writer_is_no_rewrite`, and `cluster/test_write_notices.py`.
 
 ## Copies
 

@@ -90,8 +90,6 @@ def test_hdf5_job_ends_if_a_write_fails_during_its_close(machines: Machines) -> 
         job.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a writer that opens after the abort looks like the restarted job")
 def test_head_from_a_late_writer_is_no_rewrite(machines: Machines) -> None:
     with interrupt_writer(machines, signal.SIGKILL, offset=4):
         write_bytes_at(machines.paths[1] / "new", 0, b"head")

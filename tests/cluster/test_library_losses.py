@@ -116,8 +116,6 @@ def test_repeated_writes_do_not_hide_the_loss_of_another_client(cluster):
     expect_refused_rename(client)
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="only the client that lost the writes knows their ranges")
 def test_writes_that_another_client_repeats_allow_the_rename(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")

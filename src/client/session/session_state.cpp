@@ -158,7 +158,11 @@ void SessionState::retire_handle(Handle& handle) {
   if (Layout::is_revocation(cause)) return;
   if (has_lost_writes) {
     spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
-    if (!options_.marks_lost_writes) unmarked_layouts_.insert(layout.get_id());
+    if (!options_.marks_lost_writes) {
+      RangeSet ranges = handle.get_writer().get_uncommitted_ranges();
+      ranges.fill_shortest_gaps(kMaxLostRangeCount);
+      unmarked_layouts_.emplace(layout.get_id(), std::move(ranges));
+    }
   }
   scope_.spawn(discard_layout(layout.get_lease(), layout.get_id(), has_lost_writes));
 }
@@ -184,6 +188,7 @@ Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layou
   request.set_abort(has_lost_writes);
   if (unmarked_layouts_.contains(layout_id)) {
     request.set_leaves_unreported_loss(true);
+    unmarked_layouts_.at(layout_id).encode_ranges(*request.mutable_lost_ranges());
   } else if (!loss_reporter_.has_pending_reports()) {
     request.set_leaves_unreported_loss(false);
   }

@@ -126,7 +126,7 @@ class SessionState {
   std::map<LayoutId, Handle*> handles_;  // Those that are not retired.
   std::set<LayoutId> discarding_layouts_;
   // Those whose lost writes leave no mark, until the metadata server has aborted them.
-  std::set<LayoutId> unmarked_layouts_;
+  std::map<LayoutId, RangeSet> unmarked_layouts_;
   // Layouts that the server mentioned while they had no handle, with next_open_number_ at the time.
   std::map<LayoutId, uint64_t> unknown_layouts_;
   uint64_t next_open_number_ = 0;

@@ -156,6 +156,8 @@ Task<Status> Writer::run_call(WriteCall& call) {
     co_await buffer_pieces(call);
   }
   call.space_charges.clear();
+  if (call.appended_piece == nullptr) notice_.record_call(call.pieces);
+  if (notice_.is_pending()) co_await notice_.wait_for_reply();
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
     if (call.return_time == nullptr) {

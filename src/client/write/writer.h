@@ -5,6 +5,7 @@
 #include "client/write/commit_scheduler.h"
 #include "client/write/repeated_writes.h"
 #include "client/write/stamp_lease.h"
+#include "client/write/write_notice.h"
 
 namespace leasefs::client {
 
@@ -107,6 +108,7 @@ class Writer {
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;
   RepeatedWrites repeated_writes_;
+  WriteNotice notice_{layout_};
   StampLease stamp_lease_{layout_};
   Stamp last_stamp_;  // The highest return_stamp of any call.
   Stamp last_call_time_;

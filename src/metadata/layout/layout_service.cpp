@@ -74,6 +74,21 @@ void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Requ
   term.write_record(std::move(record));
 }
 
+Status announce_end(Term& term, const Layout& layout, uint64_t end_offset) {
+  if (!layout.may_write || end_offset > kMaxFileSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "announced_end {} exceeds {}, or layout {} is not open for writing",
+                      end_offset, kMaxFileSize, layout.id);
+  }
+  if (end_offset <= term.state.files.at(layout.file_id).announced_end) return {};
+  stored::Record record;
+  stored::AnnouncedEnd& change = *record.add_mutations()->mutable_set_announced_end();
+  change.set_file_id(layout.file_id);
+  change.set_end_offset(end_offset);
+  term.write_record(std::move(record));
+  return {};
+}
+
 }  // namespace
 
 Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
@@ -226,6 +241,11 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
     const Caller& caller, const pb::LayoutGet::Request& request) {
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
     CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));
+  }
+  if (request.announced_end() > 0) {
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    CO_RETURN_IF_ERROR(announce_end(term_, *layout, request.announced_end()));
   }
   if (request.is_commit_pending()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,

@@ -59,6 +59,7 @@ class RecordApplier {
   Status add_layout(const stored::Layout& message);
   Status grant_segment(const stored::SegmentChange& change);
   Status return_segment(const stored::SegmentChange& change);
+  Status set_announced_end(const stored::AnnouncedEnd& change);
   Status remove_layout(const stored::RemoveLayout& change);
   void release_segments(File& file, const Layout& layout, ByteRange range) const;
   // Replaces the segments of `layout`, and updates the indexes of its `file`.

@@ -77,6 +77,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_lost_transaction_count(file.lost_transaction_count);
   message.mutable_unreported_losses()->Add(file.unreported_losses.begin(),
                                            file.unreported_losses.end());
+  message.set_announced_end(file.announced_end);
   message.set_hole_bytes(file.allocation.hole_bytes);
   message.set_saved_bytes(file.allocation.saved_bytes);
   message.set_truncate_time(file.truncate_time);

@@ -193,6 +193,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return set_lost_ranges(mutation.set_lost_ranges());
     case Kind::kReportLoss:
       return report_loss(mutation.report_loss());
+    case Kind::kSetAnnouncedEnd:
+      return set_announced_end(mutation.set_announced_end());
     case Kind::kAdvanceEpoch:
       return advance_epoch(mutation.advance_epoch());
     case Kind::kSetPlacement:

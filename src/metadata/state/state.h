@@ -121,6 +121,7 @@ struct File {
   bool hides_lost_ranges = false;                         // As in pb::Ticket.
   std::vector<pb::LostWrite> lost_writes;                 // As in pb::FileView.
   std::vector<stored::UnreportedLoss> unreported_losses;  // The oldest first.
+  uint64_t announced_end = 0;                             // See stored::AnnouncedEnd.
   // From a backup, and not forked since: data servers may hold a later state of it.
   bool is_restored = false;
   std::vector<stored::Restoration> restorations;  // The oldest first.

@@ -78,6 +78,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
   file.loss_status = message.loss_status();
+  file.announced_end = message.announced_end();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),

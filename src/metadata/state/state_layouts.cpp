@@ -70,13 +70,19 @@ Status RecordApplier::return_segment(const stored::SegmentChange& change) {
   return {};
 }
 
+Status RecordApplier::set_announced_end(const stored::AnnouncedEnd& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  file->announced_end = change.end_offset();
+  return {};
+}
+
 Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   const LayoutId layout_id = change.layout_id();
   ASSIGN_OR_RETURN(Layout * layout, get_layout(layout_id));
   File& file = get_layout_file(*layout);
   if (change.is_abort() && layout->has_been_writable) abort_transaction(file, layout_id);
   if (change.abort_time() != 0 && layout->is_writer()) {
-    record_silent_abort(file, layout_id, change.abort_time(), state_.next_id);
+    record_silent_abort(file, change, state_.next_id);
   }
   if (!change.have_tickets_expired()) release_segments(file, *layout, kWholeFile);
   effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer(),

@@ -24,10 +24,33 @@ bool is_replaced(const stored::UnreportedLoss& loss, uint64_t end) {
          loss.replaced_ranges(0).end() >= end;
 }
 
+// True if the whole file has been replaced, or every byte that is known to be lost.
+bool is_repaired(const stored::UnreportedLoss& loss, const File& file) {
+  if (is_replaced(loss, std::max(file.size, loss.announced_end()))) return true;
+  if (loss.lost_ranges().empty()) return false;
+  RangeSet ranges = RangeSet::decode_ranges(loss.lost_ranges());
+  for (const pb::Range& range : loss.replaced_ranges()) ranges.remove_range(decode_range(range));
+  return ranges.is_empty();
+}
+
+// Call it before the layouts that `announced_end` and `lost_ranges` describe are added to `loss`.
+void merge_lost_writes(stored::UnreportedLoss& loss, uint64_t announced_end,
+                       const RangeSet::Messages& lost_ranges) {
+  loss.set_announced_end(std::max(loss.announced_end(), announced_end));
+  if (lost_ranges.empty() || (loss.lost_ranges().empty() && !loss.layout_ids().empty())) {
+    return loss.clear_lost_ranges();
+  }
+  RangeSet ranges = RangeSet::decode_ranges(loss.lost_ranges());
+  for (const pb::Range& range : lost_ranges) ranges.add_range(decode_range(range));
+  ranges.fill_shortest_gaps(kMaxLostRangeCount);
+  ranges.encode_ranges(*loss.mutable_lost_ranges());
+}
+
 // What has replaced the writes of the second has also replaced those of the first.
 void merge_oldest_losses(File& file) {
   std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
-  if (!is_replaced(losses[0], file.size)) {
+  if (!is_repaired(losses[0], file)) {
+    merge_lost_writes(losses[1], losses[0].announced_end(), losses[0].lost_ranges());
     losses[1].mutable_layout_ids()->MergeFrom(losses[0].layout_ids());
   }
   losses.erase(losses.begin());
@@ -43,7 +66,7 @@ bool has_unreported_loss(const File& file) {
 
 bool may_be_incomplete(const File& file, uint64_t min_next_id) {
   return std::ranges::any_of(file.unreported_losses, [&](const auto& loss) {
-    return !loss.layout_ids().empty() && !is_replaced(loss, file.size) &&
+    return !loss.layout_ids().empty() && !is_repaired(loss, file) &&
            loss.first_later_layout_id() >= min_next_id;
   });
 }
@@ -79,7 +102,7 @@ void add_loss_report(stored::Record& record, const File& file, LayoutId layout_i
   report.set_has_lost_writes(has_lost_writes);
 }
 
-void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint64_t next_id) {
+void record_silent_abort(File& file, const stored::RemoveLayout& removal, uint64_t next_id) {
   std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
   // The aborts of one job share an entry.
   if (losses.empty() || !losses.back().replaced_ranges().empty() ||
@@ -87,8 +110,9 @@ void record_silent_abort(File& file, LayoutId layout_id, ClusterTime time, uint6
     losses.emplace_back();
     if (losses.size() > kMaxLossCount) merge_oldest_losses(file);
   }
-  losses.back().add_layout_ids(layout_id);
-  losses.back().set_abort_time(time);
+  merge_lost_writes(losses.back(), file.announced_end, removal.lost_ranges());
+  losses.back().add_layout_ids(removal.layout_id());
+  losses.back().set_abort_time(removal.abort_time());
   losses.back().set_first_later_layout_id(next_id);
   ++file.change_count;
 }
@@ -112,6 +136,7 @@ void record_loss_report(File& file, const stored::LossReport& report) {
 }
 
 void record_last_close(File& file) {
+  file.announced_end = 0;
   for (stored::UnreportedLoss& loss : file.unreported_losses) loss.clear_run_checksum();
 }
 
@@ -133,6 +158,7 @@ void record_rewrite(File& file, const stored::Commit& commit) {
 }
 
 void record_truncated_tail(File& file, uint64_t size) {
+  file.announced_end = std::min(file.announced_end, size);
   for (stored::UnreportedLoss& loss : file.unreported_losses) {
     add_replaced_ranges(loss, RangeSet({{size, kMaxFileSize}}));
   }

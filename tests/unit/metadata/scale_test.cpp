@@ -89,6 +89,31 @@ TEST_P(ScaleTest, EveryLayoutSurvivesRenewalsAndAFailover) {
   }
 }
 
+TEST_P(ScaleTest, EveryClientReopensAFileAndAnnouncesAWrite) {
+  add_writers();
+  const auto close_layouts = [&](const std::vector<pb::Open::Reply>& opens) {
+    call_from_writers<pb::LayoutCommit>([&](size_t index) {
+      pb::LayoutCommit::Request request;
+      request.set_layout_id(opens[index].layout().layout_id());
+      request.set_close(true);
+      return request;
+    });
+  };
+  close_layouts(open_on_writers("/file"));
+  std::vector<pb::Open::Reply> opens;
+  measure_step("reopens", [&] { opens = open_on_writers("/file"); });
+  measure_step("write notices", [&] {
+    call_from_writers<pb::LayoutGet>([&](size_t index) {
+      pb::LayoutGet::Request request = make_get_request(opens[index].layout(), pb::IOMODE_NONE, {});
+      request.set_known_epoch(opens[index].layout().placement().epoch());
+      request.set_announced_end((index + 1) * kMiB);
+      return request;
+    });
+  });
+  measure_step("closes", [&] { close_layouts(opens); });
+  EXPECT_EQ(get_status().layout_count(), 0);
+}
+
 TEST_P(ScaleTest, TruncatesOfEveryClientRecallEachLayoutAtMostOnce) {
   add_writers();
   const auto count_recalls = [&] {

@@ -43,7 +43,10 @@ TEST_F(WriteTest, CloseCommitsInOneRequest) {
   EXPECT_EQ(commits[0].end_offset(), 14);
   EXPECT_THAT(commits[0].stripes(), testing::ElementsAre(0));
   EXPECT_EQ(count_data_requests<pb::Confirm>(), 0);
-  EXPECT_EQ(metadata.count_requests<pb::LayoutGet>(), 0);
+  const auto requests = metadata.get_requests<pb::LayoutGet>();
+  ASSERT_EQ(requests.size(), 1);  // The write notice, which asks for no segment.
+  EXPECT_EQ(requests[0].iomode(), pb::IOMODE_NONE);
+  EXPECT_EQ(requests[0].announced_end(), 14);
 }
 
 TEST_F(WriteTest, CloseSendsTheBatchesOfOtherHandlesWithoutCommittingThem) {

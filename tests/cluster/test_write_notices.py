@@ -1,0 +1,116 @@
+"""What the metadata server knows of uncommitted writes decides which rewrite allows a rename."""
+
+from collections.abc import Callable
+
+import pytest
+
+from support.client import ClientError
+from support.cluster import Cluster
+from support.processes import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = start_cluster(data_servers=2, lease="3s")
+    cluster.run_command("put", "-", "/state", input="old")
+    return cluster
+
+
+def try_rename(cluster: Cluster) -> bool:
+    return cluster.run_command("mv", "/new", "/state", check=False).returncode == 0
+
+
+def wait_for_abort(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.run_json_command("stat", "/new")["open_transaction_count"] == 0,
+               "the metadata server aborts the writers")
+
+
+@pytest.mark.parametrize("repair", ["rewrite", "truncate"])
+def test_rewrite_must_reach_the_lost_tail(cluster: Cluster, repair: str) -> None:
+    writer = cluster.start_client("writer")
+    writer.open_file("/new", "w").write(4, b"LOST")
+    writer.process.kill()
+    cluster.kill_nodes(cluster.get_active_metadata_server())
+    wait_for_abort(cluster)
+    client = cluster.start_client()
+    client.write_file("/new", b"head")
+    assert not try_rename(cluster)
+    with client.open_file("/new", "w") as file:
+        if repair == "truncate":
+            file.truncate(0)
+        file.write(0, b"headtail" if repair == "rewrite" else b"new")
+    assert try_rename(cluster)
+
+
+@pytest.mark.parametrize("offset", [0, 4])
+def test_truncate_withdraws_a_notice(cluster: Cluster, offset: int) -> None:
+    writer = cluster.start_client("writer")
+    file = writer.open_file("/new", "w")
+    file.write(100, b"truncated")
+    file.truncate(0)
+    file.write(offset, b"LOST")
+    writer.process.kill()
+    wait_for_abort(cluster)
+    cluster.start_client().write_file("/new", b"head")
+    assert try_rename(cluster) == (offset == 0)
+
+
+def test_write_after_the_truncate_of_another_client_is_announced(cluster: Cluster) -> None:
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/new", b"previous content")
+    file = writer.open_file("/new", "w")
+    with client.open_file("/new", "w") as truncating_file:
+        truncating_file.truncate(0)
+    file.write(4, b"LOST")
+    writer.process.kill()
+    wait_for_abort(cluster)
+    client.write_file("/new", b"head")
+    assert not try_rename(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="writes return while no metadata server answers the notice")
+def test_tail_that_is_lost_in_a_metadata_outage_needs_a_rewrite(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="5s")
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    file = writer.open_file("/new", "w")
+    cluster.kill_nodes("mds0")
+    file.write(4, b"LOST")
+    writer.process.kill()
+    cluster.start_nodes(["mds0"])
+    wait_for_abort(cluster)
+    cluster.start_client().write_file("/new", b"head")
+    assert not try_rename(cluster)
+
+
+@pytest.mark.parametrize("is_abort_first", [False, True])
+def test_known_lost_ranges_do_not_hide_a_crashed_writer(cluster: Cluster,
+                                                        is_abort_first: bool) -> None:
+    crashing, aborting = cluster.start_client("crashing"), cluster.start_client("aborting")
+    crashing.open_file("/new", "w").write(0, b"LOST")
+    file = aborting.open_file("/new", "w")
+    file.write(4, b"LOST")
+    client = cluster.start_client()
+    steps = [file.abort, crashing.process.kill]
+    for abort_count, run_step in enumerate(steps if is_abort_first else reversed(steps), 1):
+        run_step()
+        wait_until(lambda: client.get_attributes("/new")["lost_transaction_count"] >= abort_count,
+                   "the metadata server records the abort")
+    client.write_file("/new", b"tail", 4)
+    assert not try_rename(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an evicted library client sends no abort with its lost ranges")
+def test_another_client_may_repeat_the_writes_of_an_evicted_one(cluster: Cluster) -> None:
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/new", b"head")
+    file = writer.open_file("/new", "w")
+    file.write(4, b"tail")
+    cluster.run_command("evict", writer.client_id)
+    with pytest.raises(ClientError):
+        file.close()
+    client.write_file("/new", b"tail", 4)
+    assert try_rename(cluster)
