@@ -96,6 +96,8 @@ the corrections are untested. `spec/` and the seeds are unchanged.
 
 ### Rejected
 
+All three corrections were applied, and so were the two stricter assertions that the reviewer proposed.
+
 | Change | Verdict | Correction |
 | --- | --- | --- |
 | `test_entry_of_the_previous_release_is_compared_with_its_directory` inverts its assertion for `owner` and `partial` | The old test was not wrong: `undelete` promised the mode, and the previous release restored it. [The restriction](bug-old-trash-entries-misjudge-directories.md) is safer, but it weakens that promise. `rotated` is stricter | Keep the new test. Restore the two old cases as strict expected failures, and name them in the README's known issues |

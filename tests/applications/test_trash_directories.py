@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -68,9 +69,8 @@ def test_purge_moves_no_charge_to_another_quota(
     assert get_usage(cluster, "--directory", "/ice") == (0, 1)
 
 
-@needs_root
-def test_entry_of_the_previous_release_is_compared_with_its_directory(
-        start_cluster: Callable[..., Cluster]) -> None:
+def upgrade_with_changed_directories(start_cluster: Callable[..., Cluster]) -> tuple[Cluster, Path]:
+    """Returns the cluster and the root of a mount."""
     cluster = start_trash_cluster(start_cluster, binary=get_release_binary(RELEASES[1]))
     root = cluster.mount().path
     root.chmod(0o1777)
@@ -82,6 +82,24 @@ def test_entry_of_the_previous_release_is_compared_with_its_directory(
     cluster.run_command("undelete", "/partial/first")
     cluster.binary = BINARY
     fail_over(cluster)
+    return cluster, root
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="such a directory looks like a replacement, so the mode is restricted")
+@pytest.mark.parametrize("name", ["owner", "partial"])
+def test_entry_of_the_previous_release_keeps_its_mode_in_a_changed_directory(
+        start_cluster: Callable[..., Cluster], name: str) -> None:
+    cluster, root = upgrade_with_changed_directories(start_cluster)
+    cluster.run_command("undelete", f"/{name}")
+    assert run_as_user(2002, "cat", root / name / "file").returncode == 0
+
+
+@needs_root
+def test_entry_of_the_previous_release_is_compared_with_its_directory(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster, root = upgrade_with_changed_directories(start_cluster)
     for name in ("owner", "partial", "rotated"):
         report = cluster.run_json_command("undelete", f"/{name}")
         assert run_as_user(2002, "cat", root / name / "file").returncode != 0

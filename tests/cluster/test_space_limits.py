@@ -122,6 +122,8 @@ def test_write_that_returns_keeps_its_space_against_other_programs(start_cluster
         try:
             file.close()
         except ClientError as error:
+            if error.errno != errno.ENOSPC:
+                raise
             raise AssertionError(f"a write that returned was not saved: {error}") from error
         foreign_path.unlink()
         cluster.wait_for_status(

@@ -65,6 +65,7 @@ def expect_zero_padding(cluster: Cluster, path: str, expected: dict[str, Any]) -
     content = (mount.path / path).read_bytes()
     mount.unmount()
     assert hashlib.sha256(content[:expected["size"]]).hexdigest() == expected["sha256"]
+    assert len(content) <= 1_053_600  # The length of the uncommitted write.
     assert not any(content[expected["size"]:])
     expected.update(size=len(content), sha256=hashlib.sha256(content).hexdigest())
 

@@ -11,12 +11,11 @@ namespace leasefs::simulation {
 namespace {
 
 constexpr Duration kTimeout = 120s;
-// What an empty data server may store about itself: two identity blocks and the server list.
-constexpr uint64_t kMaxEmptyDiskBytes = 3 * kBlockSize;
 
+// An empty data server may store two identity blocks and the server list.
 bool is_empty(DataMachine& machine) {
   return std::ranges::all_of(machine.list_disks(), [](const SimulatedDisk* disk) {
-    return disk->get_used_bytes() <= kMaxEmptyDiskBytes;
+    return disk->get_used_bytes() <= (disk->has_file("servers") ? 3U : 2U) * kBlockSize;
   });
 }
 

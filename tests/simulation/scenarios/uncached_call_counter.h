@@ -12,8 +12,9 @@ namespace leasefs::simulation {
 class UncachedCallCounter {
  public:
   explicit UncachedCallCounter(FrameMonitor& monitor) {
-    observe_methods<pb::Stat, pb::StatPath, pb::Open, pb::LayoutGet, pb::SyncRead, pb::Read>(
-        monitor);
+    observe_methods<pb::Stat, pb::StatPath, pb::Open, pb::LayoutGet, pb::SyncRead, pb::Read,
+                    pb::ReadDirectory, pb::GetExtendedAttributes, pb::LayoutCommit,
+                    pb::LayoutReturn, pb::FinishRead>(monitor);
   }
 
   [[nodiscard]] size_t get_count() const { return *count_; }
