@@ -20,9 +20,9 @@ sys.stdin.read()
 
 
 @needs_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only a layout with a write segment leaves an unreported loss")
-def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster):
+@pytest.mark.parametrize("is_lease_expired", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rename waits only for write segments"))])
+def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster, is_lease_expired):
     client, mount = cluster.start_client(), cluster.mount()
     client.write_file("/state", b"old")
     client.write_file("/state.tmp", bytes(4096))
@@ -32,8 +32,9 @@ def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster):
     with client.open_file("/state.tmp", "w") as file:
         file.append(b"trailer")
     mount.process.kill()
-    wait_until(lambda: client.get_attributes("/state.tmp")["open_transaction_count"] == 0,
-               "the mount's lease ends")
+    if is_lease_expired:
+        wait_until(lambda: client.get_attributes("/state.tmp")["open_transaction_count"] == 0,
+                   "the mount's lease ends")
     with contextlib.suppress(OSError):
         client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state").count(0) == 0

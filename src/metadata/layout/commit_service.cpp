@@ -225,6 +225,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     if (request.abort()) {
       if (leaves_unreported_loss(term_.state.files.at(layout.file_id), request)) {
         removal.set_abort_time(term_.get_time());
+        removal.set_includes_writers_without_segments(true);
         RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
         ranges.fill_shortest_gaps(kMaxLostRangeCount);
         ranges.encode_ranges(*removal.mutable_lost_ranges());

@@ -157,6 +157,7 @@ void LeaseService::end_lease(const Client& client, std::string_view cause,
   change.set_client_id(client.identity.client_id());
   change.set_have_tickets_expired(have_tickets_expired);
   change.set_abort_time(term_.get_time());
+  change.set_includes_writers_without_segments(true);
   term_.write_record(std::move(record));
   grace_.release_client(client);
   sessions_.get_sessions().at(client.identity.client_id()).deadline =

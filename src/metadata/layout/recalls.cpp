@@ -171,6 +171,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   removal.set_is_abort(true);
   removal.set_have_tickets_expired(true);
   removal.set_abort_time(term_.get_time());
+  removal.set_includes_writers_without_segments(true);
   term_.write_record(std::move(record));
   co_await announce_change({{client_id, recall->layout_id}}, epoch);
 }

@@ -22,6 +22,7 @@ Status remove_all_clients(State& state) {
     end_lease.set_client_id(client_id);
     // Writes that it never sent leave no trace on a replica, so its files get an unreported loss.
     end_lease.set_abort_time(state.settings.time_ceiling());
+    end_lease.set_includes_writers_without_segments(true);
     record.add_mutations()->set_remove_client(client_id);
   }
   RETURN_IF_ERROR(apply_record(state, record));

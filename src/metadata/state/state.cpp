@@ -265,6 +265,7 @@ Status RecordApplier::end_lease(const stored::EndLease& change) {
   removal.set_is_abort(true);
   removal.set_have_tickets_expired(change.have_tickets_expired());
   removal.set_abort_time(change.abort_time());
+  removal.set_includes_writers_without_segments(change.includes_writers_without_segments());
   while (!client->layout_ids.empty()) {
     removal.set_layout_id(*client->layout_ids.begin());
     RETURN_IF_ERROR(remove_layout(removal));

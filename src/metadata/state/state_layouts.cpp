@@ -81,7 +81,8 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   ASSIGN_OR_RETURN(Layout * layout, get_layout(layout_id));
   File& file = get_layout_file(*layout);
   if (change.is_abort() && layout->has_been_writable) abort_transaction(file, layout_id);
-  if (change.abort_time() != 0 && layout->is_writer()) {
+  if (change.abort_time() != 0 &&
+      (layout->is_writer() || (layout->may_write && change.includes_writers_without_segments()))) {
     record_silent_abort(file, change, state_.next_id);
   }
   if (!change.have_tickets_expired()) release_segments(file, *layout, kWholeFile);
