@@ -143,7 +143,9 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
+- [`df` miscounts the replacement reserve for the files of its own mount (open)](bug-df-subtracts-the-reserve-of-a-closed-file.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
+- [A drain fills one disk of its target, and `--wait` hangs (open)](bug-drain-to-fragmented-disks-hangs.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
@@ -151,14 +153,21 @@ Open:
 - [A late copy of a drain request undid the undrain (open)](bug-late-operator-request.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
+- [After `umount -f -l`, a file with lost stores replaces another (open)](bug-mapping-holder-is-unknown.md)
+- [A merge from an unreachable mirror blocked commits; after a failover it still does (open)](bug-merge-from-unreachable-mirror.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [A rebalance never ends if the emptiest server takes no replica (open)](bug-rebalance-to-full-target-never-ends.md)
 - [The room for a replacement was too small (open)](bug-replacement-room-is-too-small.md)
+- [A restore marked a file that was rewritten after an upgrade (open)](bug-restore-marks-file-rewritten-after-upgrade.md)
 - [A restore undoes a `chmod` and keeps the later bytes (open)](bug-restore-undoes-chmod.md)
+- [A disk that is too small for a replica counts as its reserve (open)](bug-small-disk-counts-as-reserve.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
+- [A rename stays refused after two handles repeat the lost writes (open)](bug-two-handles-repeat-writes.md)
 - [A write stalls if two data servers have slow links (open)](bug-two-slow-servers.md)
-- [A crashed writer without a write segment leaves no unreported loss (open)](bug-writers-without-segments.md)
+- [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bug-undelete-of-old-shared-tree.md)
+- [A crashed writer without a write segment leaves no unreported loss (partly fixed)](bug-writers-without-segments.md)
 
 Fixed; an entry names any part that remains:
 
@@ -222,6 +231,7 @@ Fixed; an entry names any part that remains:
 - [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
 - [A restore set aside the replicas of a file that grew during a rolling upgrade](bug-growth-in-upgrade-rejects-replicas.md)
 - [The record of a growth misled the inventory after a restore](bug-growth-record-misleads-inventory.md)
+- [A handover for one client locked out all others](bug-handover-locks-out-clients.md)
 - [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
 - [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
 - [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
@@ -283,6 +293,7 @@ Fixed; an entry names any part that remains:
 - [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
 - [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
 - [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
+- [A rebalance left overwritten sparse files in place](bug-rebalance-skips-sparse-files.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
@@ -292,6 +303,7 @@ Fixed; an entry names any part that remains:
 - [A rename failed beside a killed writer whose writes were saved](bug-rename-beside-killed-writer.md)
 - [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
 - [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
+- [The head from a reopened handle counted as a rewrite](bug-reopened-handle-counts-as-rewrite.md)
 - [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
 - [Repeated writes between lost ranges kept a rename refused](bug-repeated-writes-in-gaps.md)
 - [The library's documented recovery ended in a refused rename](bug-repeated-writes-refused-rename.md)
@@ -302,9 +314,13 @@ Fixed; an entry names any part that remains:
 - [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
 - [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
+- [After a restore, a stripe on a removed disk read as zeros](bug-restore-after-disk-removal.md)
 - [After a restore, a stripe on a replaced disk read as zeros](bug-restore-after-disk-replacement.md)
 - [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
+- [A restore changed the modification time of an unwritten file](bug-restore-changes-time-of-unwritten-file.md)
 - [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
+- [A restore dropped the late mark of an evicted mount](bug-restore-drops-late-mark.md)
+- [A second restore dropped the mark of a lost stripe after an append](bug-restore-drops-mark-after-append.md)
 - [A restore dropped the mark of a failed write-back](bug-restore-drops-mark-of-lost-stores.md)
 - [A restore dropped the mark of a lost tail or overwrite](bug-restore-drops-mark-without-holes.md)
 - [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
@@ -340,6 +356,7 @@ Fixed; an entry names any part that remains:
 - [A second scrub passed an unreadable file](bug-second-scrub-passes.md)
 - [`timeout leasefs put` left its temporary file](bug-second-signal-leaves-temporary-file.md)
 - [A restart undid the repair of a short segment](bug-short-segment.md)
+- [Short shortages of space added up to the timeout](bug-short-space-shortages-add-up.md)
 - [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
@@ -347,6 +364,7 @@ Fixed; an entry names any part that remains:
 - [A snapshot of a running data server took its name during a failover](bug-snapshot-takes-server-name.md)
 - [Spares kept too much room](bug-spare-room-is-miscounted.md)
 - [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
+- [The drain of a sparse file gave writers ENOSPC](bug-sparse-drain-takes-free-space.md)
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [Another machine's read made a mapping lose its stores](bug-split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
@@ -357,12 +375,14 @@ Fixed; an entry names any part that remains:
 - [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
 - [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
+- [An interrupted save left `servers.tmp` on a disk](bug-temporary-server-list-remains.md)
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
 - [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
 - [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
 - [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
 - [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
 - [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
+- [`undelete --to` made a moved directory count as the former one](bug-undelete-identifies-moved-directory.md)
 - [`undelete --to` answered "use --to"](bug-undelete-refuses-chosen-target.md)
 - [An unlock without a lock committed nothing](bug-unlock-without-lock.md)
 - [A server stored replicas below the mount point of its absent disk](bug-unmounted-data-disk.md)

@@ -123,3 +123,6 @@ All three corrections were applied, and so were the two stricter assertions that
 | `test_stored_cluster_has_its_content_on_every_mirror` pads the expected tail | Not wrong | Identical for versions 1 and 2. The new case, a restored version 3, takes its expected size from the system; it should require at most the 1,053,600 bytes of the abandoned write |
 | `check_order_after_clock_stop_and_failover`, `fill_cluster`, `fill_file_system`, `ScriptedMetadataServer`, the mutant `cached_degraded_count` | Not wrong | As strict. The existing cases have the same faults and assertions |
 | The unmount tests require the case without idle time, and add an orphan | Not wrong | Stricter |
+
+Not reviewed: three tests skip `*.tmp` when they copy a running server's directory, because `servers.tmp` can vanish during the copy, and
+`test_write_survives_repeated_short_shortages_of_space` repeats its set-up until the disk is full.

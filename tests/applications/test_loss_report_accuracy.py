@@ -77,8 +77,7 @@ def test_lost_stores_hide_no_commit_of_the_next_lock_holder(cluster, page_count:
                 if not is_byte_readable(file.fileno(), offset)] == []
 
 
-@pytest.mark.parametrize("is_reopened", [
-    False, mark_failure(True, reason="a reopened handle counts as opened after the abort")])
+@pytest.mark.parametrize("is_reopened", [False, True])
 def test_head_from_a_reopened_handle_is_no_rewrite(cluster, is_reopened: bool) -> None:
     head_writer, tail_writer = cluster.start_client(), cluster.start_client("tail_writer")
     head_writer.write_file("/state", b"old")

@@ -42,7 +42,8 @@ def test_last_mirror_with_an_old_disk_does_not_replace_an_absent_one(
     client, data = cluster.start_client(), os.urandom(4 * MIB)
     file = client.open_file("/file", "w", striping={"stripe_count": 1})
     old, intact = list_stripe_servers(cluster, "/file")[0]
-    shutil.copytree(cluster.get_disk_path(old), cluster.get_disk_path(old).with_suffix(".old"))
+    shutil.copytree(cluster.get_disk_path(old), cluster.get_disk_path(old).with_suffix(".old"),
+                    ignore=shutil.ignore_patterns("*.tmp"))
     file.write(0, data)
     time.sleep(2)  # The client frees the batches at their acknowledgements.
     cluster.pause_node(old)

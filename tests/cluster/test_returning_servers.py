@@ -30,7 +30,8 @@ def test_empty_mirror_does_not_replace_an_absent_one(start_cluster: Callable[...
     emptied, intact = mirrors = list_stripe_servers(cluster, "/file")[0]
     if variant == "old_disk":
         disk_path = cluster.get_disk_path(emptied)
-        shutil.copytree(disk_path, disk_path.with_suffix(".old"))
+        shutil.copytree(disk_path, disk_path.with_suffix(".old"),
+                        ignore=shutil.ignore_patterns("*.tmp"))
     file.write(0, data)
     wait_until(lambda: all(cluster.has_bytes_on_disk(node, data[:64]) for node in mirrors),
                "both mirrors have the first batch")

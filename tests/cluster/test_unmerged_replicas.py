@@ -22,7 +22,8 @@ def test_stripe_is_degraded_until_the_writes_have_two_copies(
     client, data = cluster.start_client(), os.urandom(2 * MIB)
     file = client.open_file("/file", "w", striping={"stripe_count": 1})
     old, intact = mirrors = list_stripe_servers(cluster, "/file")[0]
-    shutil.copytree(cluster.get_disk_path(old), cluster.get_disk_path(old).with_suffix(".old"))
+    shutil.copytree(cluster.get_disk_path(old), cluster.get_disk_path(old).with_suffix(".old"),
+                    ignore=shutil.ignore_patterns("*.tmp"))
     file.write(0, data)
     wait_until(lambda: all(cluster.has_bytes_on_disk(node, data[:64]) for node in mirrors),
                "both mirrors have the first batch")
