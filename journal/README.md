@@ -293,6 +293,7 @@ Fixed; an entry names any part that remains:
 - [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
 - [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
 - [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
+- [A rebalance moved one replica back and forth without end](bug-rebalance-oscillates.md)
 - [A rebalance left overwritten sparse files in place](bug-rebalance-skips-sparse-files.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)

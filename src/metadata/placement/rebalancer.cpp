@@ -44,8 +44,10 @@ bool is_overestimated(const State& state, const RegisteredServer& server) {
 class Rebalancer::Balance {
  public:
   Balance(const State& state, const DataServers& servers, std::span<const Candidate> targets,
-          bool scales_sparse_files)
-      : servers_(servers), scales_sparse_files_(scales_sparse_files) {
+          bool scales_sparse_files, ReplicaSet& moved_replicas)
+      : servers_(servers),
+        scales_sparse_files_(scales_sparse_files),
+        moved_replicas_(moved_replicas) {
     for (const RegisteredServer& server : servers.get_servers()) {
       loads_.push_back(static_cast<double>(estimate_stored_bytes(state, server)));
       usages_.push_back({.estimated_bytes = absl::Uint128Low64(std::min<absl::uint128>(
@@ -109,9 +111,13 @@ class Rebalancer::Balance {
           find_move(placement, static_cast<double>(bytes), estimated_bytes - bytes,
                     [&](ServerId source_id, ServerId target_id) {
                       const size_t target_count = replica_counts[target_id];
-                      return target_count < std::max(max_count, replica_counts[source_id] - 1);
+                      return target_count < std::max(max_count, replica_counts[source_id] - 1) &&
+                             !moved_replicas_.contains({file.id, stripe, target_id});
                     });
       if (!move) continue;
+      if (is_load_capped(move->source_id) || is_load_capped(move->target_id)) {
+        moved_replicas_.emplace(file.id, stripe, move->source_id);
+      }
       add_load(move->source_id, -static_cast<double>(bytes));
       add_load(move->target_id, static_cast<double>(bytes));
       --replica_counts[move->source_id];
@@ -142,6 +148,10 @@ class Rebalancer::Balance {
     }
     return std::min(estimated_bytes,
                     static_cast<uint64_t>(static_cast<double>(estimated_bytes) * max_ratio));
+  }
+
+  [[nodiscard]] bool is_load_capped(ServerId id) const {
+    return usages_[id - 1].reported_bytes < usages_[id - 1].estimated_bytes;
   }
 
   [[nodiscard]] double get_utilization(ServerId id, double added_bytes) const {
@@ -201,6 +211,7 @@ class Rebalancer::Balance {
 
   const DataServers& servers_;
   bool scales_sparse_files_;
+  ReplicaSet& moved_replicas_;
   std::vector<Usage> usages_;  // At the start of the plan.
   std::vector<double> loads_;
   std::vector<double> capacities_;
@@ -258,6 +269,7 @@ Task<> Rebalancer::run_rebalance() {
     co_await sleep_for(term_.runtime, kStepInterval);
     if (!term_.state.settings.is_rebalancing()) {
       plan_count_ = 0;
+      moved_replicas_.clear();
       continue;
     }
     if (!running_moves_.empty()) usage_report_time = term_.runtime.get_time() + kUsageReportDelay;
@@ -364,7 +376,8 @@ Task<> Rebalancer::update_plan() {
 
 Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candidate> targets,
                                                                size_t max_file_count) {
-  Balance balance(term_.state, servers_, targets, plan_count_ < kMaxScaledPlanCount);
+  Balance balance(term_.state, servers_, targets, plan_count_ < kMaxScaledPlanCount,
+                  moved_replicas_);
   std::deque<FileMoves> planned_moves;
   ScanPacer pacer(term_.runtime);
   FileIdSet planned_ids;

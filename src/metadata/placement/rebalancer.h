@@ -1,6 +1,10 @@
 // Moves replicas until the servers hold equal shares of their capacities.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <tuple>
+
 #include "metadata/placement/repair.h"
 
 namespace leasefs::metadata {
@@ -27,6 +31,7 @@ class Rebalancer {
     LocalTime start_time;
   };
   class Balance;
+  using ReplicaSet = absl::flat_hash_set<std::tuple<FileId, uint32_t, ServerId>>;
 
   Task<> run_rebalance();
   [[nodiscard]] bool is_ready_to_plan() const;
@@ -45,6 +50,10 @@ class Rebalancer {
   std::vector<FileMoves> running_moves_;
   std::optional<AwaitedTarget> awaited_target_;
   size_t plan_count_ = 0;  // Plans with moves in the current rebalance.
+  // Loads that are capped by the reported usage are not additive, so a move and its reverse can
+  // both seem to improve them. No stripe returns to the source of such a move in the same
+  // rebalance.
+  ReplicaSet moved_replicas_;
   TaskScope scope_;
 };
 
