@@ -377,23 +377,26 @@ def test_abort_of_the_lost_history_survives_a_second_restore(start_cluster):
 def test_holes_of_a_file_with_an_aborted_writer_are_errors(start_cluster):
     cluster = start_cluster(data_servers=2, **OPTIONS)
     files = ExpectedFiles(cluster)
-    for path in ("/holed", "/dense"):
+    for path in ("/holed", "/dense", "/repeated"):
         create_file(files, path, MIB, stripe_count=2)
     backup_path = take_backup(cluster)
     client = cluster.start_client()
-    for path, offset in [("/holed", 2 * MIB), ("/dense", MIB)]:
+    for path, lost_offset, offset in [("/repeated", MIB, MIB), ("/holed", MIB, 2 * MIB),
+                                      ("/dense", 0, MIB)]:
         file = client.open_file(path, "w")
-        file.write(MIB, generate_bytes(MIB))
+        file.write(lost_offset, generate_bytes(MIB))
         file.abort()
         files.write_range(path, offset, MIB)
-        wait_until(lambda: count_records(cluster, path) == 4, "both stripes have the abort record")
+        wait_until(lambda: count_records(cluster, path) >= 4, "both stripes have the abort record")
     client.disconnect()
     shut_down_and_restore(cluster, backup_path)
 
     start_in_turn(cluster, ["ds0", "ds1"])
     client = cluster.start_client()
     expect_lost_bytes(client, "/holed", MIB)
-    expect_lost_bytes(client, "/dense", MIB)  # Its replicas equal those after a lost overwrite.
+    expect_lost_bytes(client, "/dense", MIB)  # It has a lost overwrite, in an unknown range.
+    assert_same_bytes(client.read_file("/repeated"), files.contents["/repeated"], "/repeated")
+    assert client.get_attributes("/repeated")["lost_transaction_count"] == 1
     cluster.run_command("accept-loss", "/dense")
     assert_same_bytes(client.read_file("/dense"), files.contents["/dense"], "/dense")
     assert client.get_attributes("/dense")["lost_transaction_count"] == 1
