@@ -124,5 +124,39 @@ All three corrections were applied, and so were the two stricter assertions that
 | `check_order_after_clock_stop_and_failover`, `fill_cluster`, `fill_file_system`, `ScriptedMetadataServer`, the mutant `cached_degraded_count` | Not wrong | As strict. The existing cases have the same faults and assertions |
 | The unmount tests require the case without idle time, and add an orphan | Not wrong | Stricter |
 
-Not reviewed: three tests skip `*.tmp` when they copy a running server's directory, because `servers.tmp` can vanish during the copy, and
-`test_write_survives_repeated_short_shortages_of_space` repeats its set-up until the disk is full.
+## Changes from `06f1223` to `60abdeb`
+
+An independent reviewer, a model, read each changed line of the existing tests, and wrote none of them. It built nothing. It ran only
+`test_holes_of_a_file_with_an_aborted_writer_are_errors`, which passed three times out of three. The other verdicts come from reading.
+
+### Needs a correction
+
+`test_holes_of_a_file_with_an_aborted_writer_are_errors` now loses an overwrite in `/dense`, and has the old case as `/repeated`.
+
+- The old test was wrong: it required `EIO` for a file whose lost write another client had repeated.
+- The new one is stricter. `/holed` is unchanged, `/dense` keeps its assertions, and `/repeated` must have its exact bytes without `accept-loss`.
+  The wait for at least 4 records is as strict: a loss status adds records, and the two commits alone cannot reach 4.
+- It is not deterministic. `file.abort()` sends its request in the background, and a repeat counts only if its open follows the abort.
+  Only the start-up time of the second client orders them. No run showed this race.
+
+The correction, which the reviewer did not run, is to insert this after `file.abort()`:
+
+```python
+wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_count"] == 1,
+           "the abort is recorded")
+```
+
+### Accepted
+
+| Change | Old test | New test |
+| --- | --- | --- |
+| `RecallTest.CommitsBeforeItReturnsAndKeepsOtherRanges` and `WriteTest.CloseCommitsInOneRequest` expect one LAYOUTGET in place of none | Outdated: a write beyond the end of the file now sends a notice. Its cost, a round trip, is recorded | As strict, and simulated. The count and `announced_end` are exact, and the request must ask for no segment |
+| `scale_test.cpp` | No existing line changed | It only gains a test |
+| Three `copytree` calls skip `*.tmp` | Wrong: a running server can rename `servers.tmp` during the copy | As strict. The copy still precedes the write, and the faults and assertions are the same. The other cluster tests copy a stopped or paused server |
+| `test_write_survives_repeated_short_shortages_of_space` allocates until no block is available | Wrong: its set-up failed if the server allocated a block between `statvfs` and `fallocate` | Stricter: the disk must be full, and four shortages must pass. The sizes and durations are the same |
+| `test_mirror_that_returns_with_a_closed_port_blocks_no_commit` in `test_unreachable_successors.py` gains `has_new_term` | Not wrong | The old case is unchanged and must pass. The new one is an expected failure and a known issue. It depends on a kill within 5 s of the merge's start |
+| `test_writers_without_segments.py` gains `is_lease_expired` | Not wrong | The old case is unchanged and must pass. The new one is an expected failure and a known issue. It depends on a rename before the lease ends |
+| `test_file_that_is_rewritten_after_an_upgrade_is_readable_after_a_restore` in `test_restore_lost_evidence.py` gains `is_truncated` | Not wrong | The old case is unchanged and must pass. The new one is an expected failure and a known issue. The other changed tests keep all their cases |
+| `test_lost_store_does_not_read_as_the_older_bytes` and the first case of `test_lost_store_hides_no_other_byte` are expected failures | Not wrong. Their fix made committed bytes unreadable, and was undone | The assertions are the same, and the marks are strict. The bug is open again, and is a known issue |
+| `upgrade_with_changed_directories` and `delete_shared_tree` are extracted from two trash tests | Not wrong | The same steps and assertions |
+| `recovery_checks.cpp`, `UncachedCallCounter`, `expect_zero_padding` and `test_write_that_returns_keeps_its_space_against_other_programs` | Too weak, by the previous review | Stricter, as that review proposed |
