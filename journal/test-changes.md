@@ -131,6 +131,8 @@ An independent reviewer, a model, read each changed line of the existing tests, 
 
 ### Needs a correction
 
+It was applied.
+
 `test_holes_of_a_file_with_an_aborted_writer_are_errors` now loses an overwrite in `/dense`, and has the old case as `/repeated`.
 
 - The old test was wrong: it required `EIO` for a file whose lost write another client had repeated.

@@ -386,6 +386,8 @@ def test_holes_of_a_file_with_an_aborted_writer_are_errors(start_cluster):
         file = client.open_file(path, "w")
         file.write(lost_offset, generate_bytes(MIB))
         file.abort()
+        wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_count"] == 1,
+                   "the abort is recorded")
         files.write_range(path, offset, MIB)
         wait_until(lambda: count_records(cluster, path) >= 4, "both stripes have the abort record")
     client.disconnect()
