@@ -162,3 +162,6 @@ wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_coun
 | `test_lost_store_does_not_read_as_the_older_bytes` and the first case of `test_lost_store_hides_no_other_byte` are expected failures | Not wrong. Their fix made committed bytes unreadable, and was undone | The assertions are the same, and the marks are strict. The bug is open again, and is a known issue |
 | `upgrade_with_changed_directories` and `delete_shared_tree` are extracted from two trash tests | Not wrong | The same steps and assertions |
 | `recovery_checks.cpp`, `UncachedCallCounter`, `expect_zero_padding` and `test_write_that_returns_keeps_its_space_against_other_programs` | Too weak, by the previous review | Stricter, as that review proposed |
+
+Not reviewed: the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` now waits until both stopped mirrors are down.
+In one run its write timed out, probably because the file was opened before that.

@@ -19,6 +19,10 @@ def test_restore_waits_for_servers_that_joined_while_the_others_were_down(
     backup_path = take_backup(cluster)
     stop_data_servers(cluster)
     start_data_servers(cluster, "ds2", "ds3")
+    # After an earlier open, the stripe may hold uncommitted writes and must keep a mirror.
+    cluster.wait_for_status(
+        lambda status: sorted(server["state"] for server in status["data_servers"])
+        == ["down", "down", "up", "up"], "only the added servers are up")
     client.write_file("/file", b"saved")
     client.disconnect()
     for node in ("ds2", "ds3"):
