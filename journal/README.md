@@ -146,6 +146,7 @@ Open:
 - [`df` miscounts the replacement reserve for the files of its own mount (open)](bug-df-subtracts-the-reserve-of-a-closed-file.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
 - [A drain fills one disk of its target, and `--wait` hangs (open)](bug-drain-to-fragmented-disks-hangs.md)
+- [A write to an empty file sometimes times out if both its mirrors are down (open)](bug-empty-file-keeps-down-mirrors.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)

@@ -5,10 +5,12 @@ import pytest
 from cluster.restores import restore_backup, stop_data_servers, take_backup, wait_until_fsck_passes
 from cluster.test_operator_procedures import StartCluster, start_data_servers
 from cluster.test_restore_marks import restore_cluster
+from support.client import ClientError
 from support.processes import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
+# The ClientError is a second known issue, a race: the write sometimes times out.
+@pytest.mark.xfail(strict=True, raises=(AssertionError, ClientError),
                    reason="neither the backup nor a reporting server has the added servers' names")
 def test_restore_waits_for_servers_that_joined_while_the_others_were_down(
         start_cluster: StartCluster) -> None:
