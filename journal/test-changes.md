@@ -163,5 +163,6 @@ wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_coun
 | `upgrade_with_changed_directories` and `delete_shared_tree` are extracted from two trash tests | Not wrong | The same steps and assertions |
 | `recovery_checks.cpp`, `UncachedCallCounter`, `expect_zero_padding` and `test_write_that_returns_keeps_its_space_against_other_programs` | Too weak, by the previous review | Stricter, as that review proposed |
 
-Not reviewed: the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` now waits until both stopped mirrors are down.
-Its write still [times out in some runs](bug-empty-file-keeps-down-mirrors.md), so that error now counts as an expected failure too.
+The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` [times out in some runs](bug-empty-file-keeps-down-mirrors.md).
+An independent reviewer, a model, rejected an added wait and the acceptance of any `ClientError`. As it proposed, only that write's `ETIMEDOUT` is now an
+expected failure. The separate test that it also proposed is missing.

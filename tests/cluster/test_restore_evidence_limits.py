@@ -1,5 +1,7 @@
 """Restores for which the reporting data servers lack the evidence for an exact result."""
 
+import errno
+
 import pytest
 
 from cluster.restores import restore_backup, stop_data_servers, take_backup, wait_until_fsck_passes
@@ -9,8 +11,7 @@ from support.client import ClientError
 from support.processes import wait_until
 
 
-# The ClientError is a second known issue, a race: the write sometimes times out.
-@pytest.mark.xfail(strict=True, raises=(AssertionError, ClientError),
+@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="neither the backup nor a reporting server has the added servers' names")
 def test_restore_waits_for_servers_that_joined_while_the_others_were_down(
         start_cluster: StartCluster) -> None:
@@ -21,11 +22,12 @@ def test_restore_waits_for_servers_that_joined_while_the_others_were_down(
     backup_path = take_backup(cluster)
     stop_data_servers(cluster)
     start_data_servers(cluster, "ds2", "ds3")
-    # After an earlier open, the stripe may hold uncommitted writes and must keep a mirror.
-    cluster.wait_for_status(
-        lambda status: sorted(server["state"] for server in status["data_servers"])
-        == ["down", "down", "up", "up"], "only the added servers are up")
-    client.write_file("/file", b"saved")
+    try:
+        client.write_file("/file", b"saved")
+    except ClientError as error:
+        if error.errno != errno.ETIMEDOUT:
+            raise
+        pytest.xfail("a race: the empty file has kept the mirrors that are down")
     client.disconnect()
     for node in ("ds2", "ds3"):
         cluster.stop_node(node)
