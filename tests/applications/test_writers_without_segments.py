@@ -20,8 +20,7 @@ sys.stdin.read()
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("is_lease_expired", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rename waits only for write segments"))])
+@pytest.mark.parametrize("is_lease_expired", [True, False])
 def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster, is_lease_expired):
     client, mount = cluster.start_client(), cluster.mount()
     client.write_file("/state", b"old")
@@ -66,3 +65,22 @@ def test_writer_renames_its_open_file_directly_after_an_eviction(cluster):
         cluster.run_command("evict", writer.client_id)
         writer.rename_file("/state.tmp", "/state")
     assert writer.read_file("/state") == b"new"
+
+
+@pytest.mark.parametrize("source", ["/directory", "/directory/file"])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_rename_flushes_a_writer_without_a_segment_after_a_failover(
+        start_cluster, source: str, is_killed: bool) -> None:
+    cluster = start_cluster(lease="6s")
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    cluster.run_command("mkdir", "/directory")
+    writer.open_file("/directory/file", "w").write(0, b"head")
+    with client.open_file("/directory/file", "w") as file:
+        file.append(b"trailer")
+    cluster.kill_nodes(cluster.get_active_metadata_server())
+    for process in (client, writer):
+        process.get_attributes(source)
+    if is_killed:
+        writer.process.kill()
+    with pytest.raises(OSError, match="lost writes") if is_killed else contextlib.nullcontext():
+        client.rename_file(source, "/target")

@@ -173,12 +173,13 @@ Status IncompleteFileService::check_replacement(const Caller& caller,
                     file->id, target->inode->get_id());
 }
 
-// Returns those that are incomplete or being written. An error in the path is left to the rename.
+// Returns those that are incomplete or open for writing. An error in the path is left to the
+// rename.
 std::vector<const File*> IncompleteFileService::find_source_files(
     const Caller& caller, const pb::Rename::Request& request) const {
   const State& state = term_.state;
   std::vector<const File*> files;
-  if (state.incomplete_file_ids.empty() && state.written_file_ids.empty()) return files;
+  if (state.incomplete_file_ids.empty() && state.writable_file_ids.empty()) return files;
   const auto source = resolve_existing_path(state, caller.credentials, request.source(), false);
   if (!source || source->directory == nullptr ||
       !check_entry_removal(caller.credentials, *source->directory, *source->inode)) {
@@ -186,13 +187,15 @@ std::vector<const File*> IncompleteFileService::find_source_files(
   }
   const FileId source_id = source->inode->get_id();
   if (!source->inode->is_directory()) {
-    if (state.incomplete_file_ids.contains(source_id) || state.written_file_ids.contains(source_id))
+    if (state.incomplete_file_ids.contains(source_id) ||
+        state.writable_file_ids.contains(source_id)) {
       files.push_back(state.find_file(source_id));
+    }
     return files;
   }
   // There are far fewer such files than a directory tree can have entries.
   std::vector<FileId> file_ids;
-  std::ranges::set_union(state.incomplete_file_ids, state.written_file_ids,
+  std::ranges::set_union(state.incomplete_file_ids, state.writable_file_ids,
                          std::back_inserter(file_ids));
   for (const FileId file_id : file_ids) {
     if (has_name_below(state, file_id, source_id)) files.push_back(state.find_file(file_id));
@@ -205,8 +208,10 @@ Task<Status> IncompleteFileService::flush_source_files(const Caller& caller,
   std::vector<Recalls::RecallPointer> flushes;
   for (const File* file : find_source_files(caller, request)) {
     if (!file->lost_ranges.is_empty()) continue;
-    for (const LayoutId layout_id : file->writer_ids) {
+    for (const LayoutId layout_id : file->layout_ids) {
       const Layout& layout = term_.state.layouts.at(layout_id);
+      // A recall of its segments leaves a holder with unwritten data, such as stores in a mapping.
+      if (!layout.may_write) continue;
       if (layout.client_id == caller.client_id && !request.flushes_own_writers()) continue;
       flushes.push_back(recalls_.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
     }

@@ -201,6 +201,7 @@ struct State {
   IdMap<File> files;
   absl::btree_map<uint64_t, SharedRing> rings;  // By id.
   absl::btree_set<FileId> written_file_ids;     // Files whose writer_ids is not empty.
+  absl::btree_set<FileId> writable_file_ids;    // Files whose open_transaction_count is not 0.
   absl::btree_set<FileId> incomplete_file_ids;
   absl::btree_set<FileId> retained_file_ids;  // See stored::RetainFile.
   FileIdSet file_ids_with_records;            // Of any stripe.

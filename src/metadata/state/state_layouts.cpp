@@ -37,7 +37,9 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
   Layout& layout = position->second;
   client->layout_ids.insert(layout.id);
   file->layout_ids.insert(layout.id);
-  if (layout.may_write) ++file->open_transaction_count;
+  if (layout.may_write && ++file->open_transaction_count == 1) {
+    state_.writable_file_ids.insert(file->id);
+  }
   if (layout.is_executing) ++file->execution_count;
   if (message.is_only_writer()) file->only_writer_id = layout.id;
   set_segments(*file, layout, SegmentSet::decode_segments(message.segments()));
@@ -89,7 +91,10 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer(),
                                       change.is_abort() && !change.has_saved_writes()});
   set_segments(file, *layout, {});
-  if (layout->may_write && --file.open_transaction_count == 0) record_last_close(file);
+  if (layout->may_write && --file.open_transaction_count == 0) {
+    state_.writable_file_ids.erase(file.id);
+    record_last_close(file);
+  }
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
   state_.clients.at(layout->client_id).layout_ids.erase(layout_id);
