@@ -112,8 +112,7 @@ def test_child_with_a_mapping_replaces_no_file_after_a_forced_unmount(start_clus
     assert (machines.paths[1] / "state").read_bytes() == b"old"
 
 
-@pytest.mark.parametrize("is_concurrent", [
-    False, mark_failure(True, reason="each handle overwrites the remainder with its own copy")])
+@pytest.mark.parametrize("is_concurrent", [False, True])
 def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent: bool) -> None:
     client = cluster.start_client()
     client.write_file("/state", b"old")
@@ -132,3 +131,30 @@ def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent:
     with contextlib.suppress(ClientError):
         client.rename_file("/new", "/state")
     assert client.read_file("/state") == b"headtailsaved"
+
+
+@pytest.mark.parametrize("row_count", [6, 1500])
+@pytest.mark.parametrize("last_handle_action", ["commit", "abort", "duplicate"])
+def test_concurrent_handles_must_commit_every_lost_row(cluster, row_count: int,
+                                                       last_handle_action: str) -> None:
+    client = cluster.start_client()
+    client.write_file("/state", b"old")
+    client.write_file("/new", b"o" * 2 * row_count)
+    offsets = range(0, 2 * row_count, 2)
+    file = client.open_file("/new", "w")
+    for offset in offsets:
+        file.write(offset, b"N")
+    cluster.run_command("evict", client.client_id)
+    with pytest.raises(ClientError):
+        file.close()
+    files = [client.open_file("/new", "w") for _ in range(3)]
+    for file, first_row in zip(files, [0, 1, 1 if last_handle_action == "duplicate" else 2]):
+        for offset in offsets[first_row::3]:
+            file.write(offset, b"N")
+    files[0].close()
+    files[1].close()
+    (files[2].abort if last_handle_action == "abort" else files[2].close)()
+    with contextlib.suppress(ClientError):
+        client.rename_file("/new", "/state")
+    expected = b"No" * row_count if last_handle_action == "commit" else b"old"
+    assert client.read_file("/state") == expected

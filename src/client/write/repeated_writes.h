@@ -17,6 +17,8 @@ struct LostTransaction {
     uint64_t range_checksum = 0;  // That of the lost writes minus that of the repeated ones.
     std::optional<StridedRangeSet> strided_ranges;
 
+    // Drops the ranges that `other`, a remainder of the same loss, lacks. Keeps `range_checksum`.
+    void intersect_ranges(const Remainder& other);
     [[nodiscard]] bool is_empty() const {
       return ranges.is_empty() || range_checksum == 0 ||
              (strided_ranges && strided_ranges->is_empty());
@@ -48,10 +50,11 @@ class RepeatedWrites {
 
  private:
   struct Entry {
-    LostTransaction::Remainder remainder;
+    LostTransaction::Remainder remainder;  // That of `loss` at the open, less this handle's writes.
     std::shared_ptr<LostTransaction> loss;
     std::function<void()> on_repeated;
     uint64_t transaction_number = 0;  // The last one that has changed `remainder`.
+    uint64_t unmerged_checksum = 0;   // Of the writes that `loss` does not count yet.
   };
 
   std::vector<Entry> entries_;

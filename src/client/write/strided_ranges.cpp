@@ -1,5 +1,9 @@
 #include "client/write/strided_ranges.h"
 
+#include <algorithm>
+#include <array>
+#include <utility>
+
 namespace leasefs::client {
 
 bool StridedRange::try_append(ByteRange range) {
@@ -26,6 +30,21 @@ void StridedRangeSet::remove_range(ByteRange range) {
     const uint64_t phase = (range.end - strided.hull.offset) % strided.stride;
     ranges_.emplace(phase < strided.length ? range.end : range.end - phase + strided.stride,
                     strided);
+  }
+}
+
+void StridedRangeSet::intersect_ranges(const StridedRangeSet& other) {
+  using Key = std::array<uint64_t, 4>;
+  const auto make_key = [](const StridedRange& range) {
+    return Key{range.hull.offset, range.hull.end, range.length, range.stride};
+  };
+  absl::btree_map<Key, uint64_t> other_offsets;
+  for (const auto& [offset, range] : other.ranges_) other_offsets.emplace(make_key(range), offset);
+  for (const auto& [offset, range] : std::exchange(ranges_, {})) {
+    if (const auto position = other_offsets.find(make_key(range));
+        position != other_offsets.end()) {
+      ranges_.emplace(std::max(offset, position->second), range);
+    }
   }
 }
 

@@ -26,6 +26,8 @@ class StridedRangeSet {
  public:
   void add_range(const StridedRange& range) { ranges_.emplace(range.hull.offset, range); }
   void remove_range(ByteRange range);
+  // Removes what has been removed from `other`. Both must descend from copies of one set.
+  void intersect_ranges(const StridedRangeSet& other);
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
 
  private:
