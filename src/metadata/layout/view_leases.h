@@ -1,5 +1,6 @@
-// Short leases under which a client relies on its view of a file without a request. They are not
-// journaled. See journal/view-leases.md.
+// Short leases under which a client relies on its view of a file. Each use waits only for a clock
+// probe, which shows that the lease has not expired. They are not journaled. See
+// journal/view-leases.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

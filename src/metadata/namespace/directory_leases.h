@@ -1,5 +1,6 @@
-// Short leases under which a mount resolves names and reports attributes without a request. They
-// are not journaled. See journal/directory-leases.md.
+// Short leases under which a mount resolves names and reports attributes from its cache. Each use
+// waits only for a clock probe, which shows that the lease has not expired. They are not journaled.
+// See journal/directory-leases.md.
 #pragma once
 
 #include "metadata/layout/view_leases.h"
@@ -27,7 +28,7 @@ class DirectoryLeases {
   // Call it, without a later suspension, before a change of the attributes or names of `inode`.
   // While a lease covers it, starts the revocation and fails with kRetryLater.
   Status check_change(const Inode& inode);
-  // A client reopens a leased file without a request if it has a closed handle of that user. This
+  // A client reopens a leased file without an OPEN if it has a closed handle of that user. This
   // keeps it from doing so for a file that some user may not read.
   void restrict_to_public_files(ClientId client_id) { restricted_client_ids_.insert(client_id); }
   // Returns once no client relies on anything that has been leased so far.
