@@ -1,0 +1,198 @@
+"""Which calls end an unreported loss or clear a mark. The cases that pass are controls."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Callable
+
+import pytest
+
+from applications.machines import Machines
+from support.cluster import Cluster
+from support.processes import pause_process, wait_until
+
+WRITER_PROGRAM = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | int(sys.argv[2]))
+for statement in sys.stdin:
+    exec(statement)
+    print(flush=True)
+"""
+
+
+def expect_failure(value: object, reason: str) -> object:
+    return pytest.param(
+        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.fixture
+def machines(start_cluster: Callable[..., Cluster]) -> Machines:
+    machines = Machines(start_cluster(data_servers=2, lease="4s"), 2)
+    (machines.paths[1] / "state").write_bytes(b"old")
+    return machines
+
+
+def start_writer(machines: Machines, flags: int = 0) -> Callable[[str], None]:
+    """Opens `new` on mount 0 in a process. Returns a function that runs a statement there."""
+    process = machines.cluster.start_process(
+        [sys.executable, "-c", WRITER_PROGRAM, machines.paths[0] / "new", flags], "writer",
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def run_statement(statement: str) -> None:
+        print(statement, file=process.stdin, flush=True)
+        if not process.stdout.readline():
+            raise RuntimeError(f"the writer exited during {statement}")
+
+    run_statement("pass")
+    return run_statement
+
+
+def crash_writer_mount(machines: Machines) -> None:
+    machines.mounts[0].process.send_signal(signal.SIGKILL)
+
+
+def wait_for_abort(machines: Machines) -> None:
+    wait_until(
+        lambda: machines.cluster.run_json_command("stat", "/new")["open_transaction_count"] == 0,
+        "the lease of mount 0 ends")
+
+
+def write_in_place(machines: Machines, data: bytes, mode: str = "r+b") -> None:
+    with open(machines.paths[1] / "new", mode) as file:
+        file.write(data)
+
+
+def rename_and_read(machines: Machines) -> bytes:
+    """Returns the content of `state` after an attempt to replace it with `new`."""
+    with contextlib.suppress(OSError):
+        os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
+    return (machines.paths[1] / "state").read_bytes()
+
+
+@pytest.mark.parametrize("flags", [0, expect_failure(os.O_APPEND, "an append sends no notice")])
+def test_header_update_does_not_replace_a_lost_append(machines: Machines, flags: int) -> None:
+    (machines.paths[1] / "new").write_bytes(b"....")
+    start_writer(machines, flags)("os.pwrite(descriptor, b'LOST', 4)")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"head")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("header", [
+    b"header\n", expect_failure(b"", "an append to an empty file counts as a rewrite")])
+def test_later_append_does_not_replace_a_lost_append(machines: Machines, header: bytes) -> None:
+    (machines.paths[1] / "new").write_bytes(header)
+    start_writer(machines, os.O_APPEND)("os.write(descriptor, b'LOST' * 1000)")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"trailer", "ab")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("offset", [
+    9, expect_failure(8, "a truncate does not reset WriteNotice::previous_end_")])
+def test_sequential_write_after_a_truncate_is_announced(machines: Machines, offset: int) -> None:
+    run_statement = start_writer(machines)
+    run_statement("os.pwrite(descriptor, b'tail', 4)")
+    os.truncate(machines.paths[1] / "new", 0)
+    run_statement(f"os.pwrite(descriptor, b'LOST', {offset})")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"head")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("has_second_appender", [
+    False, expect_failure(True, "a truncate does not wait for a writer without a segment")])
+def test_job_that_restarts_within_the_lease_replaces_its_file(machines: Machines,
+                                                              has_second_appender: bool) -> None:
+    start_writer(machines, os.O_APPEND)("os.write(descriptor, b'first')")
+    if has_second_appender:
+        write_in_place(machines, b"second", "ab")
+    crash_writer_mount(machines)
+    (machines.paths[1] / "new").write_bytes(b"restarted")
+    wait_for_abort(machines)
+    assert rename_and_read(machines) == b"restarted"
+
+
+@pytest.mark.parametrize("mode", [
+    "wb", expect_failure("r+b", "each rename compares the rewrite with the current size")])
+def test_growth_after_a_rewrite_does_not_restore_the_loss(machines: Machines, mode: str) -> None:
+    start_writer(machines)("os.write(descriptor, b'LOST')")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"rewritten", mode)
+    if machines.cluster.run_json_command("stat", "/new")["may_be_incomplete"]:
+        raise RuntimeError("may_be_incomplete is set after the rewrite")
+    os.truncate(machines.paths[1] / "new", 12)
+    assert rename_and_read(machines) == b"rewritten\0\0\0"
+
+
+@pytest.mark.parametrize("record", [
+    b"abc", expect_failure(b"abcd", "an append over a lost tail counts as its rewrite")])
+@pytest.mark.parametrize("is_mark_first", [False, True])
+def test_append_does_not_clear_the_mark_of_a_lost_tail(machines: Machines, record: bytes,
+                                                       is_mark_first: bool) -> None:
+    (machines.paths[1] / "new").write_bytes(b"head")
+    run_statement = start_writer(machines, os.O_APPEND)
+    run_statement("os.write(descriptor, b'LOST')")
+    with pause_process(machines.mounts[0].process.pid):
+        wait_for_abort(machines)
+        if not is_mark_first:
+            write_in_place(machines, record, "ab")
+    wait_until(lambda: not machines.cluster.run_json_command("stat", "/new")["may_be_incomplete"],
+               "mount 0 reports its loss")
+    if is_mark_first:
+        write_in_place(machines, record, "ab")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("record", [
+    b"abc", expect_failure(b"abcd", "an append over a lost tail counts as its rewrite")])
+def test_append_does_not_repeat_the_aborted_write_of_another_client(cluster: Cluster,
+                                                                    record: bytes) -> None:
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/state", b"old")
+    client.write_file("/new", b"head")
+    file = writer.open_file("/new", "w")
+    file.append(b"LOST")
+    file.abort()
+    wait_until(lambda: client.get_attributes("/new")["may_be_incomplete"], "the abort is recorded")
+    with client.open_file("/new", "w") as other_file:
+        other_file.append(record)
+    with contextlib.suppress(OSError):
+        client.rename_file("/new", "/state")
+    assert client.read_file("/state") == b"old"
+
+
+@pytest.mark.parametrize("offset", [5, expect_failure(4, "a sequential write sends no notice")])
+def test_header_update_does_not_replace_a_lost_sequential_write(machines: Machines,
+                                                                offset: int) -> None:
+    run_statement = start_writer(machines)
+    run_statement("os.write(descriptor, b'....'); os.fsync(descriptor)")
+    run_statement(f"os.pwrite(descriptor, b'LOST', {offset})")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"head")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("header_offset", [
+    0, expect_failure(2, "is_repaired accepts a rewrite that ends before lost_ranges")])
+def test_header_update_does_not_replace_a_known_lost_range(cluster: Cluster,
+                                                           header_offset: int) -> None:
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    client.write_file("/state", b"old")
+    file = writer.open_file("/new", "w")
+    file.write(header_offset, b"..")  # With a nonzero offset, this sends the handle's only notice.
+    file.sync()
+    file.write(100, b"LOST")
+    file.abort()
+    wait_until(lambda: client.get_attributes("/new")["may_be_incomplete"], "the abort is recorded")
+    client.write_file("/new", b"head")
+    with contextlib.suppress(OSError):
+        client.rename_file("/new", "/state")
+    assert client.read_file("/state") == b"old"
