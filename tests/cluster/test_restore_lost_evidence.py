@@ -155,8 +155,7 @@ def test_restore_keeps_the_late_mark_of_an_evicted_mount(
     assert "incomplete" in result.stderr, result
 
 
-@pytest.mark.parametrize("is_truncated", [
-    False, mark_xfail(True, "a truncate to 0 resets lost_transaction_count")])
+@pytest.mark.parametrize("is_truncated", [False, True])
 def test_file_that_is_rewritten_after_an_upgrade_is_readable_after_a_restore(
         start_cluster: StartCluster, is_truncated: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1,

@@ -261,9 +261,9 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
     effects_.files_with_new_records.push_back(file->id);
     if (is_shrinking) effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
+  queue_loss_status(*file);  // It reads what the next two lines reset.
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
-  queue_loss_status(*file);
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
   if (file->is_restored) {
