@@ -12,7 +12,7 @@ that of the backup would miss one disk of several, and servers that the backup l
 **Cost.** Nothing shows whether a repair finished between two replacements. So after as many as a file has mirrors, a file that was written after
 the backup needs `accept-loss` if a stripe within or just after its size has no data. A backup after the replacement avoids that.
 
-**Limit.** A replacement under an earlier release leaves no trace.
+**Limit.** A replacement [under an earlier release](bug-restore-after-old-disk-replacement.md) may leave no trace.
 
 **Tests.** `test_restore_after_a_disk_replacement_returns_no_zeros` and `test_repeated_restore_keeps_the_mark_of_a_lost_stripe` in
 `tests/cluster/test_restore_evidence.py`; the first three in `tests/cluster/test_restore_lost_history.py`.

@@ -173,6 +173,11 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());
+  // Earlier releases store no empty_disk_incarnation.
+  if (is_inventory_missing(stored) && request.cluster_id() != 0 &&
+      stored.first_boot_id() != request.first_boot_id()) {
+    stored.set_has_new_identity(true);
+  }
   stored.set_first_boot_id(request.first_boot_id());
   stored.set_failure_domain(select_failure_domain(request, term_.state));
   stored.set_inventory(select_inventory_state(request, stored, term_.state.settings));
@@ -261,10 +266,11 @@ void DataServers::finish_inventory(ServerId id, const pb::ReportInventory::Reque
   // A disk that was replaced between the backup and the restore may have had the only replicas.
   const uint64_t incarnation = last_page.empty_disk_incarnation();
   stored.set_empty_disk_incarnation(incarnation);
-  const bool is_partial =
-      last_page.is_partial() || (incarnation > stored.first_incarnation() &&
-                                 incarnation >= term_.state.settings.first_lost_id() &&
-                                 incarnation < get_restore_id_boundary(term_.state));
+  const bool is_partial = last_page.is_partial() || stored.has_new_identity() ||
+                          (incarnation > stored.first_incarnation() &&
+                           incarnation >= term_.state.settings.first_lost_id() &&
+                           incarnation < get_restore_id_boundary(term_.state));
+  stored.clear_has_new_identity();
   stored.set_inventory(is_partial ? stored::INVENTORY_PARTIAL : stored::INVENTORY_COMPLETE);
   spdlog::info("data server {} has reported its replicas from before the restore", stored.name());
   write_server(stored);
