@@ -165,4 +165,4 @@ wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_coun
 
 The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` [times out in some runs](bug-empty-file-keeps-down-mirrors.md).
 An independent reviewer, a model, rejected an added wait and the acceptance of any `ClientError`. As it proposed, only that write's `ETIMEDOUT` is now an
-expected failure. The separate test that it also proposed is missing.
+expected failure. That bug has since been fixed and has its own tests, so the write must succeed again.

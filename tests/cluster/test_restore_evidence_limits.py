@@ -1,13 +1,10 @@
 """Restores for which the reporting data servers lack the evidence for an exact result."""
 
-import errno
-
 import pytest
 
 from cluster.restores import restore_backup, stop_data_servers, take_backup, wait_until_fsck_passes
 from cluster.test_operator_procedures import StartCluster, start_data_servers
 from cluster.test_restore_marks import restore_cluster
-from support.client import ClientError
 from support.processes import wait_until
 
 
@@ -22,12 +19,7 @@ def test_restore_waits_for_servers_that_joined_while_the_others_were_down(
     backup_path = take_backup(cluster)
     stop_data_servers(cluster)
     start_data_servers(cluster, "ds2", "ds3")
-    try:
-        client.write_file("/file", b"saved")
-    except ClientError as error:
-        if error.errno != errno.ETIMEDOUT:
-            raise
-        pytest.xfail("a race: the empty file has kept the mirrors that are down")
+    client.write_file("/file", b"saved")
     client.disconnect()
     for node in ("ds2", "ds3"):
         cluster.stop_node(node)

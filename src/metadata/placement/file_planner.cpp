@@ -167,6 +167,15 @@ bool FilePlanner::is_move_for_space(uint32_t stripe) const {
   return has_full_server;
 }
 
+bool FilePlanner::is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const {
+  if (needs_source(stripe) || servers_.count_available_replicas(placement) > 0) return false;
+  return std::ranges::any_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    return server.health == Health::kConnecting ||
+           (server.is_up() && replica.state == pb::REPLICA_SYNCING);
+  });
+}
+
 void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   const auto get_stripe_availability = [&](ServerId id) { return get_availability(stripe, id); };
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
@@ -209,6 +218,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   if (result.lacks_target) {
     plan.recall_server_ids.insert(recall_server_ids_.begin(), recall_server_ids_.end());
   }
+  if (is_stripe_pending(stripe, placement)) plan.pending_stripe = stripe;
   record_obstacles(stripe, result.lacks_target, plan);
 }
 

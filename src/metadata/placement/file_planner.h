@@ -38,6 +38,9 @@ struct FilePlan {
   // Those that could take a drain or rebalance move without their grants.
   absl::btree_set<ServerId> recall_server_ids;
   std::vector<SpaceLedger::Move> moves;  // The new ones.
+  // A stripe without batches that has no replica in sync and up, but one whose server is connecting
+  // or copying. It needs no source until the file has a writer.
+  std::optional<uint32_t> pending_stripe;
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -86,6 +89,8 @@ class FilePlanner {
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
   // True for an in-sync replica on a full server, while another writable one is not up.
   [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
+  // See FilePlan::pending_stripe.
+  [[nodiscard]] bool is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const;
   void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   void record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const;
   [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;

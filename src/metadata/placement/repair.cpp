@@ -67,6 +67,7 @@ void Repair::schedule_file(FileId file_id) {
 
 Status Repair::prepare_for_writing(const File& file) {
   if (!file.writer_ids.empty()) return {};
+  if (const Status* refusal = find_value(grant_refusals_, file.id)) return *refusal;
   const FilePlan plan = plan_file(file, {.is_written = true});
   for (const ServerId server_id : plan.draining_server_ids) {
     if (!term_.state.is_drained(server_id)) continue;
@@ -76,6 +77,12 @@ Status Repair::prepare_for_writing(const File& file) {
                       "file {} has an empty stripe on the drained data server {}, and no other "
                       "server in a suitable failure domain is up and has room",
                       file.id, term_.state.get_server(server_id).name());
+  }
+  if (plan.pending_stripe) {
+    return grant_refusals_[file.id] =
+               make_error(ErrorCode::kRetryLater,
+                          "the empty stripe {} of file {} has no replica that is in sync and up",
+                          *plan.pending_stripe, file.id);
   }
   return {};
 }
@@ -273,6 +280,7 @@ void Repair::remove_finished_moves(const File& file) {
 
 void Repair::request_planning() {
   copy_counts_.reset();
+  grant_refusals_.clear();
   are_written_files_scheduled_ = true;
   planning_requested_.notify_all();
 }
@@ -317,6 +325,7 @@ Task<> Repair::plan_backlog() {
   while (true) {
     co_await sleep_for(term_.runtime, kBacklogInterval);
     copy_counts_.reset();
+    grant_refusals_.clear();
     update_copying_files();
     remove_expired_rejections();
     absl::erase_if(recall_server_ids_,

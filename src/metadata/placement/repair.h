@@ -17,6 +17,7 @@ class Repair {
   void schedule_file(FileId file_id);
   // Moves a file that is about to get its first writer away from servers that take no writes.
   // Fails if it cannot leave a server that is reported as drained, whose disk may be discarded.
+  // Fails with kRetryLater while it has a FilePlan::pending_stripe.
   Status prepare_for_writing(const File& file);
   // Handles LAYOUTERROR. Fails with kNoSpace if `is_full` and a replica has no other target.
   Status reject_server(const Layout& layout, const pb::LayoutError::Request& request);
@@ -109,6 +110,8 @@ class Repair {
   std::map<FileId, PlacementHints> hints_;
   // Counted on demand, at most once per backlog interval and change of a server.
   std::optional<CopyCounts> copy_counts_;
+  // For pending stripes. Cached for as long, because every rank of a job may retry its grant.
+  std::map<FileId, Status> grant_refusals_;
   CopyStallDetector stall_detector_{term_, servers_,
                                     std::bind_front(&Repair::reject_stalled_target, this)};
   TaskScope scope_;
