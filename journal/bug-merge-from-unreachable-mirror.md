@@ -21,4 +21,4 @@ so they do if all other mirrors restart or are retired in that time. No fix for 
 `test_stripe_is_degraded_until_the_writes_have_two_copies` failed once under load, without a rollback: `close` gave `EIO`. It did not repeat in 17 runs without this change.
 The probable cause, from reading: a replica completes its copy while the last replica in sync is down, and that one is up again before the merge, which follows within 500 ms.
 It was then not recorded as unmerged, so no peer copied its batches. A merge now records each replica in sync that has restarted and not synced since.
-No test forces this order, and a last replica that returns in that interval without a restart is not covered.
+[A later fix](bug-mirror-returns-during-copy.md) covers a return without a restart, and has tests.

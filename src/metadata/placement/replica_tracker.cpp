@@ -282,7 +282,10 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_i
 ReplicaProgress& ReplicaTracker::get_progress(FileId file_id, uint32_t stripe, ServerId server_id) {
   ReplicaProgress& progress = files_[file_id][{stripe, server_id}];
   const uint64_t incarnation = term_.state.get_server(server_id).incarnation();
-  if (progress.incarnation != incarnation) progress = {.incarnation = incarnation};
+  if (progress.incarnation != incarnation) {
+    progress = {.incarnation = incarnation};
+    if (incarnation >= first_incarnation_) progress.sync_start_time = term_.runtime.get_time();
+  }
   return progress;
 }
 
@@ -335,18 +338,26 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
                                   has_synced(file.id, stripe, peer.server_id));
   };
   const bool has_source = std::ranges::any_of(placement.replicas, has_all_batches);
+  // A copy round skips the peers that are down at its start, even if they are up at its report.
+  const LocalTime start_time = get_progress(file.id, stripe, server_id).sync_start_time;
+  const auto may_be_skipped = [&](const ReplicaPlacement& peer) {
+    return servers_.get_server(peer.server_id).health_change_time > start_time;
+  };
+  const bool has_copied_from_source = std::ranges::any_of(
+      placement.replicas,
+      [&](const ReplicaPlacement& peer) { return has_all_batches(peer) && !may_be_skipped(peer); });
   const stored::Server& server = state.get_server(server_id);
   // An ordinary restart needs no entry, which would cost one for each stripe of a wide file.
   if (has_restarted_under_writer(state, file, server_id) &&
-      (server.boot_id() == server.first_boot_id() || !has_source ||
+      (server.boot_id() == server.first_boot_id() || !has_copied_from_source ||
        may_have_missed_batches(file, stripe))) {
     recoveries_[file.id][stripe].synced_incarnations.insert(server.incarnation());
   }
-  if (has_source) return;
+  if (has_copied_from_source) return;
   StripeRecovery& recovery = recoveries_[file.id][stripe];
   recovery.last_writer_id = *file.writer_ids.rbegin();
   for (const ReplicaPlacement& peer : placement.replicas) {
-    if (peer.server_id != server_id && !is_available(peer)) {
+    if (peer.server_id != server_id && (is_available(peer) ? may_be_skipped(peer) : !has_source)) {
       recovery.unmerged_server_ids.insert(peer.server_id);
     }
   }
@@ -423,12 +434,15 @@ void ReplicaTracker::handle_effects(const Effects& effects) {
 void ReplicaTracker::reset_new_replicas(const Effects::ChangedStripe& change) {
   progressed_file_ids_.insert(change.file_id);
   const File& file = term_.state.files.at(change.file_id);
-  for (const ReplicaPlacement& replica : file.placement.stripes[change.stripe].replicas) {
+  const StripePlacement stripe = file.placement.stripes[change.stripe];
+  const bool has_new_epoch = stripe.changed_epoch > change.previous.changed_epoch;
+  for (const ReplicaPlacement& replica : stripe.replicas) {
     const ReplicaPlacement* previous = find_replica(change.previous, replica.server_id);
-    if (replica.state != pb::REPLICA_SYNCING || (previous != nullptr && *previous == replica)) {
-      continue;
-    }
+    const bool is_new = previous == nullptr || *previous != replica;
+    if (replica.state != pb::REPLICA_SYNCING || !(is_new || has_new_epoch)) continue;
     ReplicaProgress& progress = get_progress(file.id, change.stripe, replica.server_id);
+    progress.sync_start_time = term_.runtime.get_time();
+    if (!is_new) continue;
     progress.stream_id = 0;
     progress.sync_version.reset();
     progress.durable_version = 0;

@@ -14,6 +14,8 @@ struct ReplicaProgress {
   // The version of the first update that told this incarnation to sync. Every later commit needed
   // the replica's acknowledgement, so it is in sync once it is complete at this version.
   std::optional<uint64_t> sync_version;
+  // A lower bound for the start of the copy round that completes the replica.
+  LocalTime sync_start_time = LocalTime::min();
 
   // What the server has reported.
   uint64_t incarnation = 0;

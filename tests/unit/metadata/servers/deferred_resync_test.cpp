@@ -67,6 +67,28 @@ TEST_F(DeferredResyncTest, LastReplicaInSyncSyncsAfterItsPeer) {
   EXPECT_EQ(count_synced_files(data_servers_.back()), 1);
 }
 
+TEST_F(DeferredResyncTest, MirrorThatReturnsBeforeTheReportOfItsPeerIsMerged) {
+  open_files(1, 1);
+  FakeDataServer& target = data_servers_[0];
+  FakeDataServer& last_mirror = data_servers_[1];
+  for (FakeDataServer& server : data_servers_) {
+    server.finishes_copies = false;
+    server.kill_process();
+  }
+  for (FakeDataServer& server : data_servers_) {
+    simulator_.run_for(1s);
+    server.start_process();
+  }
+  wait_for_data_servers();
+  target.finishes_copies = true;
+  simulator_.run_for(2s);
+  ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
+  target.finishes_copies = false;
+  last_mirror.finishes_copies = true;
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_synced_files(target), 1);
+}
+
 TEST_F(DeferredResyncTest, DeferredReplicaDoesNotSupersedeAnAbsentMirror) {
   open_files(2, kMaxStripeCount);  // They exceed the limit of the listing.
   pb::Open::Request request = make_open_request("/deferred");
