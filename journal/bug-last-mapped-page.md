@@ -9,9 +9,7 @@ A write-back that overlaps a local extension ends at the old size, and the kerne
 in that range for as long as the page stayed cached, so `msync` confirmed a store of zeros and saved nothing.
 
 It now ignores a zero only at a byte where the file had another value at that write-back, and only until a write-back shows another value there. A hole
-has no such byte. If there is one, the mount also drops the page in the background, so that the mapping shows the file again. Until then a
-store of zero to such a byte cannot be told from the kernel's, and is lost without an error.
-`test_zero_over_saved_bytes_after_a_write_back_beside_an_extension` reproduces that, as an expected failure.
+has no such byte. If there is one, the mount also drops the page in the background, so that the mapping shows the file again.
 
 Test: `test_zeros_are_saved_after_a_write_back_beside_an_extension`.
 
@@ -45,7 +43,39 @@ cached pages, two for `fallocate`, and a probe if the size is outdated.
 I first sent a `FUSE_NOTIFY_STORE` of no bytes, to raise the kernel's size without touching a page. `fuse_write_update_attr` ignores that, and a store of one byte
 would replace a program's store.
 
-What remains: another machine commits into that page during the resize, and the page is first read between the mount's reply and the kernel's use of it.
-`test_local_growth_keeps_a_concurrent_commit_of_another_machine` runs those three calls concurrently, but has not reproduced it.
-
 Tests: `test_local_growth_keeps_the_bytes_of_another_machine`, `test_store_that_a_local_growth_erases_is_reported`.
+
+## A local extension hid the loss of valid stores
+
+Another machine had extended the file within the page, and a write-back overlapped a local `pwrite` further on. `msync` succeeded, and stores into the other machine's
+range were gone. It was known for stores of zero; a variant of that test lost any value.
+
+The mount presumed that no store is valid past the cached size while a local call extends the file. That holds only if the file ended there before the call. The write-back now reports
+the rest of the page as lost, as it does without the local call, in each of these cases:
+
+- The bytes between the cached size and the local write are not all zero.
+- The file was longer before the write. A write that skips a range asks for the size first, if the file has cached pages and is open with `O_RDWR`. That costs one request.
+- An append has landed past the cached size.
+
+Not detected: the other machine has added only zeros, and it did so during the local call, or the file's first page read came during it.
+
+Tests: `test_zero_over_saved_bytes_after_a_write_back_beside_an_extension`, `test_store_before_a_local_extension_is_saved_or_reported`.
+
+## A page that was first read during a growth was zeroed
+
+The read waited for the resize and returned another machine's bytes, which the kernel then zeroed (`truncate_pagecache_range` in `fuse_do_setattr` and `fuse_file_fallocate`).
+The next write-back saved the zeros. The other machine's commit need not be concurrent.
+
+A page read now records the other machine's nonzero bytes past the cached size, or within a growth that may be unfinished. If a write-back shows a zero at one, the mount cannot tell who stored it,
+and reports the rest of the page as lost. The page is locked during its read, so a thread that has yet to zero it sleeps in its system call, which `/proc` shows. For a caller that
+the mount may not trace, a resize counts as unfinished for a second.
+
+| Rejected | Why |
+| --- | --- |
+| A barrier, to prove that the growth has ended | Zeros that were stored after a finished growth got `EIO`. Presumably the barrier's lookup invalidates the pages, and so waits for the read |
+| Fail the read, so that the kernel repeats it | The second read can still precede the zeroing. Not built |
+
+Cost: a read of `/proc` for a growth from an unaligned size of a file that is open with `O_RDWR`, and a probe for its resize if the cached size is uncertain. A read of that page can wait a second
+if another machine has written into it and the resizing thread never sleeps.
+
+Tests: `test_first_store_during_a_growth_keeps_the_bytes_of_another_machine`, `test_zeros_are_saved_after_a_finished_growth`, `test_local_growth_keeps_a_concurrent_commit_of_another_machine`.

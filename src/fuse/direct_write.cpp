@@ -38,6 +38,7 @@ Status append_bytes(const Request& request, FuseHandle& handle, const DirectWrit
         request.get_thread_id(), handle.file_id, *options.required_offset, offset);
     return make_error(ErrorCode::kInterrupted, "another client changed the size");
   }
+  if (offset > piece.offset) inode.local_end.record_remote_size(offset);
   inode.append_tracker.finish_request(offset + piece.bytes.size());
   inode.page_digests.record_direct_write({offset, offset + piece.bytes.size()});
   return {};
@@ -102,6 +103,19 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
                                     : write_in_place(request, handle, write);
 }
 
+// A write-back during a write at `offset` finds a hole before it, and cannot tell whether another
+// machine had already extended the file there, which made stores valid.
+Status record_size_before_gap(const Request& request, const FuseHandle& handle, uint64_t offset) {
+  OpenInode& inode = *handle.inode;
+  const uint64_t reply_end = inode.local_end.get_reply_end();
+  if (offset <= reply_end || !inode.kernel_size.may_be_below(offset)) return {};
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
+  if (attributes.size() > reply_end) {
+    inode.local_end.record_remote_size(std::min(attributes.size(), offset));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
@@ -111,6 +125,10 @@ Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& w
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
+  inode.kernel_size.end_growth_below(range.end);
+  inode.local_end.record_write(range);
+  if (inode.may_have_stores())
+    RETURN_IF_ERROR(record_size_before_gap(request, handle, range.offset));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   RETURN_IF_ERROR(place_write(request, handle, write));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);

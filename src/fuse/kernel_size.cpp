@@ -25,6 +25,7 @@ void KernelSize::mark_size_unknown() {
 void KernelSize::begin_overwrite(pid_t thread_id) {
   const MutexLock lock(mutex_);
   end_call();
+  growth_ = {};
   call_ = {.thread_id = thread_id, .is_overwrite = true};
 }
 
@@ -51,11 +52,28 @@ void KernelSize::extend_to(uint64_t end, pid_t thread_id) {
 void KernelSize::end_call_of_thread(pid_t thread_id) {
   const MutexLock lock(mutex_);
   if (thread_id != 0 && call_ && call_->thread_id == thread_id) end_call();
+  if (thread_id != 0 && growth_.thread_id == thread_id) growth_ = {};
 }
 
 void KernelSize::end_any_call() {
   const MutexLock lock(mutex_);
   end_call();
+  growth_ = {};
+}
+
+void KernelSize::begin_growth(const Growth& growth) {
+  const MutexLock lock(mutex_);
+  growth_ = growth;
+}
+
+void KernelSize::end_growth_below(uint64_t end) {
+  const MutexLock lock(mutex_);
+  if (growth_.range.offset < end) growth_ = {};
+}
+
+KernelSize::Growth KernelSize::get_growth() const {
+  const MutexLock lock(mutex_);
+  return growth_;
 }
 
 void KernelSize::end_call() {

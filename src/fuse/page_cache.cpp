@@ -117,6 +117,14 @@ class StoreCheck final : public Precondition {
   std::string content_before_split_;
 };
 
+// True if the file has `tail`, which starts at the kernel's size, only by a running call of this
+// machine. No store is valid there yet.
+bool is_local_extension(const LocalEnd& local_end, client::WritePiece tail) {
+  return !local_end.is_below(tail.offset + tail.bytes.size()) &&
+         local_end.get_remote_size() <= tail.offset &&
+         !has_nonzero_byte(local_end.get_unwritten_prefix(tail.offset, tail.bytes));
+}
+
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
 // room for the whole pages of `pages`. `changes` may point into it and into `restored_pages`.
 Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
@@ -134,20 +142,18 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   restored_pages = digests.restore_zeroed_bytes(pages, content);
   if (restored_pages) pages.bytes = *restored_pages;
   check.record_partial_write(pages);
-  const auto erased_offset =
-      digests.find_erased_tail({pages.offset, pages.offset + pages.bytes.size()});
+  const auto erased_offset = digests.find_erased_tail(pages);
   if (erased_offset) pages.bytes = pages.bytes.substr(0, *erased_offset - pages.offset);
   // Another machine's truncate has discarded the stores past the end of the file.
   const client::WritePiece remaining{pages.offset, pages.bytes.substr(0, byte_count)};
   const Status page_status = digests.check_unchanged(remaining, content);
   changes = find_differences(remaining, content);
-  // The kernel ends a write-back at its cached size, and discards the stores past it. None is valid
-  // there if a call of this machine is still extending the file.
+  // The kernel ends a write-back at its cached size, and discards the stores past it.
   const ByteRange cropped{pages.offset + remaining.bytes.size(), pages.offset + byte_count};
-  const bool may_lack_stores =
-      !cropped.is_empty() && (erased_offset || handle.inode->local_end.is_below(cropped.end));
   const client::WritePiece tail{
       cropped.offset, {content.data() + remaining.bytes.size(), cropped.end - cropped.offset}};
+  const bool may_lack_stores =
+      !cropped.is_empty() && (erased_offset || !is_local_extension(handle.inode->local_end, tail));
   const size_t store_count = changes.size();
   if (may_lack_stores) changes.push_back(tail);
   RETURN_IF_ERROR(page_status);
@@ -198,6 +204,30 @@ Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::Writ
   co_return co_await file->report_lost_writes(stores);
 }
 
+// Returns the rest of the page that `size` divides, if that is one of `pages`.
+std::string_view get_page_tail(client::WritePiece pages, uint64_t size) {
+  if (size < pages.offset || size >= pages.offset + pages.bytes.size()) return {};
+  return pages.bytes.substr(size - pages.offset, round_up(size, get_page_size()) - size);
+}
+
+// The kernel zeroes a cached page past its size, at a write-back and at a growth. Where `pages` has
+// another machine's bytes, those zeros must not be saved as stores.
+void record_erasable_bytes(const Request& request, const FuseHandle& handle,
+                           client::WritePiece pages) {
+  OpenInode& inode = *handle.inode;
+  if (const auto size = inode.kernel_size.get_exact_size()) {
+    inode.page_digests.record_erasable_tail(
+        {*size, inode.local_end.get_unwritten_prefix(*size, get_page_tail(pages, *size))});
+  }
+  const KernelSize::Growth growth = inode.kernel_size.get_growth();
+  const auto [offset, end] = growth.range;
+  const std::string_view tail = get_page_tail(pages, offset).substr(0, end - offset);
+  if (!has_nonzero_byte(tail) || !may_be_unfinished(request, handle.file_id, growth)) return;
+  inode.page_digests.record_erasable_tail({offset, tail});
+  // After fallocate() the kernel would keep the zeroed page.
+  std::ignore = request.get_file_system().inode_barrier.start_invalidation(handle.file_id);
+}
+
 }  // namespace
 
 Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
@@ -214,7 +244,10 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
   ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(read_padded(handle, offset, pages)));
   RETURN_IF_ERROR(check_executable(request, handle));
   RETURN_IF_ERROR(check_copy_end(request, handle, offset + pages.size()));
-  if (needs_digests) inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
+  if (needs_digests) {
+    inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
+    record_erasable_bytes(request, handle, {offset, {pages.data(), byte_count}});
+  }
   if (byte_count < pages.size()) {
     request.get_file_system().open_files.record_candidate(handle.file_id, offset + byte_count);
     inode.local_end.limit_to(offset + byte_count, request.get_fetch_time());
@@ -251,6 +284,7 @@ Status invalidate_pages(const Request& request, const FuseHandle& handle) {
 
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages) {
   const HandleList handles = list_mappable_handles(request, handle.file_id);
+  handle.inode->kernel_size.end_growth_below(pages.offset + pages.bytes.size());
   std::vector<client::WritePiece> changes = {pages};
   const Buffer buffer = Buffer::allocate(round_up(pages.bytes.size(), get_page_size()));
   StoreCheck check(request, handle);
@@ -291,6 +325,10 @@ Status report_stores(const Request& request, FuseHandle& handle) {
 Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
                     absl::FunctionRef<Status()> resize) {
   const auto lock = lock_page_reads<std::unique_lock<std::shared_mutex>>(inode.page_read_mutex);
+  if (inode.may_allow_stores()) {
+    ASSIGN_OR_RETURN(const auto cached_size, find_cached_size(request, file_id, inode.kernel_size));
+    if (cached_size) record_growth(request, inode, {*cached_size, size});
+  }
   if (!inode.has_cached_pages) return resize();
   // The kernel zeroes the cached bytes from its size to the new one. Those that another machine has
   // written would then look like stores.

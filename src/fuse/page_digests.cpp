@@ -12,7 +12,17 @@ uint64_t compute_digest(std::span<const char> page) {
   return absl::HashOf(std::string_view(page.data(), page.size()));
 }
 
+void insert_nonzero_offsets(client::WritePiece piece, absl::btree_set<uint64_t>& offsets) {
+  for (size_t index = 0; index < piece.bytes.size(); ++index) {
+    if (piece.bytes[index] != '\0') offsets.insert(piece.offset + index);
+  }
+}
+
 }  // namespace
+
+bool has_nonzero_byte(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') != std::string_view::npos;
+}
 
 size_t get_page_size() {
   return static_cast<size_t>(getpagesize());
@@ -35,7 +45,7 @@ void PageDigests::begin_read(ByteRange range) {
   for (uint64_t offset = range.offset; offset < range.end; offset += get_page_size()) {
     pages_[offset] = {};
   }
-  for (auto* offsets : {&zeroed_offsets_, &erased_tail_offsets_}) {
+  for (auto* offsets : {&zeroed_offsets_, &erasable_offsets_, &erased_tail_offsets_}) {
     offsets->erase(offsets->lower_bound(range.offset), offsets->lower_bound(range.end));
   }
 }
@@ -73,10 +83,13 @@ void PageDigests::record_truncate(uint64_t size, std::string content) {
 
 bool PageDigests::record_cropped_tail(client::WritePiece tail) {
   const MutexLock lock(mutex_);
-  for (size_t index = 0; index < tail.bytes.size(); ++index) {
-    if (tail.bytes[index] != '\0') zeroed_offsets_.insert(tail.offset + index);
-  }
-  return tail.bytes.find_first_not_of('\0') != std::string_view::npos;
+  insert_nonzero_offsets(tail, zeroed_offsets_);
+  return has_nonzero_byte(tail.bytes);
+}
+
+void PageDigests::record_erasable_tail(client::WritePiece tail) {
+  const MutexLock lock(mutex_);
+  insert_nonzero_offsets(tail, erasable_offsets_);
 }
 
 void PageDigests::record_erased_tail(uint64_t offset) {
@@ -84,11 +97,16 @@ void PageDigests::record_erased_tail(uint64_t offset) {
   if (offset % get_page_size() != 0) erased_tail_offsets_.insert(offset);
 }
 
-std::optional<uint64_t> PageDigests::find_erased_tail(ByteRange range) {
+std::optional<uint64_t> PageDigests::find_erased_tail(client::WritePiece pages) {
+  const uint64_t end = pages.offset + pages.bytes.size();
   const MutexLock lock(mutex_);
-  const auto position = erased_tail_offsets_.lower_bound(range.offset);
-  if (position == erased_tail_offsets_.end() || *position >= range.end) return std::nullopt;
-  return *position;
+  const auto tail = erased_tail_offsets_.lower_bound(pages.offset);
+  const uint64_t tail_offset = tail == erased_tail_offsets_.end() ? end : std::min(*tail, end);
+  for (auto position = erasable_offsets_.lower_bound(pages.offset);
+       position != erasable_offsets_.end() && *position < tail_offset; ++position) {
+    if (pages.bytes[*position - pages.offset] == '\0') return *position;
+  }
+  return tail_offset < end ? std::optional(tail_offset) : std::nullopt;
 }
 
 std::optional<std::string> PageDigests::restore_zeroed_bytes(client::WritePiece pages,

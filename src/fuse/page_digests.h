@@ -18,6 +18,7 @@
 namespace leasefs::fuse {
 
 size_t get_page_size();
+bool has_nonzero_byte(std::string_view bytes);
 // Returns the runs of `pages` that differ from `content`, which starts at the same offset.
 std::vector<client::WritePiece> find_differences(client::WritePiece pages,
                                                  std::span<const char> content);
@@ -41,7 +42,10 @@ class PageDigests {
   // Call it if the kernel is about to zero its page from `offset`, with any stores and the bytes of
   // another machine. That lasts until the page is read again.
   void record_erased_tail(uint64_t offset);
-  [[nodiscard]] std::optional<uint64_t> find_erased_tail(ByteRange range);
+  // Call it for bytes of another machine that the kernel may zero in a page that is being read.
+  void record_erasable_tail(client::WritePiece tail);
+  // Returns the offset in `pages` of an erased tail, or of an erasable byte that has become zero.
+  [[nodiscard]] std::optional<uint64_t> find_erased_tail(client::WritePiece pages);
   // Returns a copy of `pages` in which the zeros of a cropped tail are the bytes of `content`
   // again, or nothing if there are none. A byte that has been seen with another value is no longer
   // restored.
@@ -64,6 +68,7 @@ class PageDigests {
   Mutex mutex_;
   absl::btree_map<uint64_t, Page> pages_ ABSL_GUARDED_BY(mutex_);  // By offset.
   absl::btree_set<uint64_t> zeroed_offsets_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_set<uint64_t> erasable_offsets_ ABSL_GUARDED_BY(mutex_);
   absl::btree_set<uint64_t> erased_tail_offsets_ ABSL_GUARDED_BY(mutex_);
 };
 

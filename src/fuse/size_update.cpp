@@ -165,15 +165,35 @@ void start_size_barrier(const Request& request, FileId file_id) {
   file_system.inode_barrier.start_barrier(file_id);
 }
 
+Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
+                                                 const KernelSize& kernel_size) {
+  if (const auto size = kernel_size.get_exact_size()) return size;
+  const LocalTime deadline =
+      Clock::now() + request.get_file_system().context.get_config().session.operation_timeout;
+  ASSIGN_OR_RETURN(const auto call, run_probe(request, file_id, InodeLock::kHeld, deadline));
+  return call.has_reached_mount ? std::optional(call.cached_size) : std::nullopt;
+}
+
 Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
                                                    KernelSize& kernel_size) {
   ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
   if (!kernel_size.may_be_below(attributes.size())) return std::nullopt;
-  const LocalTime deadline =
-      Clock::now() + request.get_file_system().context.get_config().session.operation_timeout;
-  ASSIGN_OR_RETURN(const auto probe, run_probe(request, file_id, InodeLock::kHeld, deadline));
-  if (!probe.has_reached_mount || probe.cached_size >= attributes.size()) return std::nullopt;
-  return probe.cached_size;
+  ASSIGN_OR_RETURN(const auto size, find_cached_size(request, file_id, kernel_size));
+  return size < attributes.size() ? size : std::nullopt;
+}
+
+void record_growth(const Request& request, OpenInode& inode, ByteRange range) {
+  if (range.is_empty() || range.offset % get_page_size() == 0 || !inode.may_allow_stores()) return;
+  const pid_t thread_id = request.get_thread_id();
+  inode.kernel_size.begin_growth({range, thread_id, read_system_call(thread_id)});
+}
+
+bool may_be_unfinished(const Request& request, FileId file_id, const KernelSize::Growth& growth) {
+  const bool is_recent = request.get_file_system().resize_tracker.may_be_resizing(file_id);
+  if (!growth.call) return is_recent;
+  announce_blocking();
+  return read_system_call(growth.thread_id, is_recent ? kBarrierTimeout : kMaxProbeInterval) ==
+         growth.call;
 }
 
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
@@ -191,7 +211,13 @@ Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resi
 
 bool finish_size_overwrite(const Request& request, const pb::Attributes& attributes) {
   if (!begin_reply(request)) return false;
-  request.get_file_system().open_files.record_overwrite(attributes.file_id(), attributes.size());
+  OpenFiles& open_files = request.get_file_system().open_files;
+  if (const auto inode = open_files.find_inode(attributes.file_id())) {
+    if (const auto size = inode->kernel_size.get_exact_size()) {
+      record_growth(request, *inode, {*size, attributes.size()});
+    }
+  }
+  open_files.record_overwrite(attributes.file_id(), attributes.size());
   return true;
 }
 

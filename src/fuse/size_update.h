@@ -20,10 +20,19 @@ void update_size_for_lock(const Request& request, const FuseHandle& handle);
 // For a request that is refused because its offset may be the kernel's size. Starts to make that
 // size known, so that a repetition succeeds.
 void start_size_barrier(const Request& request, FileId file_id);
-// For a resize, during which the kernel accepts no other size. Returns its size if that is below
-// the file's.
+// For a resize, during which the kernel accepts no other size. Returns its size, or nothing if
+// the mount point is unreachable.
+Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
+                                                 const KernelSize& kernel_size);
+// Likewise, but only if that size is below the file's.
 Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
                                                    KernelSize& kernel_size);
+
+// Call it before the reply that raises the kernel's size over `range`; see KernelSize::Growth.
+void record_growth(const Request& request, OpenInode& inode, ByteRange range);
+// For a read of the page in which `growth` starts. That page is locked, so a thread that has yet to
+// zero it comes to sleep in its call. One that keeps running has returned. May block.
+bool may_be_unfinished(const Request& request, FileId file_id, const KernelSize::Growth& growth);
 
 // Call it before fetching the attributes for a SETATTR or LINK reply.
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize);

@@ -139,6 +139,7 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   handle.inode->may_be_modified = true;
   handle.confirm_open();
   handle.inode->append_tracker.end_call();
+  handle.inode->kernel_size.end_any_call();
   // The kernel would keep a page that it has zeroed past an outdated size.
   if (handle.inode->has_cached_pages) {
     ASSIGN_OR_RETURN(const auto outdated_size,

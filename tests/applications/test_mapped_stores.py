@@ -33,6 +33,18 @@ def store_past_length(mapping: mmap.mmap, offset: int, data: bytes) -> None:
     ctypes.memmove(ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + offset, data, len(data))
 
 
+def store_or_fail(mapping: mmap.mmap, offset: int, data: bytes) -> None:
+    """As store_past_length(), but a page with a reported loss raises EIO instead of SIGBUS."""
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + offset
+    with open(os.memfd_create("store"), "r+b", buffering=0) as source:
+        source.write(data)
+        try:
+            os.preadv(source.fileno(), [(ctypes.c_char * len(data)).from_address(address)], 0)
+        except OSError as error:
+            assert error.errno == errno.EFAULT
+            raise OSError(errno.EIO, f"the page at offset {offset} is unreadable") from error
+
+
 @pytest.mark.parametrize("offset,size", [(64, 16 << 20), (0, (16 << 20) + 100)])
 def test_copy_keeps_the_stores_beside_its_range(paths: list[Path], offset: int, size: int) -> None:
     path, other_path = paths

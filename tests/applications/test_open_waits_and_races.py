@@ -18,7 +18,7 @@ from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor, start_script
 from applications.test_lost_checkpoints import write_bytes_at
-from applications.test_mapped_stores import map_and_append, store_past_length
+from applications.test_mapped_stores import map_and_append, store_or_fail
 from applications.test_mount_shutdown import FILE_COUNT, MNT_FORCE
 from applications.test_signals import EXIT_TIMEOUT, pause_servers
 from applications.test_unchecked_writes import lose_write
@@ -138,7 +138,6 @@ def test_files_that_are_closed_just_before_a_forced_unmount_replace_others(
 
 
 @needs_shared_mappings
-@expect_failure("a store of zero cannot be told from the kernel's zeroing", strict=False)
 def test_zero_over_saved_bytes_after_a_write_back_beside_an_extension(cluster: Cluster) -> None:
     roots = Machines(cluster, 2).paths
     for index in repeat_for(RACE_DURATION):
@@ -149,7 +148,7 @@ def test_zero_over_saved_bytes_after_a_write_back_beside_an_extension(cluster: C
                 run_concurrently(
                     (0.001, lambda: os.pwrite(descriptor, b"x", 2 * mmap.PAGESIZE)),
                     (0.0001 * (index % 40), lambda: os.pread(descriptor, 1, 0)))
-                store_past_length(mapping, 150, b"\0")
+                store_or_fail(mapping, 150, b"\0")
                 mapping.flush()
         except OSError as error:
             if error.errno != errno.EIO:  # A reported loss is permitted.
@@ -159,7 +158,6 @@ def test_zero_over_saved_bytes_after_a_write_back_beside_an_extension(cluster: C
 
 
 @needs_shared_mappings
-@expect_failure("the kernel zeroes a page that is first read during the resize", strict=False)
 def test_local_growth_keeps_a_concurrent_commit_of_another_machine(cluster: Cluster) -> None:
     roots = Machines(cluster, 2).paths
     for index in repeat_for(RACE_DURATION):
