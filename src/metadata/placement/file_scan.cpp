@@ -7,6 +7,8 @@ constexpr SizeLimit kStripesPerStep{"stripes_per_scan_step", 32'768};
 // The costs of a file beyond that of its stripes.
 constexpr size_t kStripesPerFile = 64;
 constexpr size_t kStripesPerMove = 1024;
+// The cost of planning a stripe, relative to visiting it.
+constexpr size_t kPlanningCostFactor = 8;
 constexpr Duration kPauseDuration = 1ms;
 
 }  // namespace
@@ -26,8 +28,7 @@ bool ScanPacer::count_stripes(size_t stripe_count) {
 }
 
 bool ScanPacer::count_moved_file(const File& file) {
-  stripe_count_ += kStripesPerMove;
-  return count_file(file);
+  return count_stripes(kStripesPerMove + kPlanningCostFactor * count_planned_stripes(file));
 }
 
 Task<> ScanPacer::pause_scan() {

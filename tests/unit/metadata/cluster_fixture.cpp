@@ -159,7 +159,9 @@ Duration ClusterFixture::measure_time(const std::function<void()>& action) {
   return simulator_.get_time() - start_time;
 }
 
-Duration ClusterFixture::measure_step(std::string_view name, const std::function<void()>& step) {
+std::vector<Duration> ClusterFixture::measure_step(std::string_view name,
+                                                   const std::function<void()>& step) {
+  std::vector<Duration> callback_times;
   Duration total_time{};
   Duration longest_time{};
   simulator_.set_event_runner([&](Callback& callback) {
@@ -170,6 +172,7 @@ Duration ClusterFixture::measure_step(std::string_view name, const std::function
     const Duration start_time = get_cpu_time();
     callback();
     const Duration time = get_cpu_time() - start_time;
+    callback_times.push_back(time);
     total_time += time;
     longest_time = std::max(longest_time, time);
   });
@@ -178,7 +181,7 @@ Duration ClusterFixture::measure_step(std::string_view name, const std::function
   fmt::print("{}: {:.3f} s of CPU time in {:.1f} simulated s, longest callback {:.1f} ms\n", name,
              convert_to_seconds(total_time), convert_to_seconds(simulated_time),
              1000 * convert_to_seconds(longest_time));
-  return longest_time;
+  return callback_times;
 }
 
 }  // namespace leasefs::metadata

@@ -55,9 +55,8 @@ class ClusterFixture : public testing::Test {
   // Returns how many replicas of `path` on `server` are in `state`.
   int count_replicas(std::string_view path, const FakeDataServer& server, pb::ReplicaState state);
   Duration measure_time(const std::function<void()>& action);
-  // Prints the CPU time that the active server takes during `step`. Returns that of its longest
-  // callback.
-  Duration measure_step(std::string_view name, const std::function<void()>& step);
+  // Prints the CPU time that the active server takes during `step`. Returns that of each callback.
+  std::vector<Duration> measure_step(std::string_view name, const std::function<void()>& step);
 
   MetadataServerOptions options_;
   simulation::Simulator simulator_{1};

@@ -43,25 +43,41 @@ class WideFilesTest : public ClusterFixture {
   Placement placement_;
 };
 
-TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenALeaseEnds) {
+struct Measurement {
+  std::vector<Duration> callback_times;
+  Duration stripe_pass_time{};
+};
+
+class MeasuredRun : public WideFilesTest {
+ public:
+  Measurement measure_lease_expiry();
+  Measurement measure_data_server_restart();
+
+ private:
+  void TestBody() override {}
+};
+
+Measurement MeasuredRun::measure_lease_expiry() {
+  SetUp();
   for (int index = 0; index < kFileCount; ++index) {
     pb::Remove::Request request;
     *request.mutable_location() = make_location(fmt::format("/{}", index));
-    ASSERT_TRUE(writer_->call<pb::Remove>(request));
+    EXPECT_TRUE(writer_->call<pb::Remove>(request));
   }
   writer_->node.set_paused(true);
-  const Duration longest_time =
+  std::vector<Duration> callback_times =
       measure_step("lease expiry", [&] { simulator_.run_for(2 * options_.lease + 10s); });
-  EXPECT_LT(longest_time, measure_stripe_pass());
   EXPECT_EQ(get_status().layout_count(), 0);
   for (const FakeDataServer& server : data_servers_) {
     EXPECT_EQ(server.deleted_file_ids.size(), kFileCount);
   }
+  return {std::move(callback_times), measure_stripe_pass()};
 }
 
-TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenADataServerRestarts) {
+Measurement MeasuredRun::measure_data_server_restart() {
+  SetUp();
   FakeDataServer& server = data_servers_.front();
-  const Duration longest_time = measure_step("restart", [&] {
+  std::vector<Duration> callback_times = measure_step("restart", [&] {
     server.kill_process();
     simulator_.run_for(2s);
     EXPECT_EQ(get_status().degraded_stripe_count(), uint64_t{kFileCount} * kMaxStripeCount);
@@ -69,7 +85,31 @@ TEST_F(WideFilesTest, NoCallbackVisitsEveryStripeWhenADataServerRestarts) {
     const size_t update_count = server.update_count;
     EXPECT_TRUE(simulator_.run_until([&] { return server.update_count > update_count + 10; }, 10s));
   });
-  EXPECT_LT(longest_time, measure_stripe_pass());
+  return {std::move(callback_times), measure_stripe_pass()};
+}
+
+// The simulation is deterministic, so each callback does the same work in both runs. Its minimum
+// excludes the time that an interrupt or the hypervisor adds to one of them.
+void expect_short_callbacks(Measurement (MeasuredRun::*measure)()) {
+  const Measurement first = (MeasuredRun().*measure)();
+  const Measurement second = (MeasuredRun().*measure)();
+  ASSERT_EQ(first.callback_times.size(), second.callback_times.size());
+  Duration longest_time{};
+  for (size_t index = 0; index < first.callback_times.size(); ++index) {
+    longest_time =
+        std::max(longest_time, std::min(first.callback_times[index], second.callback_times[index]));
+  }
+  const Duration limit = std::min(first.stripe_pass_time, second.stripe_pass_time);
+  fmt::print("longest callback {} us, limit {} us\n", longest_time / 1us, limit / 1us);
+  EXPECT_LT(longest_time, limit);
+}
+
+TEST(WideFileCallbacksTest, NoCallbackVisitsEveryStripeWhenALeaseEnds) {
+  expect_short_callbacks(&MeasuredRun::measure_lease_expiry);
+}
+
+TEST(WideFileCallbacksTest, NoCallbackVisitsEveryStripeWhenADataServerRestarts) {
+  expect_short_callbacks(&MeasuredRun::measure_data_server_restart);
 }
 
 TEST_F(WideFilesTest, RestartedDataServerIsUpWithoutAListingOfEveryEmptyStripe) {
