@@ -1,4 +1,4 @@
-"""The usage and st_blocks of files, after overwrites under a quota and after stores."""
+"""The accounting of written bytes: quotas, st_blocks, stores into mappings, and `df`."""
 
 import array
 import mmap
@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.loop_disk import limit_disk_sizes
+from support.processes import wait_until
 
 MIB = 1 << 20
 StartCluster = Callable[..., Cluster]
@@ -28,7 +30,8 @@ def get_used_bytes(cluster: Cluster) -> int:
 
 
 def store_file(path: Path, data: bytes) -> None:
-    with open(path, "w+b") as file:
+    path.touch()
+    with open(path, "r+b") as file:
         file.truncate(len(data))
         with mmap.mmap(file.fileno(), len(data)) as mapping:
             mapping[:] = data
@@ -89,3 +92,41 @@ def test_array_of_small_integers_fits_an_index_of_its_own_size(
     (store_file if is_mapped else Path.write_bytes)(path, data)
     is_intact = path.read_bytes() == data
     assert is_intact
+
+
+@parametrize_trigger("is_mapped", "a write-back omits the stored bytes that are unchanged", OSError)
+def test_complete_rewrite_ends_an_unreported_loss(
+        start_cluster: StartCluster, is_mapped: bool) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="3s")
+    path = cluster.mount().path / "file"
+    path.write_bytes(os.urandom(MIB))
+    path.with_name("checkpoint").write_bytes(b"previous")
+    client = cluster.start_client()
+    client.open_file("/file", "w").write(0, os.urandom(MIB))
+    client.process.kill()
+    wait_until(lambda: cluster.run_json_command("stat", "/file")["may_be_incomplete"],
+               "/file has an unreported loss")
+    if is_mapped:
+        store_file(path, os.urandom(MIB))
+    else:
+        with open(path, "r+b") as file:
+            file.write(os.urandom(MIB))
+    path.rename(path.with_name("checkpoint"))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+@parametrize_trigger("uses_all_space", "df leaves no margin for framing and grants", OSError)
+def test_available_space_of_equal_servers_fits_into_one_file(
+        start_cluster: StartCluster, request: pytest.FixtureRequest,
+        uses_all_space: bool) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    limit_disk_sizes(cluster, 300 * MIB, request.addfinalizer)
+    mount = cluster.mount()
+    space, data = os.statvfs(mount.path), os.urandom(MIB)
+    block_count = space.f_bavail * space.f_frsize * (100 if uses_all_space else 95) // 100 // MIB
+    with open(mount.path / "file", "wb", buffering=0) as file:
+        try:
+            for _ in range(block_count):
+                file.write(data)
+        finally:
+            print(f"wrote {file.tell() // MIB} of {block_count} MiB")
