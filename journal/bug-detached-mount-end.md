@@ -60,7 +60,8 @@ Cost: those reads of `/proc` in each `close` of a writable file. With the capabi
 
 The 2 s remain for a descriptor that was sent over a socket or registered with io_uring, for processes outside the daemon's PID namespace, and on a kernel without `CONFIG_PROC_CHILDREN`.
 For that reason the inspection only adds suspicion, and a file that is closed milliseconds before `umount -f` is still refused
-(`test_files_that_are_closed_just_before_a_forced_unmount_replace_others`, an expected failure).
+(`test_files_that_are_closed_just_before_a_forced_unmount_replace_others`, an expected failure). Its requests (WRITE, FLUSH, abort) and its state in `/proc` equal those of a program
+that has sent the descriptor to a writer which then dies. Accepting the first would let the second's half-written file replace a good one, so that was not built.
 
 Tests: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`, `test_child_that_dies_of_a_detaching_unmount_replaces_no_file` and
 `test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`.

@@ -9,6 +9,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "fuse/mapping_inspection.h"
+
 namespace leasefs::fuse {
 namespace {
 
@@ -82,13 +84,23 @@ void DescriptorHolders::add_process(pid_t process_id) {
   process_ids_.insert(process_id);
 }
 
-void DescriptorHolders::record_close(pid_t thread_id, FileIdentity file, size_t max_entry_count) {
+// Returns true if the thread's process may have a shared mapping of `file`.
+bool DescriptorHolders::inspect_mappings(pid_t thread_id, FileIdentity file) {
+  const std::optional<bool> has_mapping = has_shared_mapping(thread_id, file);
+  if (has_mapping.value_or(false)) has_mapping_holder_ = true;
+  return has_mapping.value_or(true);
+}
+
+void DescriptorHolders::record_close(pid_t thread_id, FileIdentity file, bool allows_stores,
+                                     size_t max_entry_count) {
   const pid_t closer_id = get_process_id(thread_id);
   size_t remaining_count = max_entry_count;
   // The mutex orders the inspection of a process before the FLUSH that outdates its result.
   const MutexLock lock(mutex_);
+  if (has_mapping_holder_) return;
   std::erase_if(process_ids_, [](pid_t id) { return kill(id, 0) != 0 && errno == ESRCH; });
-  if (may_have_writable_descriptor(thread_id, file, remaining_count)) {
+  if (may_have_writable_descriptor(thread_id, file, remaining_count) ||
+      (allows_stores && inspect_mappings(thread_id, file))) {
     process_ids_.insert(closer_id);
     return;
   }
@@ -100,7 +112,8 @@ void DescriptorHolders::record_close(pid_t thread_id, FileIdentity file, size_t 
   while (!pending_ids.empty()) {
     const pid_t process_id = pending_ids.back();
     pending_ids.pop_back();
-    if (may_have_writable_descriptor(process_id, file, remaining_count)) {
+    if (may_have_writable_descriptor(process_id, file, remaining_count) ||
+        (allows_stores && inspect_mappings(process_id, file))) {
       process_ids_.insert(process_id);
     } else {
       append_children(process_id, pending_ids);
@@ -110,7 +123,7 @@ void DescriptorHolders::record_close(pid_t thread_id, FileIdentity file, size_t 
 
 bool DescriptorHolders::is_empty() const {
   const MutexLock lock(mutex_);
-  return process_ids_.empty();
+  return process_ids_.empty() && !has_mapping_holder_;
 }
 
 }  // namespace leasefs::fuse

@@ -81,6 +81,7 @@ void UnreleasedHandles::record_flush(FuseHandle& handle, pid_t thread_id) {
     const bool may_end_connection =
         !handle.holds_superblock && !superblock_reference_.is_mount_attached();
     handle.descriptor_holders.record_close(thread_id, {device_, handle.file_id},
+                                           handle.allows_stores,
                                            may_end_connection ? SIZE_MAX : kMaxInspectedEntryCount);
   }
   if (handle.is_closed_by_exit) release_mount(handle);

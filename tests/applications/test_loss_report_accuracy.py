@@ -96,8 +96,7 @@ def test_head_from_a_reopened_handle_is_no_rewrite(cluster, is_reopened: bool) -
 
 @needs_root
 @needs_shared_mappings
-@pytest.mark.parametrize("idle_seconds", [
-    IDLE_SECONDS, mark_failure(0, reason="a process with only a mapping counts as no holder")])
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, 0])
 def test_child_with_a_mapping_replaces_no_file_after_a_forced_unmount(start_cluster,
                                                                       idle_seconds: int) -> None:
     machines = start_machines_with_long_lease(start_cluster)
