@@ -5,5 +5,12 @@
 - **Fix.** Writes, appends and reads map their buffers on the calling thread first. Reads of a client that has never written skip that.
 - **Cost.** One access per page, or one `madvise` for a piece of at least 1 MiB. Untouched memory of a read buffer faults twice. Not measured.
 - **Test.** `test_buffer_may_map_the_same_file` in `tests/unit/api/test_process_scenarios.py`.
-- **Remaining.** A page that is invalidated, reclaimed or under write-back during the call can still fault inside it. Only a second copy of
-  every buffer would exclude that. `test_mapped_buffer_may_be_evicted_during_a_library_write` reproduces it, as an expected failure.
+
+## A page that was evicted during the call
+
+- **Cause.** It faulted again inside the call.
+- **Fix.** A call asks the kernel which file each buffer maps (`PROCMAP_QUERY`). If the client has that file open for writing, the call uses a temporary buffer, which the calling thread copies outside it.
+- **Cost.** One descriptor per client, and one `ioctl` for each mapping that a call's buffers touch: 0.7 µs in a loop on a loaded machine, not measured through the library.
+  The first 4 KiB of a write are always copied instead.
+- **Tests.** `test_mapped_buffer_may_be_evicted_during_a_library_write`. `test_buffer_may_be_evicted_during_a_call` checks the bytes of appends and short reads; it did not deadlock before the fix.
+- **Remaining.** Kernels before 6.11 lack that `ioctl`. A call replaces at most 256 MiB, because a copy of a larger mapping could exhaust the memory. Both still only prefault.

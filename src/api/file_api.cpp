@@ -72,9 +72,11 @@ int64_t check_pieces(const leasefs_file* file, const Piece* pieces, size_t piece
   return static_cast<int64_t>(total_size);
 }
 
-void prepare_source(leasefs_file* file, const leasefs_write_piece& piece) {
+std::string_view prepare_source(leasefs_file* file, const leasefs_write_piece& piece,
+                                BounceBuffers& bounce_buffers) {
   if (!file->client->has_written) file->client->has_written = true;
   prefault_buffer(piece.data, piece.size);
+  return bounce_buffers.replace_source({static_cast<const char*>(piece.data), piece.size});
 }
 
 uint64_t get_known_size(leasefs_file* file) {
@@ -85,13 +87,11 @@ uint64_t get_known_size(leasefs_file* file) {
 }
 
 // Prefaults the part of each buffer that lies below the file size. The rest may be inaccessible.
-Status prepare_destinations(leasefs_file* file, std::span<const client::ReadPiece> pieces) {
+Status prepare_destinations(leasefs_file* file, std::span<client::ReadPiece> pieces,
+                            BounceBuffers& bounce_buffers) {
   uint64_t size = get_known_size(file);
-  const auto get_filled_size = [&](const client::ReadPiece& piece) {
-    return std::min<uint64_t>(piece.destination.size(), size - std::min(size, piece.offset));
-  };
   if (std::ranges::any_of(pieces, [&](const client::ReadPiece& piece) {
-        return get_filled_size(piece) < piece.destination.size();
+        return get_filled_size(piece, size) < piece.destination.size();
       })) {
     // Another client may have extended the file. A read at the known size updates that size.
     char byte = 0;
@@ -101,8 +101,9 @@ Status prepare_destinations(leasefs_file* file, std::span<const client::ReadPiec
     if (has_error(result, ErrorCode::kTimeout)) return tl::unexpected(result.error());
     size = get_known_size(file);
   }
-  for (const client::ReadPiece& piece : pieces) {
-    prefault_buffer(piece.destination.data(), get_filled_size(piece));
+  for (client::ReadPiece& piece : pieces) {
+    prefault_buffer(piece.destination.data(), get_filled_size(piece, size));
+    piece.destination = bounce_buffers.replace_destination(piece);
   }
   return {};
 }
@@ -160,7 +161,9 @@ int leasefs_open(leasefs_client* client, const char* path, int flags, uint32_t m
           {.relaxed_ordering = chosen.relaxed_ordering != 0, .lock_owner = lock_owner}),
       (flags & (O_CREAT | O_TRUNC)) != 0 ? client : nullptr);
   if (!opened) return report_error(opened.error());
-  *file = new leasefs_file{client, std::move(*opened), lock_owner};
+  const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  if (is_writable) client->writable_files.add_file((*opened)->get_file_id());
+  *file = new leasefs_file{client, std::move(*opened), lock_owner, is_writable};
   ++client->open_file_count;
   return 0;
 }
@@ -169,7 +172,9 @@ int leasefs_close(leasefs_file* file) {
   const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_call(file));
   const std::unique_ptr<leasefs_file> owner(file);
+  const FileId file_id = file->file->get_file_id();
   const Status status = run_task(file, close_file(file));
+  if (file->is_writable) file->client->writable_files.remove_file(file_id);
   --file->client->open_file_count;
   return report_outcome(status);
 }
@@ -191,9 +196,9 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   if (total_size < 0) return total_size;
   absl::InlinedVector<client::WritePiece, 1> converted;
   converted.reserve(piece_count);
+  BounceBuffers bounce_buffers(file->client->writable_files);
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
-    prepare_source(file, piece);
-    converted.push_back({piece.offset, {static_cast<const char*>(piece.data), piece.size}});
+    converted.push_back({piece.offset, prepare_source(file, piece, bounce_buffers)});
   }
   RETURN_IF_NEGATIVE(
       report_outcome(file->client->context.write_pieces(*file->file, converted, file->client)));
@@ -205,9 +210,9 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const leasefs_write_piece piece{0, data, size};
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
-  prepare_source(file, piece);
+  BounceBuffers bounce_buffers(file->client->writable_files);
   const auto appended =
-      run_modification(file, file->file->append({static_cast<const char*>(data), size}));
+      run_modification(file, file->file->append(prepare_source(file, piece, bounce_buffers)));
   if (!appended) return report_error(appended.error());
   if (offset != nullptr) *offset = *appended;
   return total_size;
@@ -226,10 +231,12 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {
     converted.push_back({piece.offset, {static_cast<char*>(piece.data), piece.size}});
   }
+  BounceBuffers bounce_buffers(file->client->writable_files);
   if (file->client->has_written) {
-    RETURN_IF_NEGATIVE(report_outcome(prepare_destinations(file, converted)));
+    RETURN_IF_NEGATIVE(report_outcome(prepare_destinations(file, converted, bounce_buffers)));
   }
   const auto byte_count = run_task(file, file->file->read(converted));
+  if (byte_count) bounce_buffers.copy_to_destinations(converted, *byte_count);
   return byte_count ? static_cast<int64_t>(*byte_count) : report_error(byte_count.error());
 }
 

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cerrno>
 
+#include "api/bounce_buffers.h"
 #include "client/session/context.h"
 #include "common/precondition.h"
 
@@ -22,6 +23,7 @@ struct leasefs_client final : leasefs::Precondition {
 
   leasefs::client::Context context;
   std::unique_ptr<leasefs::client::Session> session;
+  leasefs::api::WritableFiles writable_files;
   std::atomic<size_t> open_file_count = 0;
   std::atomic<bool> has_written = false;  // Until then, no mount waits for its commits.
   std::atomic<uint64_t> next_lock_owner = 1;
@@ -32,6 +34,7 @@ struct leasefs_file {
   leasefs_client* client;
   std::shared_ptr<leasefs::client::File> file;
   uint64_t lock_owner;
+  bool is_writable;
 };
 
 namespace leasefs::api {

@@ -24,6 +24,7 @@ from applications.test_signals import EXIT_TIMEOUT, pause_servers
 from applications.test_unchecked_writes import lose_write
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
 from support.cluster import Cluster
+from support.kernel import HAS_MAPPING_QUERY
 from support.releases import FIRST_RELEASE, get_release_binary
 from support.users import needs_root
 
@@ -180,8 +181,8 @@ def test_local_growth_keeps_a_concurrent_commit_of_another_machine(cluster: Clus
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("mapped_name", ["other", pytest.param("file", marks=expect_failure(
-    "the page fault waits for a commit that waits for the call", strict=False))])
+@pytest.mark.parametrize("mapped_name", ["other", pytest.param("file", marks=pytest.mark.xfail(
+    not HAS_MAPPING_QUERY, reason="the page fault waits for a commit that waits for the call"))])
 def test_mapped_buffer_may_be_evicted_during_a_library_write(cluster: Cluster,
                                                              mapped_name: str) -> None:
     root = cluster.mount().path

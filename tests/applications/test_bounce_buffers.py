@@ -1,0 +1,45 @@
+"""Library calls whose buffer maps a file that the client writes, while its pages are evicted."""
+
+import os
+
+import pytest
+
+from applications.system_calls import start_script
+from applications.test_open_waits_and_races import RACE_DURATION, WRITE_FROM_EVICTED_MAPPING
+from support.build import LIBRARY_BUILD_DIRECTORY
+from support.cluster import Cluster
+from support.kernel import HAS_MAPPING_QUERY
+
+pytestmark = pytest.mark.skipif(not HAS_MAPPING_QUERY, reason="PROCMAP_QUERY needs Linux 6.11")
+
+WRITE = "assert library.leasefs_pwrite(file, buffer, size, 0) == size"
+# The mount's next page read then waits for a commit.
+UNCOMMITTED_WRITE = "assert library.leasefs_pwrite(file, b'u', 1, size - 1) == 1; "
+CALLS = {
+    "append": "assert library.leasefs_append(file, buffer, size, None) == size; "
+              "assert os.pread(descriptor, size - 1, size) == mapping[:-1]; "
+              "assert library.leasefs_ftruncate(file, size) == 0",
+    "other_file": "other = ctypes.c_void_p(); "
+                  "assert library.leasefs_open(client, b'/other', os.O_RDWR, 0, None, "
+                  "ctypes.byref(other)) == 0; "
+                  "assert library.leasefs_pwrite(other, buffer, size, 0) == size; "
+                  "assert library.leasefs_close(other) == 0; "
+                  "assert open(sys.argv[2][:-4] + 'other', 'rb').read(size - 1) == mapping[:-1]",
+    # A private mapping, because the stores into a shared one would conflict with the writes.
+    "short_read": "private = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE); "
+                  "assert library.leasefs_pread(file, (ctypes.c_char * size).from_buffer(private), "
+                  "size, 5000) == size - 5000; content = os.pread(descriptor, size, 0); "
+                  "assert private[:] == content[5000:] + content[-5000:]",
+}
+
+
+@pytest.mark.parametrize("call_name", CALLS)
+def test_buffer_may_be_evicted_during_a_call(cluster: Cluster, call_name: str) -> None:
+    root = cluster.mount().path
+    for name in ("file", "other"):
+        (root / name).write_bytes(os.urandom(1 << 20))
+    prefix, suffix = WRITE_FROM_EVICTED_MAPPING.split(WRITE)
+    caller = start_script(prefix + UNCOMMITTED_WRITE + CALLS[call_name] + suffix,
+                          LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so", root / "file",
+                          RACE_DURATION, env=cluster.environment)
+    assert caller.wait() == 0
