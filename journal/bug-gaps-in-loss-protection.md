@@ -21,7 +21,8 @@ An independent tester, a model, read the fixes of [unreported losses](bug-unrepo
 - Writers that open after the abort and write only the head look like a restarted job with a smaller file. Refusing them would refuse every restart. Expected to fail: `test_head_from_a_late_writer_is_no_rewrite`.
   The lost write has reached no server, so no rule on the server can tell this from `test_restarted_job_may_rewrite_the_file_in_place`, and neither can a notice without a range. Untried: a handle's first
   write beyond the size waits for a journaled notice of its end, which a rewrite must reach.
-- A copy from an `O_RDWR` descriptor of an empty marked file succeeds. The kernel sends no request, and refusing that open would stop a rewrite in place.
+- A copy from an `O_RDWR` descriptor of an empty marked file succeeds. The kernel sends no request, and refusing that open would stop a rewrite in place:
+  `fopen` has no write-only mode for one. `generic_copy_file_checks` shortens the copy to the cached size, and a false size would reach `stat`. Neither was built.
   Expected to fail: `test_copy_from_a_writable_descriptor_of_an_empty_incomplete_file_fails`.
 - Later writes of a long transaction still carry an earlier stamp.
 
