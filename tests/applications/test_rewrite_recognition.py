@@ -180,8 +180,7 @@ def test_header_update_does_not_replace_a_lost_sequential_write(machines: Machin
     assert rename_and_read(machines) == b"old"
 
 
-@pytest.mark.parametrize("header_offset", [
-    0, expect_failure(2, "is_repaired accepts a rewrite that ends before lost_ranges")])
+@pytest.mark.parametrize("header_offset", [0, 2])
 def test_header_update_does_not_replace_a_known_lost_range(cluster: Cluster,
                                                            header_offset: int) -> None:
     client, writer = cluster.start_client(), cluster.start_client("writer")
@@ -196,3 +195,45 @@ def test_header_update_does_not_replace_a_known_lost_range(cluster: Cluster,
     with contextlib.suppress(OSError):
         client.rename_file("/new", "/state")
     assert client.read_file("/state") == b"old"
+
+
+def try_rename(cluster: Cluster) -> bool:
+    cluster.run_command("put", "-", "/state", input="old")
+    return cluster.run_command("mv", "/new", "/state", check=False).returncode == 0
+
+
+@pytest.mark.parametrize("is_abort_first", [False, True])
+def test_expiry_of_an_idle_mount_keeps_the_lost_ranges_of_an_abort(machines: Machines,
+                                                                   is_abort_first: bool) -> None:
+    cluster = machines.cluster
+    client, writer = cluster.start_client(), cluster.start_client("library")
+    client.write_file("/new", b"head")
+    start_writer(machines)
+    file = writer.open_file("/new", "w")
+    with pause_process(machines.mounts[0].process.pid):
+        if not is_abort_first:
+            wait_until(lambda: client.get_attributes("/new")["may_be_incomplete"],
+                       "the lease of mount 0 ends")
+        file.write(4, b"LOST")
+        file.abort()
+        wait_for_abort(machines)
+        client.write_file("/new", b"tail", 4)
+        assert rename_and_read(machines) == b"old"
+    wait_until(lambda: rename_and_read(machines) == b"headtail", "mount 0 reports no loss")
+
+
+@pytest.mark.parametrize("row_count", [64, pytest.param(65, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="aborts share the limit of 128 lost ranges"))])
+def test_another_client_repeats_the_writes_of_two_aborts(cluster: Cluster, row_count: int) -> None:
+    client = cluster.start_client()
+    client.write_file("/new", bytes(16 * row_count))
+    columns = [[(16 * row + offset, b"part") for row in range(row_count)] for offset in (0, 8)]
+    files = [cluster.start_client(name).open_file("/new", "w") for name in ("first", "second")]
+    for file, column in zip(files, columns):
+        file.write_pieces(column)
+        file.abort()
+    wait_until(lambda: client.get_attributes("/new")["open_transaction_count"] == 0,
+               "the aborts are recorded")
+    with client.open_file("/new", "w") as file:
+        file.write_pieces(columns[0] + columns[1])
+    assert try_rename(cluster)

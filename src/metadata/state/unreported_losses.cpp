@@ -36,6 +36,7 @@ bool is_repaired(const stored::UnreportedLoss& loss, const File& file) {
 // Call it before the layouts that `announced_end` and `lost_ranges` describe are added to `loss`.
 void merge_lost_writes(stored::UnreportedLoss& loss, uint64_t announced_end,
                        const RangeSet::Messages& lost_ranges) {
+  for (const pb::Range& range : lost_ranges) announced_end = std::max(announced_end, range.end());
   loss.set_announced_end(std::max(loss.announced_end(), announced_end));
   if (lost_ranges.empty() || (loss.lost_ranges().empty() && !loss.layout_ids().empty())) {
     return loss.clear_lost_ranges();
@@ -104,8 +105,10 @@ void add_loss_report(stored::Record& record, const File& file, LayoutId layout_i
 
 void record_silent_abort(File& file, const stored::RemoveLayout& removal, uint64_t next_id) {
   std::vector<stored::UnreportedLoss>& losses = file.unreported_losses;
-  // The aborts of one job share an entry.
+  // The aborts of one job share an entry, unless that would discard known lost ranges.
   if (losses.empty() || !losses.back().replaced_ranges().empty() ||
+      (losses.size() < kMaxLossCount &&
+       losses.back().lost_ranges().empty() != removal.lost_ranges().empty()) ||
       *file.layout_ids.rbegin() >= losses.back().first_later_layout_id()) {
     losses.emplace_back();
     if (losses.size() > kMaxLossCount) merge_oldest_losses(file);
