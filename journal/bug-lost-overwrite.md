@@ -28,9 +28,16 @@ The kernel sends no request for a store, so one before the abort and one after i
 
 Expected to fail: `test_lost_store_does_not_read_as_the_older_bytes`, `test_lost_store_beside_another_commit_is_unreadable` and the first case of `test_lost_store_hides_no_other_byte`.
 
+## Strided overwrites
+
+A lost column of more than 128 rows read partly as the older bytes. A lost write can now have a stride and a row length, so a column is one entry.
+It is not split at the gaps of the lost ranges, and ranks by the bytes that it covers. Cost: a mount keeps up to 128 patterns for each transaction. A data server of an
+earlier release ignores the stride, and so also refuses older bytes between the rows, within the lost ranges.
+Tests: `test_each_of_many_lost_overwrites_is_unreadable`, `test_lost_pattern_is_unreadable_until_it_is_rewritten`.
+
 ## What remains
 
-Of a transaction with more ranges, the longest 128 of its first 256 are listed. A reader of the whole file meets them; a reader of other rows can get older bytes.
+A file keeps 128 lost writes, of all its clients. Of a transaction with more irregular or descending ranges, the longest 128 of its first 256 are listed. A reader of the whole file meets them; a reader of other rows can get older bytes.
 After 32 writes, contiguous ones share a stamp, and so do not hide a commit from between them. A hole between merged ranges gives `EIO`.
 `applications/test_lost_range_precision.py` has an expected failure for each of the three.
 

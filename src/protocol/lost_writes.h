@@ -12,20 +12,31 @@ namespace leasefs {
 // That proves a rewrite in more pieces than a RangeSet may keep.
 uint64_t compute_range_checksum(ByteRange range);
 
-// Returns the parts of `writes` inside `ranges`; the longest kMaxLostRangeCount if there are more.
+// Returns the first byte from `offset` on in a row of `write`, regardless of its range.
+uint64_t find_next_row_byte(const pb::LostWrite& write, uint64_t offset);
+// The number of bytes that `write` covers, to within one row.
+uint64_t estimate_byte_count(const pb::LostWrite& write);
+
+// Returns the parts of `writes` inside `ranges`; the largest kMaxLostRangeCount if there are more.
+// A strided write is not split, and becomes the hull of its parts.
 template <typename Writes>
 std::vector<pb::LostWrite> clip_lost_writes(const Writes& writes, const RangeSet& ranges) {
   std::vector<pb::LostWrite> parts;
   for (const pb::LostWrite& write : writes) {
     const RangeSet overlap = ranges.intersect(decode_range(write.range()));
+    if (write.stride() != 0 && !overlap.is_empty()) {
+      *parts.emplace_back(write).mutable_range() =
+          encode_range(overlap.get_ranges().front().get_hull(overlap.get_ranges().back()));
+      continue;
+    }
     for (const ByteRange range : overlap.get_ranges()) {
       *parts.emplace_back(write).mutable_range() = encode_range(range);
     }
   }
   if (parts.size() <= kMaxLostRangeCount) return parts;
   std::ranges::sort(parts, std::greater(), [](const pb::LostWrite& part) {
-    const pb::Range& range = part.range();
-    return std::tuple(range.end() - range.offset(), range.offset(), part.stamp());
+    return std::tuple(estimate_byte_count(part), part.range().offset(), part.stamp(),
+                      part.range().end(), part.stride(), part.row_length(), part.row_offset());
   });
   parts.resize(kMaxLostRangeCount);
   return parts;

@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
@@ -49,11 +50,27 @@ def list_unreadable_offsets(machines: Machines) -> list[int]:
     return offsets
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file keeps 128 lost overwrites")
 def test_each_of_many_lost_overwrites_is_unreadable(machines: Machines) -> None:
     (machines.paths[1] / "new").write_bytes(b"o" * OFFSETS.stop)
     lose_transaction(machines, STRIDED_WRITES)
     assert list_unreadable_offsets(machines) == list(OFFSETS)
+
+
+@pytest.mark.parametrize("offsets", [
+    pytest.param([row + column for row in range(5, 4000, 7) for column in range(3)], id="rows"),
+    pytest.param([plane + row for plane in (2100, 0, 1000) for row in range(1, 900, 3)],
+                 id="planes"),
+    pytest.param(OFFSETS[::-1], id="descending", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a file keeps 128 patterns of lost overwrites"))
+])
+def test_lost_pattern_is_unreadable_until_it_is_rewritten(machines: Machines,
+                                                          offsets: Sequence[int]) -> None:
+    path = machines.paths[1] / "new"
+    path.write_bytes(b"o" * (max(offsets) + 10))
+    lose_transaction(machines, f"[os.pwrite(descriptor, b'L', offset) for offset in {offsets}]")
+    write_bytes_at(path, 100, b"n" * 50)
+    machines.cluster.kill_nodes(machines.cluster.get_active_metadata_server())
+    assert list_unreadable_offsets(machines) == sorted(set(offsets) - set(range(100, 150)))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost ranges are merged beyond 128")

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/session/file_view.h"
+#include "client/write/strided_ranges.h"
 #include "common/cluster_clock.h"
 #include "protocol/lost_writes.h"
 
@@ -14,6 +15,11 @@ class WrittenRanges {
     if (keeps_stamps) {
       lowest_stamp_ = std::min(lowest_stamp_, stamp);
       record_run(range, stamp);
+      if (last_row_.end == range.offset) {
+        last_row_.end = range.end;
+      } else {
+        append_row(patterns_, std::exchange(last_row_, range));
+      }
     }
     superset_.add_range(range);
     if (is_oversized(superset_)) {
@@ -37,6 +43,17 @@ class WrittenRanges {
     for (const ByteRange range : (subset_.is_empty() ? superset_ : subset_).get_ranges()) {
       *writes.emplace_back().mutable_range() = encode_range(range);
       writes.back().set_stamp(lowest_stamp_);
+    }
+    std::vector<StridedRange> patterns = patterns_;
+    append_row(patterns, last_row_);
+    for (const StridedRange& pattern : patterns) {
+      if (pattern.length == pattern.stride) continue;
+      pb::LostWrite& write = writes.emplace_back();
+      *write.mutable_range() = encode_range(pattern.hull);
+      write.set_stamp(lowest_stamp_);
+      write.set_stride(pattern.stride);
+      write.set_row_length(pattern.length);
+      write.set_row_offset(pattern.hull.offset);
     }
     for (const Run& run : runs_) {
       if (run.stamp == lowest_stamp_) continue;
@@ -68,6 +85,12 @@ class WrittenRanges {
     }
   }
 
+  static void append_row(std::vector<StridedRange>& patterns, ByteRange row) {
+    if (row.is_empty() || (!patterns.empty() && patterns.back().try_append(row))) return;
+    const uint64_t length = row.end - row.offset;
+    if (patterns.size() < kMaxLostRangeCount) patterns.push_back({row, length, length});
+  }
+
   // The slack amortizes the cost of a reduction.
   static bool is_oversized(const RangeSet& ranges) {
     return ranges.get_ranges().size() >= 2 * kMaxLostRangeCount;
@@ -77,6 +100,8 @@ class WrittenRanges {
   RangeSet subset_;  // `superset_` before its first reduction, until which that is exact.
   ClusterTime lowest_stamp_ = INT64_MAX;
   std::vector<Run> runs_;
+  std::vector<StridedRange> patterns_;  // A subset of the writes before `last_row_`.
+  ByteRange last_row_;                  // The latest contiguous writes.
   RangeSet rewritten_;
   uint64_t range_checksum_ = 0;
   uint64_t total_checksum_ = 0;

@@ -13,7 +13,7 @@ void add_lost_range_change(stored::Record& record, const File& file, RangeSet ra
   ranges.fill_shortest_gaps(kMaxLostRangeCount);
   std::erase_if(writes, [&](const pb::LostWrite& write) {
     return std::ranges::any_of(file.lost_writes, [&](const pb::LostWrite& known) {
-      return known.stamp() == write.stamp() &&
+      return known.stamp() == write.stamp() && known.row_offset() == write.row_offset() &&
              decode_range(known.range()) == decode_range(write.range());
     });
   });
