@@ -68,8 +68,8 @@ An abort copies it into the unreported loss, and a rewrite must reach it.
 Cost: that write waits for one LAYOUTGET and the journal, so a checkpoint has one more request for each rank and file. After a crash, a rewrite that ends
 before the announced write needs a truncate or `accept-loss`.
 
-Still open: the write waits for at most a tenth of a lease, since writes must continue during a failover. If no metadata server gets the notice before the crash, the old result remains.
-Expected to fail: `test_tail_that_is_lost_in_a_metadata_outage_needs_a_rewrite`. It also remains for clients of earlier releases, and if the late writers overwrite the
+The write waits for at most a tenth of a lease, since writes must continue during a failover. Data servers then [relay the notice](bug-notice-lost-in-outage.md).
+The old result remains for clients of earlier releases, and if the late writers overwrite the
 start of the crashed one's bytes, which equals a requeued job with a smaller output.
 
 Tests: `test_head_from_a_late_writer_is_no_rewrite`, and `cluster/test_write_notices.py`.

@@ -200,6 +200,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
   add_handler<pb::ReportInventory>(kServer, control_, &ControlService::process_inventory);
   add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
+  add_handler<pb::ForwardNotices>(kServer, layouts_, &LayoutService::record_notices);
 
   add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);
   add_handler<pb::GetStatus>(kAnyPeer, status_, &StatusService::get_status);

@@ -68,8 +68,6 @@ def test_write_after_the_truncate_of_another_client_is_announced(cluster: Cluste
     assert not try_rename(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="writes return while no metadata server answers the notice")
 def test_tail_that_is_lost_in_a_metadata_outage_needs_a_rewrite(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="5s")
@@ -112,5 +110,27 @@ def test_another_client_may_repeat_the_writes_of_an_evicted_one(cluster: Cluster
     cluster.run_command("evict", writer.client_id)
     with pytest.raises(ClientError):
         file.close()
+    client.write_file("/new", b"tail", 4)
+    assert try_rename(cluster)
+
+
+@pytest.mark.parametrize("restarted_names", [[], ["ds0"], ["ds1"], pytest.param(
+    ["ds0", "ds1"], marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                            reason="data servers keep notices only in memory"))])
+def test_relayed_notice_survives_data_server_restarts(start_cluster: Callable[..., Cluster],
+                                                      restarted_names: list[str]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="8s")
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    file = writer.open_file("/new", "w")
+    cluster.kill_nodes("mds0", *restarted_names[:1])
+    file.write(4, b"LOST")
+    writer.process.kill()
+    cluster.kill_nodes(*restarted_names[1:])
+    cluster.start_nodes(["mds0", *restarted_names])
+    wait_for_abort(cluster)
+    client = cluster.start_client()
+    client.write_file("/new", b"head")
+    assert not try_rename(cluster)
     client.write_file("/new", b"tail", 4)
     assert try_rename(cluster)

@@ -23,6 +23,9 @@ class WriteNotice {
 
  private:
   Task<> send_notice(uint64_t end_offset);
+  // After half of the timeout, gives the notice to the replicas of the write's last stripe.
+  Task<> relay_notice(uint64_t end_offset);
+  [[nodiscard]] Duration get_timeout() const { return layout_.get_lease()->get_duration() / 10; }
 
   Layout& layout_;
   uint64_t previous_end_ = 0;  // Of the last piece.

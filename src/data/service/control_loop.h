@@ -3,6 +3,7 @@
 
 #include "data/service/disk_manager.h"
 #include "data/service/key_policy_store.h"
+#include "data/service/notice_relay.h"
 #include "data/service/server_list_store.h"
 #include "data/service/space_monitor.h"
 
@@ -11,7 +12,8 @@ namespace leasefs::data {
 class ControlLoop {
  public:
   // `on_startup` is invoked when the server starts to serve clients, or is refused for good.
-  ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks, std::string address,
+  ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
+              NoticeRelay& notice_relay, std::string address,
               std::function<void(Status)> on_startup);
   ~ControlLoop() { stop_serving(); }
 
@@ -53,6 +55,7 @@ class ControlLoop {
   SharedContext& server_;
   DiskRouter& router_;
   DiskManager& disks_;
+  NoticeRelay& notice_relay_;
   std::string address_;
   std::function<void(Status)> on_startup_;
   uint64_t boot_id_;

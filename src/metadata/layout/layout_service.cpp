@@ -237,6 +237,17 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
   return layout_id;
 }
 
+Result<pb::ForwardNotices::Reply> LayoutService::record_notices(
+    const Caller& /*caller*/, const pb::ForwardNotices::Request& request) {
+  for (const pb::ForwardNotices::Notice& notice : request.notices()) {
+    if (const Layout* layout = term_.state.find_layout(notice.layout_id())) {
+      // An invalid notice must not block those of other clients.
+      std::ignore = announce_end(term_, *layout, notice.announced_end());
+    }
+  }
+  return pb::ForwardNotices::Reply();
+}
+
 Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
     const Caller& caller, const pb::LayoutGet::Request& request) {
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {

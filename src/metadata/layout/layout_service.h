@@ -1,4 +1,4 @@
-// OPEN, LAYOUTGET, LAYOUTRETURN and LAYOUTERROR.
+// OPEN, LAYOUTGET, LAYOUTRETURN, LAYOUTERROR and FORWARDNOTICES.
 #pragma once
 
 #include "metadata/layout/conflict_queue.h"
@@ -8,6 +8,7 @@
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/repair.h"
 #include "protocol/layout.pb.h"
+#include "protocol/write_notices.pb.h"
 
 namespace leasefs::metadata {
 
@@ -26,6 +27,8 @@ class LayoutService {
         directory_leases_(directory_leases) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
+  Result<pb::ForwardNotices::Reply> record_notices(const Caller& caller,
+                                                   const pb::ForwardNotices::Request& request);
   Task<Result<pb::LayoutGet::Reply>> get_layout(const Caller& caller,
                                                 const pb::LayoutGet::Request& request);
   Result<pb::LayoutReturn::Reply> return_layout(const Caller& caller,
