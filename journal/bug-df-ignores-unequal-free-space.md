@@ -6,7 +6,7 @@ a file gets `ENOSPC` below 90% of the available space. Commit a2f51fa has it too
 **Cause.** `df` sums the free space. A file gets [equal shares](capacity-weights.md) until one domain has 40% of that, so its fullest server limits it.
 
 **Fix.** `limit_file_size` models a new file with the default striping: each server's replicas, the space for a replacement, and how both divide its disks. The fullest server
-ends the file unless the others can take its replicas. Without those moves, one small server would make `df` show far too little. The reserve for files that other clients write is subtracted too.
+ends the file unless the others can take its replicas. Without those moves, one small server would make `df` show far too little. The reserve for files with writers is subtracted too.
 
 **Result.** On 12 clusters with unequal servers or several disks, a first and a second file got 86% to 106% of `df`; before, 50% to 118%.
 

@@ -1,15 +1,20 @@
-# `df` miscounts the replacement reserve for the files of its own mount (open)
+# `df` miscounts the replacement reserve for the files of its own mount
 
 **Found by** CI: six cases of `tests/applications/test_full_cluster.py` failed. They add files until `df` shows no space, and stopped after the first file, at about half of the capacity.
 
 **Cause.** Commit 5d434c8 [subtracted `replacement_bytes`](bug-df-ignores-unequal-free-space.md) from the available space. After a file has reached `ENOSPC`, that is all the free space.
 It outlasts `close`: the kernel releases the file later, and the reserve is recomputed at the next heartbeat. Writes wait for both, but `statfs` returned almost 0.
 
-**Fix.** `limit_file_size` subtracts at most the size of the replicas that other clients write, on each server and on its disks.
+**First fix.** `df` ignored the reserve for the files of its own mount, since the metadata server cannot tell an open file from one that awaits its release.
+It then showed more than fits beside such a file.
 
-**Cost.** `statfs` takes a pass over the written stripes of the open files.
+**Fix.** `limit_file_size` subtracts at most the size of the replicas of files with writers, on each server and on its disks. A mount repeats its request if the release of
+a writable handle overlaps it, after waiting up to 2 s for that release.
 
-**Open.** The metadata server cannot tell a mount's open file from one that awaits its release. So `df` ignores the reserve for the open files of its own mount, as it did before 5d434c8,
-and can show more than fits beside them. Counting them is the attempt that failed above. A `statfs` that waits for pending releases in the mount was not tried.
+**Cost.** `statfs` takes a pass over the written stripes of the open files, and a second round trip directly after a `close`. A mount of an earlier release
+does not wait, and none waits for a release that it has not read by the first reply. `df` then counts the file as open until its release.
 
-**Tests.** Those six cases, and the expected failure `test_available_space_fits_beside_an_open_file_of_the_same_mount`.
+**Tests.** Those six cases, `test_available_space_fits_beside_an_open_file_of_the_same_mount` and `test_available_space_includes_the_reserve_of_a_closed_file`.
+
+**Unexplained.** `test_programs_that_ignore_close_see_the_error` failed in 1 of 45 runs with the fix, and in none of 44 without: a file of 4 MB fitted after `df` had shown at most 3 MiB.
+The log suggests unequal free space, for which `df` is an estimate. In 2,981 sequences of `close` and `statfs`, the result never fell.

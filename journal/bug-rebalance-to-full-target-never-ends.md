@@ -1,11 +1,14 @@
-# A rebalance never ends if the emptiest server takes no replica (open)
+# A rebalance never ends if the emptiest server takes no replica
 
 **Found by** an independent tester, a model. Another program uses that server's file system, or each of its disks is smaller than a replica.
 Replicas keep moving between the other servers, and `--wait` names no obstacle. 24c85e6 and 8280f62 fail too.
 
-**Cause** (from reading). `Rebalancer::Balance` uses only capacities. `FilePlanner::find_target` replaces the refused target by any other,
-which counts as progress.
+**Cause.** `Rebalancer::Balance` used only capacities. `FilePlanner::find_target` replaced the refused target by any other,
+which counted as progress.
 
-**No fix was tried.**
+**Fix.** The plan skips a target whose move budget or emptiest disk is too small for the replica, and a move starts only to its planned target.
 
-**Test.** `test_rebalance_ends_if_the_emptiest_server_takes_no_replica` in `tests/cluster/test_move_estimates.py`, an expected failure.
+**Cost.** The rebalance evens out the other servers and succeeds; it does not name the server that took nothing.
+
+**Tests.** `test_rebalance_ends_if_the_emptiest_server_takes_no_replica` and `test_rebalance_fills_a_new_server_beside_one_without_space`
+in `tests/cluster/test_move_estimates.py`.

@@ -1,4 +1,4 @@
-# The room for a replacement was too small (open)
+# The room for a replacement was too small
 
 **Found by** independent testers, both models: find 1 in the report on spares (`reproducers/spares/FINDS.md`), and finds 3 and 4 in that on capacities (`reproducers/capacities/FINDS.md`).
 
@@ -43,8 +43,9 @@ rounds its share up to a whole one.
 
 A file with one replica per disk can take only half of each disk, since a replacement must fit beside it. A reopened file whose replicas fit no disk refuses writes.
 
-**Open.** The test with one large server failed in 1 of 2 runs, and is a non-strict expected failure. The likely cause: the room suffices exactly, but the planner chooses
-targets stripe by stripe, and can leave the last room on the last stripe's other mirror. A matching of stripes to targets was not tried.
+**Fix for one large server.** The room sufficed exactly, but the planner chooses targets stripe by stripe, and could leave the last room on the last stripe's other mirror.
+If a failed replica of a written file gets no target while others do, `FilePlanner::plan_file` now repeats the plan with that stripe first, and keeps the best result.
+That is a search of at most 32 repetitions and 4,096 stripes, not an exact matching.
 
 **Limits.** From the code, not reproduced: a file with over 64 stripes or 16 servers is presumed to spread evenly, and no server keeps more than the size of its own replicas.
 With very unequal servers, that can be [too little](bug-limits-of-space-grants.md).

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "fuse/operations.h"
 #include "fuse/process_state.h"
@@ -17,6 +18,8 @@ namespace {
 
 // The number of inodes has no fixed limit, but statfs must report one.
 constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 31;
+constexpr Duration kReleaseTimeout = 2s;
+constexpr Duration kReleasePollInterval = 1ms;
 
 enum class AttributeUse {
   kStat,
@@ -323,9 +326,35 @@ Status remove_extended_attribute(const Request& request, fuse_ino_t inode, const
   return change_extended_attribute(request, inode, name, {});
 }
 
+// The kernel releases a file after close() has returned. Until then its replacement reserve counts
+// as used, so the request is repeated after the releases that overlap it.
+Result<pb::StatFileSystem::Reply> fetch_statistics(const Request& request) {
+  FileSystem& file_system = request.get_file_system();
+  const auto call_server = [&] {
+    return request.run_task(file_system.session.call(pb::StatFileSystem::Request()));
+  };
+  std::vector<std::weak_ptr<FuseHandle>> handles;
+  for (const auto& handle : file_system.open_files.list_all_handles()) {
+    if (handle->is_writable) handles.push_back(handle);
+  }
+  ASSIGN_OR_RETURN(auto reply, call_server());
+  std::erase_if(handles, [](const auto& weak_handle) {
+    const auto handle = weak_handle.lock();
+    return handle && !handle->is_released;
+  });
+  if (handles.empty()) return reply;
+  announce_blocking();
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  for (const auto& handle : handles) {
+    while (!handle.expired() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kReleasePollInterval);
+    }
+  }
+  return call_server();
+}
+
 Status get_statistics(const Request& request, fuse_ino_t /*inode*/) {
-  client::Session& session = request.get_file_system().session;
-  ASSIGN_OR_RETURN(const auto reply, request.run_task(session.call(pb::StatFileSystem::Request())));
+  ASSIGN_OR_RETURN(const auto reply, fetch_statistics(request));
   const struct statvfs statistics = {
       .f_bsize = kBlockSize,
       .f_frsize = kBlockSize,

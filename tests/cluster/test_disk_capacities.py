@@ -121,10 +121,10 @@ def test_replicas_of_different_sizes_fit_into_the_disks_of_a_spare(start_disk_cl
         assert catch_error(errno.ETIMEDOUT, file.close) is None
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the planner can leave the last room on the stripe's other mirror")
-def test_file_that_fills_the_cluster_survives_the_largest_server(start_cluster) -> None:
-    cluster = start_cluster(data_servers=4, metadata_servers=1, capacity="32MiB")
+@pytest.mark.parametrize("server_count", [4, 5])
+def test_file_that_fills_the_cluster_survives_the_largest_server(
+        start_cluster, server_count: int) -> None:
+    cluster = start_cluster(data_servers=server_count, metadata_servers=1, capacity="32MiB")
     cluster.reconfigure_node("ds0", capacity="128MiB")
     time.sleep(SPACE_REPORT_SECONDS)
     file = start_client(cluster).open_file("/file", "w")
@@ -144,8 +144,6 @@ def test_available_space_fits_beside_an_open_file(start_cluster) -> None:
     assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="df ignores the reserve for its own mount's files, which may be closed")
 def test_available_space_fits_beside_an_open_file_of_the_same_mount(start_cluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
     client, directory = start_client(cluster), cluster.mount().path
@@ -156,6 +154,17 @@ def test_available_space_fits_beside_an_open_file_of_the_same_mount(start_cluste
         status = os.statvfs(directory)
         block_count = status.f_bavail * status.f_frsize // MIB * 3 // 4
         assert catch_error(errno.ENOSPC, create_file, client, "/file", block_count) is None
+
+
+def test_available_space_includes_the_reserve_of_a_closed_file(start_cluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="128MiB")
+    create_file(start_client(cluster), "/file", 84)
+    expected_mib, directory = get_available_mib(cluster), cluster.mount().path
+    for _ in range(20):
+        with open(directory / "file", "ab", buffering=0) as file:
+            file.write(b"x")
+        status = os.statvfs(directory)
+        assert status.f_bavail * status.f_frsize // MIB >= 0.9 * expected_mib
 
 
 def test_one_small_server_does_not_limit_the_available_space(start_cluster) -> None:

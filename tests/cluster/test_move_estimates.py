@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster.test_disk_capacities import catch_error, create_file, start_client
-from cluster.test_move_planning import StartCluster, get_replica_counts, mark_known_issue
+from cluster.test_move_planning import StartCluster, get_replica_counts
 from cluster.test_spare_servers import ONE_STRIPE, SPACE_REPORT_SECONDS, write_blocks
 from cluster.workloads import MIB
 from support.cluster import Cluster
@@ -72,8 +72,7 @@ def run_move_command(cluster: Cluster, *arguments: str) -> subprocess.CompletedP
         print(cluster.run_command("status").stdout)
 
 
-@pytest.mark.parametrize("sizes_mib", [
-    [60, 60], mark_known_issue([28, 92], "a disk with 7/8 of a replica counts as its reserve")])
+@pytest.mark.parametrize("sizes_mib", [[60, 60], [28, 92], [26, 94], [20, 27, 73]])
 def test_file_that_fills_unequal_disks_survives_a_server_failure(
         start_cluster: StartCluster, mount_disks: MountDisks, sizes_mib: list[int]) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -121,12 +120,7 @@ def test_drain_of_a_sparse_file_leaves_space_for_writers(
     assert catch_error(errno.ENOSPC, create_file, client, "/file", 48) is None
 
 
-@pytest.mark.parametrize("disk_count, filler_mib", [
-    (1, 0),
-    *(pytest.param(*values, marks=pytest.mark.xfail(
-        strict=True, raises=subprocess.TimeoutExpired,
-        reason="the planner replaces a rebalance target without space by an arbitrary one"))
-      for values in [(1, 105), (8, 0)])])
+@pytest.mark.parametrize("disk_count, filler_mib", [(1, 0), (1, 105), (8, 0), (6, 0)])
 def test_rebalance_ends_if_the_emptiest_server_takes_no_replica(
         start_cluster: StartCluster, mount_disks: MountDisks, disk_count: int,
         filler_mib: int) -> None:
@@ -141,8 +135,20 @@ def test_rebalance_ends_if_the_emptiest_server_takes_no_replica(
     run_move_command(cluster, "rebalance")
 
 
-@pytest.mark.parametrize("disk_count", [
-    1, mark_known_issue(4, "a copy that fits no disk of its target is retried without end")])
+def test_rebalance_fills_a_new_server_beside_one_without_space(
+        start_cluster: StartCluster, mount_disks: MountDisks) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="128MiB")
+    client = cluster.start_client()
+    for index in range(12):
+        create_file(client, f"/file{index}", 6, striping=ONE_STRIPE)
+    cluster.start_nodes(["ds2", "ds3"])
+    (mount_disks(cluster, "ds2", [128])[0] / "filler").write_bytes(bytes(121 * MIB))
+    time.sleep(SPACE_REPORT_SECONDS)
+    assert run_move_command(cluster, "rebalance").returncode == 0
+    assert sorted(get_replica_counts(cluster)) == [0, 8, 8, 8]
+
+
+@pytest.mark.parametrize("disk_count", [1, 3, 4, 5])
 def test_drain_to_fragmented_disks_finishes_or_names_its_obstacle(
         start_cluster: StartCluster, mount_disks: MountDisks, disk_count: int) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

@@ -1,7 +1,6 @@
 """The results of rebalances and drains with racks, sparse files and lost stripes."""
 
 import contextlib
-import subprocess
 from collections.abc import Callable
 
 import pytest
@@ -12,11 +11,6 @@ from support.client import Client
 from support.cluster import Cluster, get_server_status
 
 StartCluster = Callable[..., Cluster]
-
-
-def mark_known_issue(value: object, reason: str) -> object:
-    return pytest.param(value, marks=pytest.mark.xfail(
-        strict=True, raises=(AssertionError, subprocess.TimeoutExpired), reason=reason))
 
 
 def write_files(client: Client, file_count: int, file_size: int) -> None:
@@ -160,8 +154,7 @@ def test_rebalance_fills_a_new_server_of_a_small_rack(start_cluster: StartCluste
     assert get_replica_counts(cluster)[5] >= 11
 
 
-@pytest.mark.parametrize("file_count", [
-    12, mark_known_issue(48, "the space check of a drain ignores the domains of the peers")])
+@pytest.mark.parametrize("file_count", [12, 34, 48])
 def test_drain_of_a_whole_domain_that_does_not_fit_copies_nothing(
         start_cluster: StartCluster, file_count: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
@@ -171,3 +164,18 @@ def test_drain_of_a_whole_domain_that_does_not_fit_copies_nothing(
     initial_counts = get_replica_counts(cluster)
     exit_status = cluster.run_command("drain", "ds0", "--wait", check=False).returncode
     assert exit_status == 0 or get_replica_counts(cluster) == initial_counts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="with more domains than mirrors, a drain checks only the total space")
+def test_drain_that_does_not_fit_several_domains_copies_nothing(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    write_files(cluster.start_client(), file_count=24, file_size=3 * MIB)
+    for node in ("ds2", "ds3"):
+        cluster.start_node(node)
+        cluster.reconfigure_node(node, capacity="32M")
+    cluster.wait_until_healthy()
+    initial_counts = get_replica_counts(cluster)
+    cluster.run_command("drain", "ds0", "--wait", check=False)
+    assert get_replica_counts(cluster) == initial_counts

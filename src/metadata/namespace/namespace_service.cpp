@@ -203,7 +203,7 @@ Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
 }
 
 Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
-    const Caller& caller, const pb::StatFileSystem::Request& /*request*/) {
+    const Caller& /*caller*/, const pb::StatFileSystem::Request& /*request*/) {
   if (servers_.is_awaiting_registrations()) {
     return make_error(ErrorCode::kRetryLater, "data servers have yet to register");
   }
@@ -228,9 +228,7 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   const size_t target_count = count_replacement_targets(domain_indexes, term_.options.mirror_count);
   const uint64_t usable_bytes = get_usable_bytes(
       compute_mirrored_bytes(unreserved_bytes, term_.options.mirror_count), target_count);
-  // The request needs no lease, so caller.client_id is 0.
-  const uint64_t available_bytes =
-      limit_file_size(term_, servers_, caller.channel->get_owner_id(), usable_bytes);
+  const uint64_t available_bytes = limit_file_size(term_, servers_, usable_bytes);
   reply.set_reserved_bytes(subtract_saturating(reply.free_bytes(), available_bytes));
   reply.set_inode_count(term_.state.inodes.size());
   return reply;

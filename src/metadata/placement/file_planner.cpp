@@ -13,6 +13,10 @@ constexpr uint64_t kMinQueriedBytes = 4 * kMiB;
 // A replica leaves a full disk only for one on which it can grow, so that it does not move back.
 constexpr uint64_t kDiskBytesPerMovedByte = 2;
 
+// Limit the repetitions of a plan that leaves a failed replica without a target.
+constexpr size_t kMaxRetryCount = 32;
+constexpr size_t kMaxRetriedStripeCount = 4096;
+
 uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
   const uint32_t* count = find_value(counts, server_id);
   return count != nullptr ? *count : 0;
@@ -34,15 +38,45 @@ bool is_repair_due(const Term& term, const RegisteredServer& server) {
           get_remaining_maintenance(term, server.id) == 0s);
 }
 
+// Targets are chosen stripe by stripe, so one stripe can take the only space that a later one can
+// use. Commits wait for the later one, so the plan is repeated with that stripe first.
 std::optional<FilePlan> FilePlanner::plan_file() {
-  std::optional<FilePlan> plan;
+  std::vector<uint32_t> stripes;
   for (const uint32_t stripe : list_relevant_stripes()) {
-    if (is_regular(stripe)) continue;
-    if (!plan) plan = FilePlan{.placement = file_.placement};
-    plan_irregular_stripe(stripe, *plan);
+    if (!is_regular(stripe)) stripes.push_back(stripe);
   }
-  if (plan) plan->moves = std::exchange(moves_, {});
+  if (stripes.empty()) return std::nullopt;
+  FilePlan best_plan = plan_stripes(stripes);
+  if (!options_.is_written || planned_amounts_.empty()) return best_plan;
+  for (size_t retry_count = std::min(kMaxRetryCount, kMaxRetriedStripeCount / stripes.size());
+       retry_count > 0 && best_plan.unrepaired_stripe_count > 0; --retry_count) {
+    discard_targets();
+    FilePlan plan = plan_stripes(stripes);
+    if (plan.unrepaired_stripe_count < best_plan.unrepaired_stripe_count) {
+      best_plan = std::move(plan);
+    }
+  }
+  return best_plan;
+}
+
+FilePlan FilePlanner::plan_stripes(std::span<uint32_t> stripes) {
+  FilePlan plan{.placement = file_.placement};
+  for (uint32_t& stripe : stripes) {
+    if (!plan_irregular_stripe(stripe, plan) && !is_move_voluntary(stripe) &&
+        !is_move_for_space(stripe)) {
+      std::swap(stripe, stripes[plan.unrepaired_stripe_count++]);
+    }
+  }
+  plan.moves = std::exchange(moves_, {});
   return plan;
+}
+
+void FilePlanner::discard_targets() {
+  for (const ServerId id : std::exchange(counted_target_ids_, {})) {
+    --options_.get_total_copy_counts()[id];
+  }
+  planned_amounts_.clear();
+  candidates_.reset();
 }
 
 void FilePlanner::count_copies(CopyCounts& counts) const {
@@ -176,7 +210,7 @@ bool FilePlanner::is_stripe_pending(uint32_t stripe, const StripePlacement& plac
   });
 }
 
-void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
+bool FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   const auto get_stripe_availability = [&](ServerId id) { return get_availability(stripe, id); };
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
   const auto may_reinstate = [&](ServerId id) {
@@ -220,6 +254,7 @@ void FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   }
   if (is_stripe_pending(stripe, placement)) plan.pending_stripe = stripe;
   record_obstacles(stripe, result.lacks_target, plan);
+  return !result.lacks_target;
 }
 
 void FilePlanner::record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const {
@@ -300,10 +335,25 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   const PlacementHints::Move* move = find_value(hints_.moves, stripe);
   const bool is_voluntary = is_move_voluntary(stripe);
   const bool is_for_space = is_move_for_space(stripe);
+  // Another target would not improve the balance, so the rebalance would never end.
+  const bool is_target_fixed =
+      move != nullptr && is_voluntary && placement.replicas.size() == file_.mirror_count &&
+      std::ranges::none_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+        return term_.state.get_server(replica.server_id).is_draining();
+      });
   const auto get_total_amount = [&](ServerId id) {
     const CopyAmount* planned = find_value(planned_amounts_, id);
     if (planned == nullptr) return CopyAmount{needed_bytes, 1};
     return CopyAmount{planned->byte_count + needed_bytes, planned->copy_count + 1};
+  };
+  const auto has_disk_space = [&](ServerId id, uint64_t total_bytes) {
+    const SpaceLedger& ledger = term_.space_ledger;
+    if (is_voluntary) {
+      return ledger.has_disk_for_copy(id, CopyAmount{needed_bytes, 1}.estimate_disk_bytes(),
+                                      total_bytes - needed_bytes);
+    }
+    return !is_for_space ||
+           ledger.has_disk_space_for_moves(id, needed_bytes * kDiskBytesPerMovedByte, total_bytes);
   };
   const auto has_space = [&](const Candidate& candidate) {
     uint64_t available_bytes = candidate.free_bytes;
@@ -317,10 +367,7 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
         needed_bytes == 0 ||
         (total.byte_count <= available_bytes &&
          needed_bytes <= get_max_replica_bytes(servers_.get_server(candidate.server_id)) &&
-         (!(is_voluntary || is_for_space) ||
-          term_.space_ledger.has_disk_space_for_moves(
-              candidate.server_id, needed_bytes * (is_voluntary ? 1 : kDiskBytesPerMovedByte),
-              total.byte_count)) &&
+         has_disk_space(candidate.server_id, total.byte_count) &&
          (!is_voluntary || fits_move_budget(candidate.server_id, total)));
     has_refused_for_size_ |= !fits && needed_bytes >= kMinQueriedBytes;
     return fits;
@@ -333,6 +380,7 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   for (const bool is_first_choice : {true, false}) {
     Candidate* target =
         select_target(term_.runtime, get_candidates(), [&](const Candidate& candidate) {
+          if (is_target_fixed && candidate.server_id != move->target_id) return false;
           const ReplicaPlacement* replica = find_replica(placement, candidate.server_id);
           const bool is_preferred = replica != nullptr ||
                                     (move != nullptr && move->target_id == candidate.server_id) ||
@@ -346,12 +394,12 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
     if (target == nullptr) continue;
     if (needed_bytes > 0) {
       planned_amounts_.insert_or_assign(target->server_id, get_total_amount(target->server_id));
-      const uint64_t overhead_bytes = CopyAmount{needed_bytes, 1}.estimate_overhead_bytes();
-      if (is_voluntary)
-        moves_.push_back({target->server_id, stripe, needed_bytes + overhead_bytes});
+      const uint64_t disk_bytes = CopyAmount{needed_bytes, 1}.estimate_disk_bytes();
+      if (is_voluntary) moves_.push_back({target->server_id, stripe, disk_bytes});
     }
     if (!file_.writer_ids.empty()) {
       ++target->copy_count;
+      counted_target_ids_.push_back(target->server_id);
       target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];
     }
     return target->server_id;

@@ -41,6 +41,7 @@ struct FilePlan {
   // A stripe without batches that has no replica in sync and up, but one whose server is connecting
   // or copying. It needs no source until the file has a writer.
   std::optional<uint32_t> pending_stripe;
+  size_t unrepaired_stripe_count = 0;  // Stripes with a failed replica that has no target.
 };
 
 // By server id, the copies that writers wait for, with that server as source or target.
@@ -91,7 +92,12 @@ class FilePlanner {
   [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
   // See FilePlan::pending_stripe.
   [[nodiscard]] bool is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const;
-  void plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
+  // Plans `stripes` in order, and moves those that stay unrepaired to the front.
+  FilePlan plan_stripes(std::span<uint32_t> stripes);
+  // Reverts the accounting of the targets that plan_stripes() has chosen.
+  void discard_targets();
+  // Returns false if the stripe lacks a target.
+  bool plan_irregular_stripe(uint32_t stripe, FilePlan& plan);
   void record_obstacles(uint32_t stripe, bool lacks_target, FilePlan& plan) const;
   [[nodiscard]] uint64_t estimate_copy_bytes(uint32_t stripe) const;
   std::vector<Candidate>& get_candidates();
@@ -109,6 +115,7 @@ class FilePlanner {
   const LocalTime now_;
   std::optional<std::vector<Candidate>> candidates_;
   std::vector<SpaceLedger::Move> moves_;
+  std::vector<ServerId> counted_target_ids_;  // Those added to get_total_copy_counts().
   absl::flat_hash_map<ServerId, CopyAmount> planned_amounts_;  // Of the targets chosen so far.
   bool has_refused_for_size_ = false;                          // In the last find_target().
   absl::btree_set<ServerId> recall_server_ids_;                // Likewise.

@@ -58,6 +58,50 @@ uint64_t estimate_confined_bytes(const State& state, const RegisteredServer& ser
   return bytes;
 }
 
+// A file with as many mirrors as there are remaining failure domains needs a replica of each stripe
+// in each of them. So a domain must receive the size of those files, minus what it has of them.
+// The sums give that size only if each stripe has one replica per mirror, in different domains.
+Status check_required_domains(const State& state, const DataServers& servers,
+                              const absl::flat_hash_map<uint32_t, DrainSpace>& domain_spaces) {
+  const size_t mirror_count = domain_spaces.size();
+  if (mirror_count == 0 || mirror_count > kMaxMirrorCount ||
+      state.replicas.get_irregular_file_ids().find_next(0) != 0) {
+    return {};
+  }
+  absl::uint128 total_bytes = 0;
+  absl::uint128 overestimated_bytes = 0;                       // On the draining servers.
+  absl::flat_hash_map<uint32_t, absl::uint128> present_bytes;  // By domain index.
+  for (const RegisteredServer& server : servers.get_servers()) {
+    const ServerReplicas& replicas = state.replicas.get_replicas(server.id);
+    const bool is_draining = state.get_server(server.id).is_draining();
+    if (is_draining && replicas.replica_count == 0) continue;
+    if (!server.is_up() || replicas.colocated_stripe_count > 0) return {};
+    const absl::uint128 bytes = replicas.estimated_bytes_by_mirror_count[mirror_count];
+    total_bytes += bytes;
+    if (is_draining) {
+      overestimated_bytes += replicas.estimated_bytes - estimate_stored_bytes(state, server);
+    } else {
+      present_bytes[server.domain_index] += bytes;
+    }
+  }
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (state.get_server(server.id).is_draining()) continue;
+    absl::uint128 missing_bytes = total_bytes / mirror_count;
+    missing_bytes -=
+        std::min(missing_bytes, present_bytes[server.domain_index] + overestimated_bytes);
+    const DrainSpace space{limit_bytes(missing_bytes, UINT64_MAX),
+                           domain_spaces.at(server.domain_index).available_bytes};
+    if (space.needed_bytes <= space.available_bytes) continue;
+    return make_error(ErrorCode::kNoSpace,
+                      "the failure domain of {} must receive {} from the draining servers, and has "
+                      "room for {} above its reserve of {}% and the room for replacing replicas "
+                      "that are being written",
+                      state.get_server(server.id).name(), format_size(space.needed_bytes),
+                      format_size(space.available_bytes), kReservePercent);
+  }
+  return {};
+}
+
 }  // namespace
 
 uint64_t CopyAmount::estimate_overhead_bytes() const {
@@ -115,7 +159,7 @@ Status check_drain_space(const Term& term, const DataServers& servers) {
     RETURN_IF_ERROR(
         space->check_fit(" of failure domain " + state.get_server(server->id).failure_domain()));
   }
-  return {};
+  return check_required_domains(state, servers, domain_spaces);
 }
 
 }  // namespace leasefs::metadata

@@ -12,6 +12,9 @@ struct CopyAmount {
 
   // The disk space that the copies take beyond `byte_count`.
   [[nodiscard]] uint64_t estimate_overhead_bytes() const;
+  [[nodiscard]] uint64_t estimate_disk_bytes() const {
+    return byte_count + estimate_overhead_bytes();
+  }
 };
 
 // True if `amount` may move to `server`, beside the copies that it is receiving and `charged_bytes`

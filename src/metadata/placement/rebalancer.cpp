@@ -43,16 +43,18 @@ bool is_overestimated(const State& state, const RegisteredServer& server) {
 // their limit, because it lags behind moves and includes preallocated space.
 class Rebalancer::Balance {
  public:
-  Balance(const State& state, const DataServers& servers, std::span<const Candidate> targets,
+  Balance(const Term& term, const DataServers& servers, std::span<const Candidate> targets,
           bool scales_sparse_files, ReplicaSet& moved_replicas)
-      : servers_(servers),
+      : term_(term),
+        servers_(servers),
         scales_sparse_files_(scales_sparse_files),
         moved_replicas_(moved_replicas) {
     for (const RegisteredServer& server : servers.get_servers()) {
-      loads_.push_back(static_cast<double>(estimate_stored_bytes(state, server)));
-      usages_.push_back({.estimated_bytes = absl::Uint128Low64(std::min<absl::uint128>(
-                             state.replicas.get_replicas(server.id).estimated_bytes, UINT64_MAX)),
-                         .reported_bytes = server.report.used_bytes()});
+      loads_.push_back(static_cast<double>(estimate_stored_bytes(term.state, server)));
+      usages_.push_back(
+          {.estimated_bytes = absl::Uint128Low64(std::min<absl::uint128>(
+               term.state.replicas.get_replicas(server.id).estimated_bytes, UINT64_MAX)),
+           .reported_bytes = server.report.used_bytes()});
       capacities_.push_back(
           static_cast<double>(std::max<uint64_t>(server.report.capacity_bytes(), 1)));
       if (server.is_up()) sources_.emplace(get_utilization(server.id, 0), server.id);
@@ -112,7 +114,8 @@ class Rebalancer::Balance {
                     [&](ServerId source_id, ServerId target_id) {
                       const size_t target_count = replica_counts[target_id];
                       return target_count < std::max(max_count, replica_counts[source_id] - 1) &&
-                             !moved_replicas_.contains({file.id, stripe, target_id});
+                             !moved_replicas_.contains({file.id, stripe, target_id}) &&
+                             has_space(target_id, bytes);
                     });
       if (!move) continue;
       if (is_load_capped(move->source_id) || is_load_capped(move->target_id)) {
@@ -122,6 +125,9 @@ class Rebalancer::Balance {
       add_load(move->target_id, static_cast<double>(bytes));
       --replica_counts[move->source_id];
       ++replica_counts[move->target_id];
+      CopyAmount& planned_amount = planned_amounts_[move->target_id];
+      planned_amount.byte_count += bytes;
+      ++planned_amount.copy_count;
       result.moves[stripe] = *move;
       result.bytes += bytes;
     }
@@ -148,6 +154,16 @@ class Rebalancer::Balance {
     }
     return std::min(estimated_bytes,
                     static_cast<uint64_t>(static_cast<double>(estimated_bytes) * max_ratio));
+  }
+
+  // A low utilization does not imply space: other programs may use the file system, and a replica
+  // lies on one disk.
+  [[nodiscard]] bool has_space(ServerId id, uint64_t bytes) const {
+    const RegisteredServer& server = servers_.get_server(id);
+    const CopyAmount* planned = find_value(planned_amounts_, id);
+    const CopyAmount amount = planned != nullptr ? *planned : CopyAmount{};
+    return bytes <= get_max_replica_bytes(server) &&
+           has_move_budget(term_, server, {amount.byte_count + bytes, amount.copy_count + 1}, 0);
   }
 
   [[nodiscard]] bool is_load_capped(ServerId id) const {
@@ -209,7 +225,9 @@ class Rebalancer::Balance {
     return std::nullopt;
   }
 
+  const Term& term_;
   const DataServers& servers_;
+  absl::flat_hash_map<ServerId, CopyAmount> planned_amounts_;  // By target.
   bool scales_sparse_files_;
   ReplicaSet& moved_replicas_;
   std::vector<Usage> usages_;  // At the start of the plan.
@@ -376,8 +394,7 @@ Task<> Rebalancer::update_plan() {
 
 Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candidate> targets,
                                                                size_t max_file_count) {
-  Balance balance(term_.state, servers_, targets, plan_count_ < kMaxScaledPlanCount,
-                  moved_replicas_);
+  Balance balance(term_, servers_, targets, plan_count_ < kMaxScaledPlanCount, moved_replicas_);
   std::deque<FileMoves> planned_moves;
   ScanPacer pacer(term_.runtime);
   FileIdSet planned_ids;

@@ -22,21 +22,12 @@ struct Member {
   }
 };
 
-bool has_other_writer(const Term& term, FileId file_id, ClientId client_id) {
-  const File* file = term.state.find_file(file_id);
-  return file != nullptr && std::ranges::any_of(file->writer_ids, [&](LayoutId layout_id) {
-           return term.state.layouts.at(layout_id).client_id != client_id;
-         });
-}
-
-// Returns, by server, the size of the replicas that other clients write, which bounds the reserve
-// for their replacement. The files of `client_id` may be closed already: the kernel releases a file
-// after close() has returned, and replacement_bytes includes it until the next heartbeat.
-absl::flat_hash_map<ServerId, uint64_t> sum_foreign_replica_bytes(const Term& term,
-                                                                  ClientId client_id) {
+// Returns, by server, the size of the replicas that are being written, which bounds the reserve for
+// their replacement. replacement_bytes includes a closed file until the next heartbeat.
+absl::flat_hash_map<ServerId, uint64_t> sum_written_replica_bytes(const Term& term) {
   absl::flat_hash_map<ServerId, uint64_t> sums;
   for (const auto& [file_id, file] : term.space_ledger.get_files()) {
-    if (file.target_count == 0 || !has_other_writer(term, file_id, client_id)) continue;
+    if (file.target_count == 0) continue;
     for (const auto& [stripe, byte_count] : file.stored_bytes) {
       if (stripe >= file.placement.stripes.size()) continue;
       const StripePlacement placement = file.placement.stripes[stripe];
@@ -58,29 +49,16 @@ uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_
           ? static_cast<double>(max_reserved_bytes) / report.reserved_bytes()
           : 1;
   std::vector<uint64_t> disk_sizes;
-  uint64_t total_bytes = 0;
   for (const pb::DiskFreeSpace& disk : report.disks()) {
     const uint64_t reserved_bytes = subtract_saturating(disk.free_bytes(), disk.unreserved_bytes());
     disk_sizes.push_back(subtract_saturating(
         disk.free_bytes(), static_cast<uint64_t>(reserved_bytes * reserved_fraction)));
-    total_bytes += disk_sizes.back();
   }
-  // Each disk loses less than one replica, so this size fits.
-  const uint64_t min_size = total_bytes / (replica_count + report.disks_size());
-  if (min_size == 0) return 0;
-  std::vector<uint64_t> sizes;
-  for (const uint64_t disk_bytes : disk_sizes) {
-    for (uint64_t count = disk_bytes / min_size; count > 0; --count) {
-      sizes.push_back(disk_bytes / count);
-    }
-  }
-  const auto size = sizes.end() - replica_count;
-  std::ranges::nth_element(sizes, size);
-  return *size * replica_count;
+  return compute_max_replica_bytes(disk_sizes, replica_count) * replica_count;
 }
 
 std::vector<Member> list_members(const Term& term, const DataServers& servers,
-                                 std::vector<Candidate> candidates, ClientId client_id) {
+                                 std::vector<Candidate> candidates) {
   count_default_replicas(candidates, term.options.mirror_count);
   std::erase_if(candidates, [](const Candidate& entry) { return entry.replica_count == 0; });
   std::vector<uint32_t> domain_indexes;
@@ -89,7 +67,7 @@ std::vector<Member> list_members(const Term& term, const DataServers& servers,
   const size_t target_count = count_replacement_targets(domain_indexes, term.options.mirror_count);
   const double max_count =
       std::ranges::max(candidates, {}, &Candidate::replica_count).replica_count;
-  auto foreign_bytes = sum_foreign_replica_bytes(term, client_id);
+  auto written_bytes = sum_written_replica_bytes(term);
   std::vector<Member> members;
   for (const Candidate& candidate : candidates) {
     const double count = candidate.replica_count;
@@ -97,7 +75,7 @@ std::vector<Member> list_members(const Term& term, const DataServers& servers,
         target_count > 0 ? std::clamp(max_count / target_count, 1.0, count) : 0;
     const SpaceLedger::ServerSpace share = term.space_ledger.get_share(candidate.server_id);
     const uint64_t reserved_bytes =
-        share.spare_bytes + std::min(share.replacement_bytes, foreign_bytes[candidate.server_id]);
+        share.spare_bytes + std::min(share.replacement_bytes, written_bytes[candidate.server_id]);
     const uint64_t free_bytes =
         std::min(subtract_saturating(share.free_bytes, share.copy_bytes + reserved_bytes),
                  compute_fillable_bytes(servers.get_server(candidate.server_id).report.space(),
@@ -147,12 +125,11 @@ bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t 
 
 }  // namespace
 
-uint64_t limit_file_size(const Term& term, const DataServers& servers, ClientId client_id,
-                         uint64_t max_bytes) {
+uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t max_bytes) {
   const uint32_t mirror_count = term.options.mirror_count;
   std::vector<Candidate> candidates = servers.get_candidates();
   if (count_domains(candidates) < mirror_count) return max_bytes;
-  std::vector<Member> members = list_members(term, servers, std::move(candidates), client_id);
+  std::vector<Member> members = list_members(term, servers, std::move(candidates));
   double stripe_count = 0;
   for (const Member& member : members) stripe_count += member.replica_count / mirror_count;
   double file_bytes = 0;

@@ -7,8 +7,6 @@ namespace leasefs::metadata {
 
 // Returns `max_bytes`, or less if one of the file's servers becomes full earlier and the others
 // have too little space to take its replicas.
-// The replacement reserve for files that only `client_id` writes counts as free.
-uint64_t limit_file_size(const Term& term, const DataServers& servers, ClientId client_id,
-                         uint64_t max_bytes);
+uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t max_bytes);
 
 }  // namespace leasefs::metadata

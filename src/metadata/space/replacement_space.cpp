@@ -63,6 +63,22 @@ std::map<ServerId, double> count_incoming_replicas(
   return max_counts;
 }
 
+uint64_t compute_max_replica_bytes(std::span<const uint64_t> disk_sizes, uint32_t replica_count) {
+  // Each disk loses less than one replica, so this size fits.
+  const uint64_t min_size =
+      std::reduce(disk_sizes.begin(), disk_sizes.end()) / (replica_count + disk_sizes.size());
+  if (min_size == 0) return 0;
+  std::vector<uint64_t> sizes;
+  for (const uint64_t disk_bytes : disk_sizes) {
+    for (uint64_t count = disk_bytes / min_size; count > 0; --count) {
+      sizes.push_back(disk_bytes / count);
+    }
+  }
+  const auto size = sizes.end() - replica_count;
+  std::ranges::nth_element(sizes, size);
+  return *size;
+}
+
 // A server has at least two replicas of a file with the default striping, so with several targets,
 // two written bytes add at most one to the size of a replacement.
 uint64_t get_usable_bytes(uint64_t free_bytes, double target_count) {

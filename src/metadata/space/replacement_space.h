@@ -20,6 +20,9 @@ size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint3
 std::map<ServerId, double> count_incoming_replicas(
     const StripeMap& stripes, const std::map<ServerId, uint32_t>& domain_indexes);
 
+// Returns the largest size of which `replica_count` replicas, at least 1, fit into `disk_sizes`.
+uint64_t compute_max_replica_bytes(std::span<const uint64_t> disk_sizes, uint32_t replica_count);
+
 // Returns the part of `free_bytes` that a file with `target_count` may fill.
 uint64_t get_usable_bytes(uint64_t free_bytes, double target_count);
 

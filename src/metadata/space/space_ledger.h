@@ -138,9 +138,14 @@ class SpaceLedger {
   // and still keep the space for replacements. True for a server with one disk.
   [[nodiscard]] bool has_disk_space_for_moves(ServerId id, uint64_t part_bytes,
                                               uint64_t total_bytes) const;
+  // True if a disk of `id` has `byte_count` of unreserved space, however the server distributes
+  // `planned_bytes` and the copies that it has not reported yet. True for a server with one disk.
+  [[nodiscard]] bool has_disk_for_copy(ServerId id, uint64_t byte_count,
+                                       uint64_t planned_bytes) const;
   // The size of the largest replacement that a disk of `id` can take; UINT64_MAX with one disk.
   [[nodiscard]] uint64_t get_max_disk_bytes(ServerId id) const;
-  // By how much the file's replicas can grow before they exceed get_max_disk_bytes().
+  // By how much the file's replicas can grow before those that `id` gets at a failure no longer
+  // fit its disks.
   [[nodiscard]] uint64_t get_max_growth_bytes(ServerId id, FileId file_id) const;
   [[nodiscard]] pb::ReplacementReserve get_replacement_reserve(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
