@@ -1,19 +1,45 @@
-"""A file that was created with one mirror."""
+"""A file has one mirror only if that is its setting."""
+
+import concurrent.futures
+import errno
+from collections.abc import Callable
 
 import pytest
 
+from cluster.restores import list_stripe_servers
 from support.client import ClientError
 from support.cluster import Cluster
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError, reason="the only replica is on the lost disk")
-def test_file_with_one_mirror_survives_the_loss_of_a_disk(cluster: Cluster) -> None:
-    """Any answer but the content or an error is an unexpected failure."""
+def test_lost_disk_affects_only_files_that_are_set_to_one_mirror(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
     cluster.run_command("mkdir", "/scratch", "--mirrors=1", "--stripe-count=1")
-    cluster.start_client().write_file("/scratch/file", b"saved")
-    for node in cluster.list_nodes("ds"):
-        if cluster.has_bytes_on_disk(node, b"saved"):
-            cluster.kill_nodes(node)
-            cluster.wipe_disk(node)
-            cluster.start_node(node)
-    assert cluster.start_client().read_file("/scratch/file") == b"saved"
+    writer = cluster.start_client()
+    for path in ("/scratch/file", "/file"):
+        writer.write_file(path, b"saved")
+    (node,), = list_stripe_servers(cluster, "/scratch/file")
+    cluster.wipe_disk(node)
+    cluster.start_node(node)
+    reader = cluster.start_client()
+    assert reader.read_file("/file") == b"saved"
+    with pytest.raises(ClientError) as failure:
+        reader.read_file("/scratch/file")
+    assert failure.value.errno == errno.EIO
+
+
+def test_file_that_is_created_with_one_server_up_commits_only_with_two_mirrors(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.stop_node("ds1")
+    file = cluster.start_client().open_file("/file", "w", striping={"stripe_count": 1})
+    assert list_stripe_servers(cluster, "/file") == [["ds0"]]
+    file.write(0, b"saved")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        commit = executor.submit(file.close)
+        assert not concurrent.futures.wait([commit], timeout=3).done
+        cluster.start_node("ds1")
+        commit.result()
+    cluster.wipe_disk("ds0")
+    cluster.start_node("ds0")
+    assert cluster.start_client().read_file("/file") == b"saved"
