@@ -57,7 +57,12 @@ the rest of the page as lost, as it does without the local call, in each of thes
 - The file was longer before the write. A write that skips a range asks for the size first, if the file has cached pages and is open with `O_RDWR`. That costs one request.
 - An append has landed past the cached size.
 
-Not detected: the other machine has added only zeros, and it did so during the local call, or the file's first page read came during it.
+A store can still be lost without an error in these cases, which are known only from the code and have no test:
+
+- The other machine has added only zeros, and it did so during the local call, or the file's first page read came during it.
+- It has added only zeros, and the write-back ends while the write asks for the size. Untried: ask before `LocalEnd::begin_request`. That would also keep the later steps of a
+  `copy_file_range` from recording its own bytes as another machine's.
+- The write-back ends while a local append waits for its offset.
 
 Tests: `test_zero_over_saved_bytes_after_a_write_back_beside_an_extension`, `test_store_before_a_local_extension_is_saved_or_reported`.
 
