@@ -29,7 +29,7 @@ OLD_DATA_SHARE = 0.25
 OLD_FILE_COUNT = 4
 # In the logs of the metadata servers.
 COUNTED_MESSAGES = {"down_count": " is down: ", "slow_count": "is far slower",
-                    "unreachable_count": " cannot reach "}
+                    "unreachable_count": " cannot reach ", "expired_count": "expired"}
 
 
 def run_checkpoint(cluster: Any, options: argparse.Namespace, size: int, *flags: object) -> Any:
@@ -38,17 +38,28 @@ def run_checkpoint(cluster: Any, options: argparse.Namespace, size: int, *flags:
         options.pattern, "--clients", options.clients or 10 * options.servers, *flags)
 
 
+def create_mounts(cluster: Any, mount_count: int) -> list[str]:
+    """Returns the flags that direct the checkpoint to the measured directory."""
+    paths = [str(cluster.mount().path / "measured") for _ in range(mount_count)]
+    return ["--mount", ",".join(paths)] if paths else ["--directory", "/measured/run"]
+
+
 def start_checkpoint(cluster: Any, options: argparse.Namespace, size: int,
                      *flags: object) -> concurrent.futures.Future[Any]:
     machines = [f"client{index}" for index in range(options.client_machines)]
     executor = concurrent.futures.ThreadPoolExecutor(len(machines) + 1)
     if not machines:
-        return executor.submit(run_checkpoint, cluster, options, size, *flags)
+        return executor.submit(run_checkpoint, cluster, options, size, *flags,
+                               *create_mounts(cluster, options.mounts))
     addresses = [cluster.create_link(machine) for machine in machines]
+    machine_flags = []
+    for machine in machines:
+        with cluster.enter_machine(machine):
+            machine_flags.append([*flags, *create_mounts(cluster, options.mounts)])
 
     def run_on_machine(index: int) -> Any:
         with cluster.enter_machine(machines[index]):
-            return run_checkpoint(cluster, options, size, *flags, "--coordinator",
+            return run_checkpoint(cluster, options, size, *machine_flags[index], "--coordinator",
                                   f"{addresses[0]}:{COORDINATOR_PORT}", "--node-count",
                                   len(machines), "--node-index", index)
 
@@ -98,11 +109,6 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
         flags += ["--skew", options.skew]
     if options.record_size:
         flags += ["--record-size", options.record_size]
-    if options.mounts:
-        paths = [str(cluster.mount().path / "measured") for _ in range(options.mounts)]
-        flags += ["--mount", ",".join(paths)]
-    else:
-        flags += ["--directory", "/measured/run"]
     checkpoint = start_checkpoint(cluster, options, size, *flags)
     wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
                f"the servers have received {options.at} of the checkpoint")
@@ -130,7 +136,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--client-machines", type=int, default=0,
                         help="each has a link like a server's; by default clients have no limit")
     parser.add_argument("--mounts", type=int, default=0,
-                        help="the clients share this many; by default they use the library")
+                        help="on each machine; by default clients use the library")
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
     parser.add_argument("--compression", choices=["auto", "always", "never"])
     parser.add_argument("--record-size", type=int)
