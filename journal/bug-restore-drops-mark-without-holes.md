@@ -19,6 +19,10 @@ store no record of an open or a close. The file has its last committed state. A 
 [loss status](bug-restore-marks-intact-file.md) at the first writable open and the last close, and passed the test. It was not adopted: it adds two records
 to each written stripe for every reopen, still misses files without data, and has run only part of the tests.
 
+A second attempt, `drafts/restore-open-writers.patch`, puts an open and a close record on one stripe. It passes the test, the metadata unit tests and 200
+simulator seeds, but was withdrawn. The records take stripe versions, so a write to one stripe also changes another, and a late replica of that one can no longer
+be adopted: `test_replicas_that_appear_after_a_change[other_stripe]` fails. A flag outside the stripe versions would avoid that, but needs its own delivery and copying.
+
 **Tests.** `test_file_of_an_evicted_writer_replaces_no_file_after_a_restore`, `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` and
 `test_writer_in_the_backup_leaves_an_unreported_loss` in `tests/cluster/test_operator_procedures.py`.
 `test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once. That was right: the file

@@ -19,5 +19,9 @@ metadata format version is 4.
 **Limit.** A file that still had an unreported loss when etcd was lost is marked, although its writer may have lost nothing.
 Expected to fail: `test_file_of_an_idle_crashed_writer_is_readable_after_a_restore`.
 
+The backup and the replicas of that file are the same as those of a writer that had buffered an overwrite, and reported its loss after the backup while the
+data servers were down. Reads of the second file must fail, and `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` requires that. To
+tell them apart, each handle would have to journal its first write before the call returns, and could not start to write during a failover. That was not built.
+
 **Tests.** In `tests/cluster/test_restore_marks.py`: `test_rewritten_file_of_a_killed_process_is_readable`,
 `test_dense_file_with_an_aborted_writer_is_readable` and `test_restore_marks_a_file_only_if_its_last_loss_remains`.

@@ -17,4 +17,11 @@ if a disk with an outdated list reports it; `drain` ends that.
 **Limit.** A server stays unknown while each reporter has been down since before it joined, or ran an earlier release until the restore. The
 [rules for late replicas](bug-restore-late-servers.md) apply then. Expected to fail: `test_restore_waits_for_servers_that_joined_while_the_others_were_down`.
 
+The backup and the reporters' disks are then the same as in a history in which no server has joined, and in which the files must open. Metadata servers
+have no disk. So no rule on that input is right in both histories. These other inputs were considered, and none was built:
+
+- Reading the list from the metadata that `--force` replaces would pass the test, but not help once etcd's data is lost, which is when a restore is needed.
+- Storing no older file on a server until an older server has saved its name would stop writes while the older servers are down.
+- A confirmation by the operator that all servers have started would block every restore, and rest on the same step of the procedure as now.
+
 **Tests.** `test_restore_waits_for_servers_that_were_added` and the two after it in `tests/cluster/test_operator_procedures.py`.

@@ -1,11 +1,19 @@
-# A restore undoes a `chmod` and keeps the later bytes (open)
+# A restore undid a `chmod` and kept the later bytes
 
-**Found by** an independent tester, a model, as a lead from reading the code. A file is made private after the backup, and then written. After a
-restore, everyone can read those bytes.
+**Found by** an independent tester, a model, as a lead from reading the code. A file was made private after the backup, and then written. After a
+restore, everyone could read those bytes. A `chown` was undone in the same way.
 
-**Cause.** Modes and owners exist only in the metadata, so they are those of the backup, while the bytes are the newest.
+**Cause.** Modes and owners existed only in the metadata, so they were those of the backup, while the bytes are the newest.
 
-**Why it is open.** No fix was built. A stripe record could carry the file's mode and owner. But a directory has no replicas, so a `chmod` of an
-ancestor, or a rename into a private directory, would still be undone. Making every adopted file private would lock out the users of each shared file.
+**Fix.** The first commit after a change of the mode, owner or group puts them on its stripes, before the commit record, with a number that counts
+such commits. A restore takes the owner and group with the highest number, and the mode bits that both that record and the backup have. It widens
+no mode, because a `chmod` after the last write leaves no record.
 
-**Test.** `test_restore_keeps_bytes_from_after_a_chmod_private` in `tests/cluster/test_restore_lost_history.py`, an expected failure.
+A record at each `chmod` would make `chmod -R` write to every replica of a tree. Making every adopted file private would lock out the users of
+each shared file.
+
+**Cost.** Two more records on each stripe of that commit. Data servers of earlier releases apply them as empty commits, and may drop their content.
+
+**Limit.** [A directory's permissions](bug-restore-undoes-directory-chmod.md) are still those of the backup.
+
+**Tests.** `test_restore_keeps_bytes_from_after_a_chmod_private` in `tests/cluster/test_restore_lost_history.py`, and `tests/cluster/test_restore_permissions.py`.

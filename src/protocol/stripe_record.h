@@ -1,6 +1,8 @@
 // The records that advance a stripe's version. Replicas apply them in version order.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <span>
 #include <vector>
 
@@ -26,6 +28,19 @@ struct StripeRecord {
 
   bool operator==(const StripeRecord&) const = default;
 };
+
+// These records keep metadata for a restore. They name ids that no layout has, so data servers of
+// earlier releases apply them without effect.
+constexpr uint64_t kOwnerRecordId = 0;  // COMMIT of no batch; see pb::LastPermissions.
+constexpr uint64_t kModeRecordId = 1;   // Likewise, with the number above the mode.
+constexpr int kModeBitCount = 9;
+
+constexpr StripeRecord make_owner_record(uint32_t user_id, uint32_t group_id) {
+  return {pb::RECORD_COMMIT, 0, kOwnerRecordId, uint64_t{user_id} << 32 | group_id};
+}
+constexpr StripeRecord make_mode_record(uint64_t number, uint32_t mode) {
+  return {pb::RECORD_COMMIT, 0, kModeRecordId, number << kModeBitCount | (mode & ACCESSPERMS)};
+}
 
 void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message);
 void append_stripe_records(std::span<const StripeRecord> records, pb::StripeRecords& message);

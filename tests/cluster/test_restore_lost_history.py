@@ -98,7 +98,6 @@ def test_modification_times_follow_the_writes_of_two_lost_histories(
     assert times == sorted(set(times))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replicas store no mode")
 def test_restore_keeps_bytes_from_after_a_chmod_private(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     write_and_disconnect(cluster, 1)

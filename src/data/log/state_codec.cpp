@@ -232,6 +232,8 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_growth_size(summary.growth_size);
   message.set_growth_generation(summary.growth_generation);
   message.set_loss_status(summary.loss_status);
+  message.set_numbered_mode(summary.numbered_mode);
+  if (summary.owner) message.set_owner(*summary.owner);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -254,7 +256,9 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
                         .truncated_stripe_count = message.truncated_stripe_count(),
                         .growth_size = message.growth_size(),
                         .growth_generation = message.growth_generation(),
-                        .loss_status = message.loss_status()};
+                        .loss_status = message.loss_status(),
+                        .numbered_mode = message.numbered_mode()};
+  if (message.has_owner()) summary.owner = message.owner();
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

@@ -99,7 +99,12 @@ void ReplicaState::add_batch(BatchPointer batch) {
 }
 
 bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexChange>& changes) {
-  if (record.kind == pb::RECORD_COMMIT) {
+  const bool is_empty_commit = record.kind == pb::RECORD_COMMIT && record.batch_count == 0;
+  if (is_empty_commit && record.first_operand == kOwnerRecordId) {
+    summary_.owner = record.second_operand;
+  } else if (is_empty_commit && record.first_operand == kModeRecordId) {
+    summary_.numbered_mode = record.second_operand;
+  } else if (record.kind == pb::RECORD_COMMIT) {
     if (!commit_batches(record, changes)) return false;
   } else if (record.kind == pb::RECORD_ABORT) {
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <variant>
 
 #include "data/index/extent_index.h"
@@ -58,6 +59,9 @@ struct RecordSummary {
   uint64_t growth_size = 0;
   uint32_t growth_generation = 0;
   uint32_t loss_status = 0;  // The pb::LossStatus of the last abort record.
+  // The second operands of the last mode record and owner record.
+  uint64_t numbered_mode = 0;
+  std::optional<uint64_t> owner;
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

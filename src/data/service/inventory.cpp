@@ -25,6 +25,9 @@ void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
   entry.mutable_growth()->set_size(summary.growth_size);
   entry.mutable_growth()->set_generation(summary.growth_generation);
   entry.set_loss_status(static_cast<pb::LossStatus>(summary.loss_status));
+  entry.mutable_permissions()->set_number(summary.numbered_mode >> kModeBitCount);
+  entry.mutable_permissions()->set_mode(summary.numbered_mode & ACCESSPERMS);
+  if (summary.owner) entry.mutable_permissions()->set_owner(*summary.owner);
   if (!summary.finished_transactions.empty()) {
     entry.set_last_committed_layout_id(summary.finished_transactions.rbegin()->first);
   }

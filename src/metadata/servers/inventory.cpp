@@ -119,6 +119,7 @@ pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId 
   change.set_stripe(entry.stripe());
   change.set_server_id(server_id);
   if (newer) *change.mutable_newer() = *newer;
+  *change.mutable_permissions() = entry.permissions();
   const stored::Settings& settings = term.state.settings;
   if (newer && file.is_restored &&
       !may_have_changed_content(file.restorations.back(), entry, *newer)) {

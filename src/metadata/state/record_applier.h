@@ -90,6 +90,11 @@ class RecordApplier {
   // restoration.cpp: files after a restore from a backup.
   // Call it before each change of the file's versions or size that a client causes.
   void fork_file(File& file);
+  // Call it before a record that does not show the history to which it belongs.
+  void append_history_record(File& file, uint32_t stripe);
+  // Call it before the commit record, so that no replica has the bytes without their permissions.
+  void append_permissions(File& file, uint32_t stripe, const stored::Attributes& attributes);
+  void adopt_permissions(File& file, const pb::LastPermissions& permissions);
   Status adopt_replica(const stored::AdoptReplica& change);
   Status mark_diverged(const stored::MarkDiverged& change);
   void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges,

@@ -188,6 +188,11 @@ StripeRecord make_history_record(const stored::Restoration& restoration) {
           .second_operand = 1};
 }
 
+void RecordApplier::append_history_record(File& file, uint32_t stripe) {
+  if (file.restorations.empty()) return;
+  append_record(file, stripe, make_history_record(file.restorations.back()));
+}
+
 const stored::Restoration* find_missed_restoration(const File& file,
                                                    const pb::InventoryEntry& entry) {
   LayoutId layout_id = std::max(entry.last_committed_layout_id(), entry.last_aborted_layout_id());
@@ -208,6 +213,25 @@ const stored::RestoredStripe& find_restored_stripe(const stored::Restoration& re
   const auto found = std::ranges::lower_bound(stripes, stripe, {}, &stored::RestoredStripe::stripe);
   const bool exists = found != stripes.end() && found->stripe() == stripe;
   return exists ? *found : stored::RestoredStripe::default_instance();
+}
+
+void RecordApplier::append_permissions(File& file, uint32_t stripe,
+                                       const stored::Attributes& attributes) {
+  append_history_record(file, stripe);
+  append_record(file, stripe, make_owner_record(attributes.user_id(), attributes.group_id()));
+  append_record(file, stripe, make_mode_record(file.permissions_number, attributes.mode()));
+}
+
+void RecordApplier::adopt_permissions(File& file, const pb::LastPermissions& permissions) {
+  if (permissions.number() <= file.permissions_number) return;
+  file.permissions_number = permissions.number();
+  const UsageUpdate update(state_, file.id);
+  stored::Attributes& attributes = state_.inodes.at(file.id).attributes;
+  // A wider mode may have been withdrawn after the last write, which leaves no record.
+  attributes.set_mode(attributes.mode() & (permissions.mode() | ~uint32_t{ACCESSPERMS}));
+  if (!permissions.has_owner()) return;
+  attributes.set_user_id(permissions.owner() >> 32);
+  attributes.set_group_id(static_cast<uint32_t>(permissions.owner()));
 }
 
 Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
@@ -243,6 +267,7 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     trim.add_stripes(index);
     trim.add_versions(version);
     RETURN_IF_ERROR(trim_records(trim));
+    adopt_permissions(*file, change.permissions());
     // The lost writer may have been unprivileged.
     Inode& inode = state_.inodes.at(file->id);
     inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));

@@ -87,6 +87,8 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_fence_id(file.fence_id);
   message.set_hides_lost_ranges(file.hides_lost_ranges);
   message.set_loss_status(file.loss_status);
+  message.set_has_new_permissions(file.has_new_permissions);
+  message.set_permissions_number(file.permissions_number);
   message.set_is_restored(file.is_restored);
   message.mutable_restorations()->Add(file.restorations.begin(), file.restorations.end());
   for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);

@@ -112,6 +112,8 @@ struct File {
   absl::btree_set<ExclusiveSegment> exclusive_segments;
   absl::btree_set<LayoutId> aborted_layout_ids;   // Removed, but without an abort record yet.
   pb::LossStatus loss_status = pb::LOSS_UNKNOWN;  // Of the last abort record.
+  bool has_new_permissions = false;  // The mode or owner has changed since the last commit.
+  uint64_t permissions_number = 0;   // See pb::LastPermissions.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t execution_count = 0;  // Of layouts with `is_executing`.

@@ -78,6 +78,8 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
   file.loss_status = message.loss_status();
+  file.has_new_permissions = message.has_new_permissions();
+  file.permissions_number = message.permissions_number();
   file.announced_end = message.announced_end();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
@@ -170,8 +172,13 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
                       commit.stripes_size(), commit.batch_counts_size());
   }
   File& file = get_layout_file(*layout);
+  Inode& inode = state_.inodes.at(file.id);
+  const bool records_permissions =
+      !commit.stripes().empty() && std::exchange(file.has_new_permissions, false);
+  if (records_permissions) ++file.permissions_number;
   for (int index = 0; index < commit.stripes_size(); ++index) {
     RETURN_IF_ERROR(check_stripe(file, commit.stripes(index)));
+    if (records_permissions) append_permissions(file, commit.stripes(index), inode.attributes);
     append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
@@ -192,7 +199,6 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
-  Inode& inode = state_.inodes.at(file.id);
   if (!layout->is_privileged) inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
   update_modify_time(inode);
   return {};
@@ -249,9 +255,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
                                      ? static_cast<uint32_t>(file->stripes.get_entries().size())
                                      : get_generation(file->placement.epoch);
     for (const auto& entry : file->stripes.get_entries()) {
-      if (!is_shrinking && !file->restorations.empty()) {
-        append_record(*file, entry.index, make_history_record(file->restorations.back()));
-      }
+      if (!is_shrinking) append_history_record(*file, entry.index);
       append_record(*file, entry.index,
                     {.kind = pb::RECORD_TRUNCATE,
                      .batch_count = batch_count,

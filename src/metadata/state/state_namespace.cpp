@@ -79,6 +79,13 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
     return make_error(ErrorCode::kCorrupt, "the type of inode {} changes", attributes.file_id());
   }
   const UsageUpdate update(state_, attributes.file_id());
+  if (File* file = find_value(state_.files, attributes.file_id());
+      file != nullptr && record_.format_version() > 3) {
+    file->has_new_permissions |=
+        ((attributes.mode() ^ inode->attributes.mode()) & ACCESSPERMS) != 0 ||
+        attributes.user_id() != inode->attributes.user_id() ||
+        attributes.group_id() != inode->attributes.group_id();
+  }
   inode->attributes = attributes;
   update_change_time(*inode);
   return {};
