@@ -1,14 +1,16 @@
-"""Which calls end an unreported loss or clear a mark. The cases that pass are controls."""
+"""Which calls end an unreported loss or clear a mark."""
 
 import contextlib
 import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 
 import pytest
 
+from applications import io_uring
 from applications.machines import Machines
 from support.cluster import Cluster
 from support.processes import pause_process, wait_until
@@ -22,9 +24,10 @@ for statement in sys.stdin:
 """
 
 
-def expect_failure(value: object, reason: str) -> object:
-    return pytest.param(
-        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def expect_restored_loss(value: str) -> object:
+    return pytest.param(value, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="each rename compares the rewrite with the current size"))
 
 
 @pytest.fixture
@@ -71,7 +74,7 @@ def rename_and_read(machines: Machines) -> bytes:
     return (machines.paths[1] / "state").read_bytes()
 
 
-@pytest.mark.parametrize("flags", [0, expect_failure(os.O_APPEND, "an append sends no notice")])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
 def test_header_update_does_not_replace_a_lost_append(machines: Machines, flags: int) -> None:
     (machines.paths[1] / "new").write_bytes(b"....")
     start_writer(machines, flags)("os.pwrite(descriptor, b'LOST', 4)")
@@ -81,8 +84,7 @@ def test_header_update_does_not_replace_a_lost_append(machines: Machines, flags:
     assert rename_and_read(machines) == b"old"
 
 
-@pytest.mark.parametrize("header", [
-    b"header\n", expect_failure(b"", "an append to an empty file counts as a rewrite")])
+@pytest.mark.parametrize("header", [b"header\n", b""])
 def test_later_append_does_not_replace_a_lost_append(machines: Machines, header: bytes) -> None:
     (machines.paths[1] / "new").write_bytes(header)
     start_writer(machines, os.O_APPEND)("os.write(descriptor, b'LOST' * 1000)")
@@ -92,8 +94,7 @@ def test_later_append_does_not_replace_a_lost_append(machines: Machines, header:
     assert rename_and_read(machines) == b"old"
 
 
-@pytest.mark.parametrize("offset", [
-    9, expect_failure(8, "a truncate does not reset WriteNotice::previous_end_")])
+@pytest.mark.parametrize("offset", [9, 8])
 def test_sequential_write_after_a_truncate_is_announced(machines: Machines, offset: int) -> None:
     run_statement = start_writer(machines)
     run_statement("os.pwrite(descriptor, b'tail', 4)")
@@ -105,8 +106,7 @@ def test_sequential_write_after_a_truncate_is_announced(machines: Machines, offs
     assert rename_and_read(machines) == b"old"
 
 
-@pytest.mark.parametrize("has_second_appender", [
-    False, expect_failure(True, "a truncate does not wait for a writer without a segment")])
+@pytest.mark.parametrize("has_second_appender", [False, True])
 def test_job_that_restarts_within_the_lease_replaces_its_file(machines: Machines,
                                                               has_second_appender: bool) -> None:
     start_writer(machines, os.O_APPEND)("os.write(descriptor, b'first')")
@@ -118,8 +118,7 @@ def test_job_that_restarts_within_the_lease_replaces_its_file(machines: Machines
     assert rename_and_read(machines) == b"restarted"
 
 
-@pytest.mark.parametrize("mode", [
-    "wb", expect_failure("r+b", "each rename compares the rewrite with the current size")])
+@pytest.mark.parametrize("mode", ["wb", expect_restored_loss("r+b")])
 def test_growth_after_a_rewrite_does_not_restore_the_loss(machines: Machines, mode: str) -> None:
     start_writer(machines)("os.write(descriptor, b'LOST')")
     crash_writer_mount(machines)
@@ -131,8 +130,7 @@ def test_growth_after_a_rewrite_does_not_restore_the_loss(machines: Machines, mo
     assert rename_and_read(machines) == b"rewritten\0\0\0"
 
 
-@pytest.mark.parametrize("record", [
-    b"abc", expect_failure(b"abcd", "an append over a lost tail counts as its rewrite")])
+@pytest.mark.parametrize("record", [b"abc", b"abcd"])
 @pytest.mark.parametrize("is_mark_first", [False, True])
 def test_append_does_not_clear_the_mark_of_a_lost_tail(machines: Machines, record: bytes,
                                                        is_mark_first: bool) -> None:
@@ -150,8 +148,7 @@ def test_append_does_not_clear_the_mark_of_a_lost_tail(machines: Machines, recor
     assert rename_and_read(machines) == b"old"
 
 
-@pytest.mark.parametrize("record", [
-    b"abc", expect_failure(b"abcd", "an append over a lost tail counts as its rewrite")])
+@pytest.mark.parametrize("record", [b"abc", b"abcd"])
 def test_append_does_not_repeat_the_aborted_write_of_another_client(cluster: Cluster,
                                                                     record: bytes) -> None:
     client, writer = cluster.start_client(), cluster.start_client("writer")
@@ -168,7 +165,7 @@ def test_append_does_not_repeat_the_aborted_write_of_another_client(cluster: Clu
     assert client.read_file("/state") == b"old"
 
 
-@pytest.mark.parametrize("offset", [5, expect_failure(4, "a sequential write sends no notice")])
+@pytest.mark.parametrize("offset", [5, 4])
 def test_header_update_does_not_replace_a_lost_sequential_write(machines: Machines,
                                                                 offset: int) -> None:
     run_statement = start_writer(machines)
@@ -200,6 +197,90 @@ def test_header_update_does_not_replace_a_known_lost_range(cluster: Cluster,
 def try_rename(cluster: Cluster) -> bool:
     cluster.run_command("put", "-", "/state", input="old")
     return cluster.run_command("mv", "/new", "/state", check=False).returncode == 0
+
+
+@pytest.mark.parametrize("commit_count", [2, 8, pytest.param(9, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handle announces growth 8 times per epoch"))])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_rewrite_must_exceed_a_header_of_several_commits(machines: Machines, flags: int,
+                                                         commit_count: int) -> None:
+    run_statement = start_writer(machines, flags)
+    for _ in range(commit_count):
+        run_statement("os.write(descriptor, b'.'); os.fsync(descriptor)")
+    run_statement("os.write(descriptor, b'LOST')")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    header = b"h" * commit_count
+    write_in_place(machines, header)
+    assert rename_and_read(machines) == b"old"
+    write_in_place(machines, header + b"body")
+    assert rename_and_read(machines) == header + b"body"
+
+
+@pytest.mark.parametrize("growth", [
+    expect_restored_loss("append"), expect_restored_loss("allocate"), "sparse write"])
+def test_only_a_write_that_leaves_a_hole_restores_the_loss(machines: Machines, growth: str) -> None:
+    start_writer(machines)("os.write(descriptor, b'LOST')")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"rewritten")
+    machines.cluster.kill_nodes(machines.cluster.get_active_metadata_server())
+    with open(machines.paths[1] / "new", "ab" if growth == "append" else "r+b") as file:
+        if growth == "allocate":
+            os.posix_fallocate(file.fileno(), 0, 100)
+        else:
+            os.pwrite(file.fileno(), b"tail", 100)
+    write_in_place(machines, b"R")
+    assert rename_and_read(machines)[:9] == (b"old" if growth == "sparse write" else b"Rewritten")
+
+
+@pytest.mark.skipif(not io_uring.is_available(), reason="io_uring is disabled")
+def test_rewrite_by_io_uring_replaces_a_lost_tail(machines: Machines) -> None:
+    """The mount cannot tell these writes from appends."""
+    start_writer(machines)("os.pwrite(descriptor, b'LOST', 8)")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    with open(machines.paths[1] / "new", "r+b") as file:
+        for offset in range(0, 12, 4):
+            io_uring.write_through_ring(file.fileno(), b"part", offset, 0)
+    assert rename_and_read(machines) == b"part" * 3
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_truncate_ends_the_loss_of_an_unresponsive_writer(machines: Machines,
+                                                          is_paused: bool) -> None:
+    start_writer(machines, os.O_APPEND)("os.write(descriptor, b'first')")
+    write_in_place(machines, b"second", "ab")
+    with contextlib.ExitStack() as stack:
+        if is_paused:  # As after a power loss, the connection stays open.
+            stack.enter_context(pause_process(machines.mounts[0].process.pid))
+            time.sleep(2)  # More than a third of the lease.
+        else:
+            crash_writer_mount(machines)
+        os.truncate(machines.paths[1] / "new", 0)
+        write_in_place(machines, b"restarted", "ab")
+        wait_for_abort(machines)
+        assert rename_and_read(machines) == b"restarted"
+
+
+@pytest.mark.parametrize("handle_count, delay_seconds", [(1, 0), (16, 6), pytest.param(
+    16, 0, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                   reason="of 17 writers, only overdue ones are flushed"))])
+def test_truncate_after_a_power_loss_ends_the_loss(
+        start_cluster: Callable[..., Cluster], handle_count: int, delay_seconds: int) -> None:
+    cluster = start_cluster(data_servers=2, lease="15s")
+    client, writer = cluster.start_client(), cluster.start_client("writer")
+    for _ in range(handle_count):
+        writer.open_file("/new", "w").append(b"first")
+    file = client.open_file("/new", "w")
+    file.append(b"second")
+    with pause_process(writer.process.pid):
+        time.sleep(delay_seconds)
+        file.truncate(0)
+        file.close()
+        wait_until(lambda: client.get_attributes("/new")["open_transaction_count"] == 0,
+                   "the writer's lease ends")
+        assert try_rename(cluster)
 
 
 @pytest.mark.parametrize("is_abort_first", [False, True])

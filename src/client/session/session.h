@@ -37,6 +37,8 @@ struct AppendOptions {
   std::function<bool()> may_continue;
   // The end of the previous part. Nothing is written if the file ends elsewhere.
   std::optional<uint64_t> required_offset;
+  // The program may have chosen `required_offset`, so the call can replace lost bytes.
+  bool may_be_positional = false;
 };
 
 // The stamps for one later write call, which then loses to every write that has started since.

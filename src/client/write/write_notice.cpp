@@ -1,19 +1,35 @@
 #include "client/write/write_notice.h"
 
 namespace leasefs::client {
+namespace {
 
-void WriteNotice::record_call(std::span<const WritePiece> pieces) {
+// A file that more commits have extended is no header. A program that syncs each write then stops
+// paying for notices.
+constexpr size_t kMaxGrowthNoticeCount = 8;
+
+}  // namespace
+
+void WriteNotice::record_call(std::span<const WritePiece> pieces, uint64_t transaction_number,
+                              bool has_stamp_lease) {
+  if (sent_.epoch != layout_.get_epoch()) sent_ = {.epoch = layout_.get_epoch()};
   uint64_t end_offset = 0;
+  bool has_run_start = false;
   for (const WritePiece& piece : pieces) {
     if (piece.bytes.empty()) continue;
-    const bool starts_run = piece.offset != 0 && piece.offset != previous_end_;
+    const bool starts_run = piece.offset == 0 || piece.offset != previous_end_;
+    if (starts_run) prefix_transaction_number_ = piece.offset == 0 ? transaction_number : 0;
     previous_end_ = piece.offset + piece.bytes.size();
-    if (starts_run && piece.offset >= layout_.get_view().get_size()) {
-      end_offset = std::max(end_offset, previous_end_);
-    }
+    const uint64_t size = layout_.get_view().get_size();
+    if (prefix_transaction_number_ == transaction_number || previous_end_ <= size) continue;
+    end_offset = std::max(end_offset, previous_end_);
+    has_run_start |= starts_run && piece.offset >= size;
   }
-  if (end_offset == 0 || notice_epoch_ == layout_.get_epoch()) return;
-  notice_epoch_ = layout_.get_epoch();
+  const bool is_first_run = has_run_start && !std::exchange(sent_.includes_run_start, true);
+  const bool is_first_growth = end_offset > 0 && sent_.notice_count < kMaxGrowthNoticeCount &&
+                               sent_.last_transaction_number != transaction_number;
+  if (!is_first_run && (!is_first_growth || has_stamp_lease)) return;
+  sent_.last_transaction_number = transaction_number;
+  ++sent_.notice_count;
   if (pending_count_++ == 0) {
     deadline_ = layout_.get_runtime().get_time() + get_timeout();
   }

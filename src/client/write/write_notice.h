@@ -8,20 +8,31 @@
 
 namespace leasefs::client {
 
-// One notice suffices: unless writes overlap, other writers cannot cover the file up to its end.
+// Unless writes overlap, other writers cannot cover the file up to the end of a handle's first run.
+// They may overwrite a committed header, so the first transactions also announce their growth.
 class WriteNotice {
  public:
   explicit WriteNotice(Layout& layout) : layout_(layout), answered_(layout.get_runtime()) {}
 
   // Sends a notice if `pieces` need one. Call it after they are buffered: before their admission,
   // the layout's size and epoch may predate another client's truncate.
-  void record_call(std::span<const WritePiece> pieces);
+  // With `has_stamp_lease`, only the first run is announced, because such calls must not wait.
+  void record_call(std::span<const WritePiece> pieces, uint64_t transaction_number,
+                   bool has_stamp_lease);
   [[nodiscard]] bool is_pending() const { return pending_count_ > 0; }
   // Returns after the reply, or a tenth of a lease after the request, so that writes continue
   // during a failover. The request is then retried in the background.
   Task<> wait_for_reply();
 
  private:
+  // The notices of one epoch. A truncate withdraws them, and advances the epoch.
+  struct SentNotices {
+    uint64_t epoch = 0;
+    uint64_t last_transaction_number = 0;
+    size_t notice_count = 0;
+    bool includes_run_start = false;
+  };
+
   Task<> send_notice(uint64_t end_offset);
   // After half of the timeout, gives the notice to the replicas of the write's last stripe.
   Task<> relay_notice(uint64_t end_offset);
@@ -29,8 +40,9 @@ class WriteNotice {
 
   Layout& layout_;
   uint64_t previous_end_ = 0;  // Of the last piece.
-  // At the last notice. A truncate withdraws it, and advances the epoch.
-  std::optional<uint64_t> notice_epoch_;
+  // If that piece's run starts at offset 0, the transaction that started it; otherwise 0.
+  uint64_t prefix_transaction_number_ = 0;
+  SentNotices sent_;
   size_t pending_count_ = 0;
   LocalTime deadline_;
   Condition answered_;

@@ -26,6 +26,7 @@ struct Writer::WriteCall {
   std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
   Stamp return_stamp;                  // Once it has passed, any later write outranks the call.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
+  bool has_stamp_lease = false;
   ClusterTime merge_floor = 0;
   SpaceRequirement space_requirement;
   bool lacks_space = false;  // The last try_admit_call() failed for lack of granted space.
@@ -156,7 +157,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
     co_await buffer_pieces(call);
   }
   call.space_charges.clear();
-  if (call.appended_piece == nullptr) notice_.record_call(call.pieces);
+  notice_.record_call(call.pieces, open_->number, call.has_stamp_lease);
   if (notice_.is_pending()) co_await notice_.wait_for_reply();
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
@@ -207,12 +208,12 @@ bool Writer::take_stamps(WriteCall& call) {
   const bool may_use_lease =
       !options_.relaxed_ordering && !layout_.is_only_writer() && call.appended_piece == nullptr;
   if (may_use_lease) call.first_stamp = stamp_lease_.take_stamps(call.pieces);
-  const bool is_leased = call.first_stamp.has_value();
-  if (!is_leased) call.first_stamp = layout_.take_stamps(call.pieces.size());
+  call.has_stamp_lease = call.first_stamp.has_value();
+  if (!call.has_stamp_lease) call.first_stamp = layout_.take_stamps(call.pieces.size());
   if (!call.first_stamp) return false;
   const Stamp last_stamp = call.first_stamp->advance_by(call.pieces.size() - 1);
   last_call_time_ = last_stamp.advance_by(layout_.get_stamp_margin().count());
-  call.return_stamp = is_leased ? last_stamp : last_call_time_;
+  call.return_stamp = call.has_stamp_lease ? last_stamp : last_call_time_;
   last_stamp_ = std::max(last_stamp_, call.return_stamp);
   // A relaxed call does not wait, and yet the client's other handles must outrank it.
   if (options_.relaxed_ordering) {
@@ -343,8 +344,11 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
     }
   }
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
-  open_->ranges.record_write({offset, offset + bytes.size()}, stamp, layout_.get_view(),
+  open_->ranges.record_write({offset, offset + bytes.size()}, stamp,
                              layout_.get_lease()->get_options().marks_lost_writes);
+  if (call.appended_piece == nullptr || call.append_options.may_be_positional) {
+    open_->ranges.record_rewrite({offset, offset + bytes.size()}, layout_.get_view());
+  }
   repeated_writes_.record_write({offset, offset + bytes.size()}, open_->number);
   if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
   buffer_.seal_excess_batches();

@@ -11,7 +11,7 @@ namespace leasefs::client {
 class WrittenRanges {
  public:
   // With `keeps_stamps`, append_lost_writes() may be called.
-  void record_write(ByteRange range, ClusterTime stamp, const FileView& view, bool keeps_stamps) {
+  void record_write(ByteRange range, ClusterTime stamp, bool keeps_stamps) {
     if (keeps_stamps) {
       lowest_stamp_ = std::min(lowest_stamp_, stamp);
       record_run(range, stamp);
@@ -27,6 +27,10 @@ class WrittenRanges {
       superset_.fill_shortest_gaps(kMaxLostRangeCount);
     }
     total_checksum_ += compute_range_checksum(range);
+  }
+
+  // Call it in addition for each write but an append, which lands on a lost tail by accident.
+  void record_rewrite(ByteRange range, const FileView& view) {
     if (view.has_unreported_loss()) {
       rewritten_.add_range(range);
       range_checksum_ += compute_range_checksum(range);

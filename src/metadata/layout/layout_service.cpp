@@ -135,6 +135,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
   ConflictQueue::Claim claim(conflict_queue_);
   ExecutableGuard guard(term_, caller.client_id);
+  bool needs_flush = request.truncate();
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
@@ -163,6 +164,11 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
           request.execute() ? ExecutableGuard::Access::kExecute : ExecutableGuard::Access::kWrite;
       CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await guard.try_admit(*file, access));
       if (!is_admitted) continue;
+    }
+    if (std::exchange(needs_flush, false) &&
+        co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file,
+                                                                              caller.client_id)) {
+      continue;
     }
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};

@@ -13,6 +13,8 @@ constexpr Duration kCallbackTimeout = 2s;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr int kRedundancyChecksPerLease = 4;
+// Without a limit, N ranks that open with O_TRUNC would cause N * N / 2 flushes.
+constexpr size_t kMaxFlushedWriterCount = 16;
 
 Task<bool> send_callback(const Recall& recall, uint64_t term, rpc::Channel& channel) {
   if (recall.scope.is_flush) {
@@ -56,6 +58,25 @@ Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallS
   scope_.spawn(enforce_deadline(recall));
   scope_.spawn(deliver_callback(recall, sessions_.find_channel(layout.client_id)));
   return recall;
+}
+
+Task<bool> Recalls::flush_writers_without_segments(const File& file, ClientId caller_id) {
+  // Clients renew after a quarter of a lease.
+  const ClusterTime min_expiry = term_.get_time() + (term_.options.lease * 2 / 3).count();
+  const bool flushes_all = file.size > 0 && file.open_transaction_count <= kMaxFlushedWriterCount;
+  std::vector<RecallPointer> flushes;
+  for (const LayoutId layout_id : file.layout_ids) {
+    const Layout& layout = term_.state.layouts.at(layout_id);
+    // The truncate recalls a layout with a writable segment.
+    if (!layout.may_write || layout.is_writer() || layout.client_id == caller_id) continue;
+    if (flushes_all || !sessions_.find_channel(layout.client_id) ||
+        sessions_.get_session(layout.client_id).ticket_expiry < min_expiry) {
+      flushes.push_back(start_recall(layout, {.range = kWholeFile, .is_flush = true}));
+    }
+  }
+  if (flushes.empty()) co_return false;
+  co_await wait_until_finished(std::move(flushes));
+  co_return true;
 }
 
 Task<> Recalls::wait_until_finished(std::vector<RecallPointer> recalls) {

@@ -40,6 +40,10 @@ class Recalls {
   // holder reported no pending commit.
   RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
+  // Precedes a truncate to 0, which ends only the unreported losses of earlier aborts. Flushes the
+  // writers of clients other than `caller_id`; of many or of an empty file, only those that are
+  // disconnected or have missed a renewal. Returns false, without suspending, if there are none.
+  Task<bool> flush_writers_without_segments(const File& file, ClientId caller_id);
   // Gives the layout's running recalls and flushes one lease from now.
   void extend_deadlines(LayoutId layout_id);
   // Repeats the callbacks of a client that has a new channel.

@@ -114,6 +114,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request) {
   ConflictQueue::Claim claim(conflict_queue_);
   ExecutableGuard guard(term_, caller.client_id);
+  bool needs_flush = request.size() == 0 && !request.grow_only();
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Inode* inode,
@@ -131,6 +132,11 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
       CO_ASSIGN_OR_RETURN(const bool is_admitted,
                           co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
       if (!is_admitted) continue;
+      if (std::exchange(needs_flush, false) &&
+          co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file,
+                                                                                caller.client_id)) {
+        continue;
+      }
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
       if (request.grow_only()) CO_RETURN_IF_ERROR(check_growth_quotas(term_.state, *file, size));
       if (!request.grow_only() || size > file->size) {

@@ -278,8 +278,11 @@ TEST_F(WriteTest, ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout) {
   EXPECT_EQ(run_task(std::move(first)).value(), 4);
   EXPECT_EQ(run_task(std::move(second)).value(), 7);
   ASSERT_THAT(run_task(handle->close()), is_ok());
-  ASSERT_EQ(metadata.count_requests<pb::LayoutGet>(), 1);
-  EXPECT_EQ(metadata.get_requests<pb::LayoutGet>()[0].iomode(), pb::IOMODE_EXCLUSIVE);
+  const auto requests = metadata.get_requests<pb::LayoutGet>();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[0].iomode(), pb::IOMODE_EXCLUSIVE);
+  EXPECT_EQ(requests[1].iomode(), pb::IOMODE_NONE);  // The notice of the first append.
+  EXPECT_EQ(requests[1].announced_end(), 7);
   EXPECT_EQ(load_contents(), "headonetwo");
 }
 
