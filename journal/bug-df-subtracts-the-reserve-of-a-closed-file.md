@@ -16,5 +16,7 @@ does not wait, and none waits for a release that it has not read by the first re
 
 **Tests.** Those six cases, `test_available_space_fits_beside_an_open_file_of_the_same_mount` and `test_available_space_includes_the_reserve_of_a_closed_file`.
 
-**Unexplained.** `test_programs_that_ignore_close_see_the_error` failed in 1 of 45 runs with the fix, and in none of 44 without: a file of 4 MB fitted after `df` had shown at most 3 MiB.
-The log suggests unequal free space, for which `df` is an estimate. In 2,981 sequences of `close` and `statfs`, the result never fell.
+**A flaky test.** `test_programs_that_ignore_close_see_the_error` failed in 1 of 45 runs with the fix, and in none of 44 without: a file of 4 MB fitted after `df` had shown at most 3 MiB.
+The test took the available space for an upper bound, but it is an estimate that the fullest server limits. In 45 runs of its set-up, up to 5.8 MiB stayed free, and the next file
+exceeded the estimate by up to about 0.6 MiB; the failure needs 0.8 MiB. The failure itself did not recur, so this cause is inferred. The test now adds files until the free space is below the size of its file.
+In 2,981 sequences of `close` and `statfs`, the result never fell.

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -69,6 +70,17 @@ def fill_cluster(directory, max_free_size):
             contents[f"filler{index}"] = write_until_full(file.fileno(), 256 * 1024)
 
 
+def exhaust_space_for_file(directory: Path, file_size: int) -> None:
+    """Adds files until `file_size` bytes cannot fit. Only f_bfree is an upper bound for that."""
+    for index in itertools.count():
+        status = os.statvfs(directory)
+        if status.f_bfree * status.f_frsize < file_size:
+            return
+        with open(directory / f"remainder{index}", "wb", buffering=0) as file:
+            if not write_until_full(file.fileno(), 256 * 1024):
+                return
+
+
 def run_program(directory, *command):
     return subprocess.run(command, cwd=directory, capture_output=True, text=True,
                           timeout=COMMAND_TIMEOUT)
@@ -115,6 +127,7 @@ def test_programs_that_ignore_close_see_the_error(start_small_cluster, work_dire
     original = (work_directory / "in.nc").read_bytes()
     shutil.copyfile(work_directory / "in.nc", directory / "in.nc")
     fill_cluster(directory, 3 * MIB)
+    exhaust_space_for_file(directory, len(original))
     for command in (["ncks", "-O", "in.nc", "in.nc"], ["nccopy", "in.nc", "out.nc"],
                     ["ncap2", "-O", "-s", "v=v+1", "in.nc", "in.nc"], [work_directory / "writer"]):
         names = set(os.listdir(directory))
