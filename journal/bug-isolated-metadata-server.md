@@ -38,5 +38,7 @@ Three rules bound what one client can cause: any other client's lease prevents t
 A waiting client also satisfies an offer for data servers. If those do not reach the successor, a second handover follows.
 
 **Limits.** The leader stays if one client still reaches it ([unless it took over for a client](bug-handover-locks-out-clients.md)), or if all clients have per-user keys.
+`test_standby_replaces_a_server_that_most_clients_cannot_reach` shows both, as expected failures. No fix was tried: a leader with leases would have to make offers, which delay
+records in fault-free use, and counting per-user keys would let one user depose a leader.
 
 **Tests.** `test_standby_replaces_a_server_that_no_client_reaches`, `test_partitioned_client_causes_no_failover`, `test_client_causes_one_handover_per_server`.

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from cluster.test_user_keys import UNKNOWN_USER_ID, write_user_config
+from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
 
@@ -91,3 +92,22 @@ def test_client_causes_one_handover_per_server(start_cluster: Callable[..., Clus
     with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
         time.sleep(HANDOVER_DURATION)
     assert count_handovers(cluster) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError,
+                   reason="one lease prevents a handover offer, and per-user keys do not count")
+@pytest.mark.parametrize("cause", ["user_keys", "other_client"])
+def test_standby_replaces_a_server_that_most_clients_cannot_reach(
+        start_cluster: Callable[..., Cluster], cause: str) -> None:
+    cluster = start_cluster(is_partitionable=True)
+    names = [f"client{index}" for index in range(3)]
+    config_path = (write_user_config(cluster, UNKNOWN_USER_ID, operation_timeout="40s")
+                   if cause == "user_keys"
+                   else cluster.write_client_config(operation_timeout="40s"))
+    clients = [cluster.start_client(name, config_path) for name in names]
+    for name, client in zip(names, clients):
+        client.write_file(f"/{name}", b"saved")
+    if cause == "other_client":
+        cluster.start_client("connected").write_file("/connected", b"saved")
+    with cluster.firewall.partition([cluster.get_active_metadata_server()], names):
+        assert clients[0].read_file("/client1") == b"saved"

@@ -17,9 +17,9 @@ UNKNOWN_USER_ID = 54321
 FOREIGN_GROUP_ID = 5000
 
 
-def write_user_config(cluster, user_id):
+def write_user_config(cluster, user_id, **overrides):
     cluster.run_command("keygen", "--dir", cluster.directory, "--user", user_id)
-    return cluster.write_client_config(key_file=f"user-{user_id}.key")
+    return cluster.write_client_config(key_file=f"user-{user_id}.key", **overrides)
 
 
 class Caller:
