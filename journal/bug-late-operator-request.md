@@ -7,9 +7,11 @@ So each transmission carries its cluster time, and the server answers `kRetryLat
 `accept-loss` any new loss. A command that still waits sends it again.
 
 A command whose reply was lost then still repeated its request with a new time, and so undid a concurrent one. It now keeps its time until it gets `kRetryLater`. The server keeps
-the replies to the last 4,096 successful requests of its term, and answers a copy from them. Older commands send no time, or a new one in each transmission.
+the replies to the last 4,096 successful requests, and answers a copy from them. Older commands send no time, or a new one in each transmission.
 
-Still open: the replies are not journaled, so a request is executed again after a failover (`test_copy_of_a_drain_request_is_recognized_after_a_failover`, an expected failure). That needs a new field in records and
-snapshots, and was not tried. From reading, so is one whose first execution is still running, as the removal of a server can be.
+Those replies were lost in a failover. They are now journaled (`add_command_reply`) and part of snapshots.
 
-Cost: one more round trip after a failover or beside another command. Tests: `tests/cluster/test_late_commands.py` and `ResendTest.CommandGetsANewSendTimeOnlyAfterRetryLater`.
+Still open, from reading and without a test: the reply has its own record, which is written when the request ends. A request is therefore executed again if its first execution
+is still running, as the removal of a server or a revocation can be, or if the term ends between the two records.
+
+Cost: one more round trip after a failover or beside another command, and one more record for each command. Tests: `tests/cluster/test_late_commands.py` and `ResendTest.CommandGetsANewSendTimeOnlyAfterRetryLater`.

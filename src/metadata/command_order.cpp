@@ -21,4 +21,13 @@ ClusterTime& CommandOrder::get_slot(std::string_view subject) {
   return change_times_[compute_crc32c(subject) % kSlotCount];
 }
 
+void CommandOrder::write_reply(RequestKey key, std::string reply) {
+  stored::Record record;
+  stored::CommandReply& message = *record.add_mutations()->mutable_add_command_reply();
+  message.set_send_time(key.first);
+  message.set_request_checksum(key.second);
+  message.set_reply(std::move(reply));
+  term_.write_record(std::move(record));
+}
+
 }  // namespace leasefs::metadata

@@ -1,5 +1,5 @@
 // Keeps a delayed or duplicated request of a command from undoing a later command. Such requests
-// have no lease, and so no journaled outcome. See journal/bug-late-operator-request.md.
+// have no lease, and so no request id. See journal/bug-late-operator-request.md.
 #pragma once
 
 #include "common/checksum.h"
@@ -26,26 +26,27 @@ class CommandOrder {
     return {};
   }
 
-  // Returns the reply to an earlier copy of `request` that has succeeded in this term.
+  // Returns the reply to an earlier copy of `request` that has succeeded in any term.
   template <typename M>
   [[nodiscard]] std::optional<typename M::Reply> find_reply(
       const typename M::Request& request) const {
-    const auto entry = replies_.find(get_request_key(request));
+    const auto& replies = term_.state.command_replies;
+    const auto entry = replies.find(get_request_key(request));
     typename M::Reply reply;
-    if (entry == replies_.end() || !reply.ParseFromString(entry->second)) return std::nullopt;
+    if (entry == replies.end() || !reply.ParseFromString(entry->second.reply())) {
+      return std::nullopt;
+    }
     return reply;
   }
   template <typename M>
   void record_reply(const typename M::Request& request, const typename M::Reply& reply) {
     if (!request.has_send_time() || request.send_time() > term_.get_time()) return;
-    replies_[get_request_key(request)] = reply.SerializeAsString();
-    if (replies_.size() > kMaxReplyCount) replies_.erase(replies_.begin());
+    write_reply(get_request_key(request), reply.SerializeAsString());
   }
 
  private:
   using RequestKey = std::pair<ClusterTime, uint32_t>;  // The send_time and a checksum.
 
-  static constexpr size_t kMaxReplyCount = 4096;
   // Subjects share slots, so the times are upper bounds.
   static constexpr size_t kSlotCount = 256;
 
@@ -67,11 +68,11 @@ class CommandOrder {
     }
   }
   ClusterTime& get_slot(std::string_view subject);
+  void write_reply(RequestKey key, std::string reply);
 
-  const Term& term_;
+  Term& term_;
   ClusterTime loss_time_;  // Of the last mark or abort in any file.
   std::vector<ClusterTime> change_times_;
-  std::map<RequestKey, std::string> replies_;
 };
 
 }  // namespace leasefs::metadata

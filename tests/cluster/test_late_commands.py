@@ -35,8 +35,6 @@ def test_delayed_drain_request_does_not_undo_the_undrain(cluster) -> None:
     assert not is_draining(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="the replies to commands are not journaled")
 def test_copy_of_a_drain_request_is_recognized_after_a_failover(cluster) -> None:
     protocol = Protocol(cluster.start_client("operator"))
     request = make_drain_request(protocol)
@@ -45,3 +43,14 @@ def test_copy_of_a_drain_request_is_recognized_after_a_failover(cluster) -> None
     cluster.run_command("undrain", "ds1")
     protocol.call_metadata_server("SetDraining", request)
     assert not is_draining(cluster)
+
+
+def test_copy_of_a_scrub_request_gets_the_first_reply_after_a_restart(cluster) -> None:
+    protocol = Protocol(cluster.start_client("operator"))
+    request = {"send_time": protocol.call_metadata_server("Probe", {})["time"]}
+    reply = protocol.call_metadata_server("StartScrub", request)
+    cluster.kill_nodes(*cluster.list_nodes("mds"))
+    for node in cluster.list_nodes("mds"):
+        cluster.start_node(node)
+    cluster.wait_until_healthy()
+    assert protocol.call_metadata_server("StartScrub", request) == reply

@@ -126,6 +126,7 @@ class RecordApplier {
   Status remove_trash_entry(uint64_t entry_id);
   void remove_inode_policies(const Inode& inode);
   void set_key_policy(const pb::KeyPolicy& policy);
+  void add_command_reply(const stored::CommandReply& reply);
 
   State& state_;
   const stored::Record& record_;

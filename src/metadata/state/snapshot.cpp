@@ -217,6 +217,9 @@ std::string serialize_snapshot(const State& state) {
   write_clients(state, writer);
   write_locks(state, writer);
   write_retentions(state, writer);
+  for (const auto& [key, reply] : state.command_replies) {
+    *writer.add_mutation().mutable_add_command_reply() = reply;
+  }
   return writer.finish_snapshot();
 }
 

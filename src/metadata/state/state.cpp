@@ -229,6 +229,9 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
     case Kind::kSetKeyPolicy:
       set_key_policy(mutation.set_key_policy());
       return {};
+    case Kind::kAddCommandReply:
+      add_command_reply(mutation.add_command_reply());
+      return {};
     case Kind::KIND_NOT_SET:
       break;
   }

@@ -217,6 +217,8 @@ struct State {
   UsageTable usage;
   TrashTable trash;
   KeyPolicies key_policies;
+  // The replies to the latest requests of commands, by send_time and request checksum.
+  std::map<std::pair<ClusterTime, uint32_t>, stored::CommandReply> command_replies;
 };
 
 // What a record changed, for the parts of the active server that keep derived state.

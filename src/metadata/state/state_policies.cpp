@@ -1,8 +1,10 @@
-// The mutations of quotas, the trash and key policies.
+// The mutations of quotas, the trash, key policies and the replies to commands.
 #include "metadata/state/record_applier.h"
 
 namespace leasefs::metadata {
 namespace {
+
+constexpr size_t kMaxCommandReplyCount = 4096;
 
 uint64_t estimate_entry_bytes(const stored::TrashEntry& entry) {
   constexpr uint64_t kBytesPerTrashEntry = 56;
@@ -109,6 +111,12 @@ void RecordApplier::set_key_policy(const pb::KeyPolicy& policy) {
   } else {
     state_.key_policies.erase(policy.name());
   }
+}
+
+void RecordApplier::add_command_reply(const stored::CommandReply& reply) {
+  auto& replies = state_.command_replies;
+  replies[{reply.send_time(), reply.request_checksum()}] = reply;
+  if (replies.size() > kMaxCommandReplyCount) replies.erase(replies.begin());
 }
 
 }  // namespace leasefs::metadata
