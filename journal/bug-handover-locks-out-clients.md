@@ -8,7 +8,7 @@ one client reached took over. Each new client then got `ETIMEDOUT`.
 **Fix.** Offers for clients carry a number, and a server that has taken over for a client keeps making them. A standby needs as many waiting clients as that
 server has leases. It needs one more if the server has been active before, so that two clients do not cause alternating terms. The backoff is unchanged.
 
-**Cost.** For the whole of such a term, records wait up to 200 ms once in 3 s; a restart of that server ends it. Clients that reach only the deposed server lose their leases.
+**Cost.** For the whole of such a term, records [wait once in 3 s](bug-handover-offers-stall-commits.md); a restart of that server ends it. Clients that reach only the deposed server lose their leases.
 
 **Limits.** A client counts only after 12 s, so commands cause no handover. Fewer waiting clients than leases cause none either.
 

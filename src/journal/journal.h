@@ -33,6 +33,8 @@ class StateMachine {
   // Called periodically during a term. Returns the number of waiting peers with which a standby
   // should take over, or 0 if none should.
   virtual uint32_t prepare_handover_offer() { return 0; }
+  // True if the last offer is only a precaution, so that it should not delay records.
+  [[nodiscard]] virtual bool is_offer_speculative() const { return false; }
   // Called on a standby. Returns the number of peers that reach this node and look for a leader.
   virtual size_t count_waiting_peers() { return 0; }
 

@@ -16,6 +16,11 @@ constexpr size_t kFragmentOverhead = 4;
 constexpr Duration kAppendRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kHandoverOfferInterval = 3s;
+// A standby polls etcd every 40 ms, and then appends. One that is much slower than the leader
+// needs the maximum delay, which a speculative offer gets once a minute.
+constexpr Duration kMinOfferDelay = 50ms;
+constexpr int kAppendDurationsPerOffer = 2;
+constexpr uint64_t kSpeculativeOffersPerMaxDelay = 20;
 // The waiters of one entry may need longer than the leader lease, which appends renew meanwhile.
 constexpr Duration kMaxResumeDuration = 10ms;
 // A capture pauses the process for a time that grows with the state. It gets one more leader lease
@@ -66,10 +71,20 @@ Task<Status> Leader::append_next_entry() {
   Entry entry = build_entry();
   entry.set_handover_peer_count(peer_count);
   CO_RETURN_IF_ERROR(co_await append_entry(std::move(entry)));
-  // A standby would lose every race for the next index against a busy leader.
-  const Duration delay = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
-  if (peer_count > 0 && delay > 0s) co_await sleep_for(runtime_, delay);
+  const Duration delay = peer_count > 0 ? select_offer_delay() : 0s;
+  if (delay > 0s) co_await sleep_for(runtime_, delay);
   co_return {};
+}
+
+// A standby would lose every race for the next index against a busy leader.
+Duration Leader::select_offer_delay() {
+  const Duration append_duration = runtime_.get_time() - last_append_time_;
+  const Duration max_delay = options_.heartbeat_interval - append_duration;
+  if (!state_machine_.is_offer_speculative() ||
+      ++speculative_offer_count_ % kSpeculativeOffersPerMaxDelay == 0) {
+    return max_delay;
+  }
+  return std::min(max_delay, kMinOfferDelay + kAppendDurationsPerOffer * append_duration);
 }
 
 Task<Error> Leader::run_term() {

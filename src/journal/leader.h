@@ -52,6 +52,8 @@ class Leader {
   Task<Status> extend_lease_for_capture();
   // Adds a handover offer to the entry if one is due.
   Task<Status> append_next_entry();
+  // Call it once after each offer. Returns the time for which the next entry must wait.
+  Duration select_offer_delay();
   Entry build_entry();
   Task<Status> append_entry(Entry entry);
   void warn_of_late_renewal(LocalTime start_time);
@@ -70,6 +72,7 @@ class Leader {
   LocalTime last_append_time_;  // When the last stored entry was first sent.
   LocalTime next_warning_time_;
   LocalTime next_offer_time_;
+  uint64_t speculative_offer_count_ = 0;
 
   std::deque<std::string> queue_;
   size_t front_offset_ = 0;  // The bytes of the first queued record that earlier entries hold.

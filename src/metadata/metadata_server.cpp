@@ -93,6 +93,9 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     if (!service_) return 0;
     return handover_policy_.prepare_offer(service_->get_term(), service_->get_data_servers());
   }
+  [[nodiscard]] bool is_offer_speculative() const override {
+    return handover_policy_.is_offer_speculative();
+  }
   size_t count_waiting_peers() override { return handover_policy_.count_waiting_peers(); }
 
   int64_t get_leader_time() override { return service_ ? service_->get_term().get_time() : 0; }

@@ -14,8 +14,7 @@ MIN_WRITABLE_FRACTION = 0.85
 @pytest.mark.parametrize("disk_count, handle_state", [
     (1, "open"),
     (3, "closed"),
-    pytest.param(1, "recalled", marks=pytest.mark.xfail(
-        strict=True, raises=OSError, reason="df omits the reserve of a handle without segments")),
+    (1, "recalled"),
     pytest.param(3, "open", marks=pytest.mark.xfail(
         strict=True, raises=OSError, reason="df shows too much on several disks"))])
 def test_available_space_fits_beside_an_open_file_of_another_client(

@@ -1,5 +1,6 @@
 """The latency of commits in a term that a waiting client has caused."""
 
+import concurrent.futures
 import time
 
 import pytest
@@ -13,9 +14,7 @@ OFFER_INTERVAL = 3
 STALL_THRESHOLD = 0.18
 
 
-@pytest.mark.parametrize("is_handover", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="each handover offer pauses the journal for 200 ms, until the term ends"))])
+@pytest.mark.parametrize("is_handover", [False, True])
 def test_commits_do_not_stall_after_a_handover(
         start_cluster: StartCluster, is_handover: bool) -> None:
     cluster = start_cluster(is_partitionable=True, metadata_servers=2)
@@ -40,3 +39,21 @@ def test_commits_do_not_stall_after_a_handover(
             max_latencies.append(round(max(latencies), 3))
     print("maximum latency per interval:", max_latencies)
     assert min(max_latencies) < STALL_THRESHOLD
+
+
+def test_busy_successor_hands_over_to_a_waiting_client(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(is_partitionable=True, metadata_servers=2)
+    active = cluster.get_active_metadata_server()
+    standby, = set(cluster.list_nodes("mds")) - {active}
+    config_path = cluster.write_client_config(operation_timeout="45s")
+    client = cluster.start_client("local", config_path)
+    client.write_file("/file", b"saved")
+    with cluster.firewall.partition([active], ["local"]):
+        wait_until(lambda: count_handovers(cluster) == 1, "the standby takes over")
+    with (cluster.firewall.partition([standby], ["job"]),
+          concurrent.futures.ThreadPoolExecutor(1) as executor):
+        write = executor.submit(
+            lambda: cluster.start_client("job", config_path).write_file("/output", b"saved"))
+        while not write.done():
+            client.write_file("/file", b"saved")
+        write.result()

@@ -13,9 +13,7 @@ from support.cluster import Cluster, get_server_status
 from support.processes import wait_until
 
 
-@pytest.mark.parametrize("is_change_in_backup", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="unreported servers count with the failure domains of the backup"))])
+@pytest.mark.parametrize("is_change_in_backup", [True, False])
 def test_restore_waits_for_a_server_with_a_new_failure_domain(
         start_cluster: StartCluster, is_change_in_backup: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
@@ -53,9 +51,7 @@ def replace_disk_online(cluster: Cluster, node: str) -> None:
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("has_registered", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="a replacement without a restart is dated at the server's next registration"))])
+@pytest.mark.parametrize("has_registered", [True, False])
 def test_disks_that_were_replaced_before_the_backup_mark_no_file(
         start_cluster: StartCluster, has_registered: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)

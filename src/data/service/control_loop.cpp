@@ -61,6 +61,7 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   scope_.spawn(run_heartbeats());
   scope_.spawn(prune_fences_periodically());
   scope_.spawn(run_scrubs());
+  scope_.spawn(record_disk_replacements());
 }
 
 void ControlLoop::stop_serving() {
@@ -208,6 +209,18 @@ Task<> ControlLoop::prune_fences_periodically() {
   while (true) {
     co_await sleep_for(server_.runtime, kFencePruningInterval);
     server_.admission.prune_fences();
+  }
+}
+
+// An empty disk causes no registration. The failure of its predecessor has started an incarnation.
+Task<> ControlLoop::record_disk_replacements() {
+  while (true) {
+    co_await sleep_for(server_.runtime, kHeartbeatInterval);
+    if (!is_ready_ || !disks_.has_undated_disk_loss()) continue;
+    pb::DiskIdentity changes;
+    changes.set_empty_disk_incarnation(incarnation_);
+    // After a failure, the disk probes store the identity.
+    std::ignore = co_await disks_.update_identity(changes);
   }
 }
 

@@ -41,6 +41,7 @@ class ControlLoop {
 
   Task<> run_heartbeats();
   Task<> prune_fences_periodically();
+  Task<> record_disk_replacements();
   Task<> send_heartbeat(rpc::ChannelPointer channel);
   pb::Heartbeat::Request make_heartbeat();
   // Returns true if no report is left.

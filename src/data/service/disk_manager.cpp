@@ -319,6 +319,10 @@ Task<> DiskManager::release_disk(DiskPointer disk) {
   } while (disk.use_count() > 1);
 }
 
+bool DiskManager::has_undated_disk_loss() const {
+  return has_directory(identity_, kLostDiskChecksum);
+}
+
 Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   if (changes.has_completed_scrub()) identity_.clear_completed_scrub();
   if (changes.empty_disk_incarnation() != 0 && has_directory(identity_, kLostDiskChecksum)) {

@@ -23,6 +23,8 @@ class DiskManager {
   [[nodiscard]] const pb::DiskIdentity& get_identity() const { return durable_identity_; }
   // True if this process has found an empty disk in place of one that the server has used.
   [[nodiscard]] bool has_replaced_disk() const { return has_replaced_disk_; }
+  // True if `empty_disk_incarnation` has not been set since a disk was replaced or removed.
+  [[nodiscard]] bool has_undated_disk_loss() const;
   // Durably overwrites the fields of the identity that are not zero in `changes`.
   Task<Status> update_identity(pb::DiskIdentity changes);
   // The next probe of each disk stores it, so a full or stalled disk does not delay a registration.

@@ -118,13 +118,15 @@ Result<pb::ReportInventory::Reply> ControlService::process_inventory(
   for (const pb::InventoryEntry& entry : request.entries()) {
     reply.add_actions(process_inventory_entry(term_, server_id, entry));
   }
-  if (request.is_last() && is_inventory_missing(term_.state.get_server(server_id))) {
+  const bool is_missing = is_inventory_missing(term_.state.get_server(server_id));
+  if (request.is_last() && is_missing) {
     servers_.adopt_members(request.servers());
     servers_.finish_inventory(server_id, request);
     server_list_copies_.request_copy(server_id);
     updates_.restart_stream(server_id, /*needs_listing=*/true);
     lost_stripe_marker_.request_scan();
   }
+  if (is_missing) lost_stripe_marker_.get_deleted_file_detector().record_page(server_id, request);
   return reply;
 }
 

@@ -17,6 +17,7 @@ namespace {
 // New files wait at most this long for a minority of servers to register in a new term.
 constexpr Duration kMinorityRegistrationWait = 1s;
 constexpr size_t kMaxLabelLength = 255;
+constexpr const char* kUnknownDomainSuffix = " (unknown)";
 
 Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
   const uint64_t cluster_id = settings.cluster_id();
@@ -220,6 +221,14 @@ void DataServers::adopt_members(const pb::ServerList& list) {
         known.set_first_incarnation(member.first_incarnation());
         known.set_inventory(stored::INVENTORY_PARTIAL);
         write_server(known);
+      }
+      // It may have mirrored a server of either domain. Its registration sets the domain again.
+      if (is_inventory_missing(known) && known.boot_id() == 0 &&
+          known.failure_domain() != member.failure_domain() &&
+          !known.failure_domain().ends_with(kUnknownDomainSuffix)) {
+        known.set_failure_domain(known.name() + kUnknownDomainSuffix);
+        write_server(known);
+        track_server(id);
       }
       // The list may be from before the removal.
       if (!known.is_removed() || member.rejoin_count() <= known.rejoin_count()) continue;

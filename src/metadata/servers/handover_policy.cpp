@@ -53,6 +53,7 @@ Duration get_max_handover_delay(const Term& term) {
 }
 
 uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& servers) {
+  is_offer_speculative_ = false;
   if (term.get_age() < kMinTermAge) return 0;
   uint32_t server_count = 0;
   uint32_t reachable_count = 0;
@@ -70,6 +71,7 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
     if (lease_count == 0) return kClientCountOffset + 1;
     // The clients that have caused this term may be the only ones that reach this server.
     if (!is_accepting_for_client_) return 0;
+    is_offer_speculative_ = true;
     // A former leader wins a tie, so that two clients do not cause alternating terms.
     const bool is_former_leader = backoff_end_time_ != LocalTime();
     return kClientCountOffset + lease_count + (is_former_leader ? 1 : 0);

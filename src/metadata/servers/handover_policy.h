@@ -19,6 +19,8 @@ class HandoverPolicy {
 
   // Returns the count_waiting_peers() that a successor needs, or 0 for no offer.
   uint32_t prepare_offer(const Term& term, const DataServers& servers);
+  // True if most data servers and a client with a lease reached this server at the last offer.
+  [[nodiscard]] bool is_offer_speculative() const { return is_offer_speculative_; }
   void record_term_start();
   void record_term_end();
 
@@ -41,6 +43,7 @@ class HandoverPolicy {
   std::map<std::weak_ptr<rpc::Channel>, WaitingPeer, std::owner_less<>> waiting_peers_;
   LocalTime next_expiry_time_;
   bool is_offering_ = false;
+  bool is_offer_speculative_ = false;
   Duration backoff_delay_{};
   LocalTime backoff_end_time_;
   bool is_accepting_for_client_ = false;

@@ -26,7 +26,7 @@ bool is_report_expected(const State& state, const DataServers& servers) {
 }
 
 LostStripeMarker::LostStripeMarker(Term& term, const DataServers& servers)
-    : term_(term), servers_(servers) {
+    : term_(term), servers_(servers), deleted_file_detector_(term) {
   // Only a restore starts inventories, and it starts a term too.
   if (term.state.settings.has_restore()) scope_.spawn(scan_after_changes());
 }
@@ -34,6 +34,7 @@ LostStripeMarker::LostStripeMarker(Term& term, const DataServers& servers)
 Task<> LostStripeMarker::scan_after_changes() {
   while (true) {
     co_await sleep_for(term_.runtime, kCheckInterval);
+    deleted_file_detector_.mark_files();  // A drain may have ended the wait for an inventory.
     const absl::btree_set<ServerId>& server_ids = term_.state.unreported_server_ids;
     if (server_ids.empty() || is_report_expected(term_.state, servers_)) {
       request_scan();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/servers/data_servers.h"
+#include "metadata/servers/deleted_file_detector.h"
 
 namespace leasefs::metadata {
 
@@ -11,6 +12,7 @@ class LostStripeMarker {
 
   // Call it after an inventory.
   void request_scan() { scanned_server_ids_.clear(); }
+  DeletedFileDetector& get_deleted_file_detector() { return deleted_file_detector_; }
 
  private:
   Task<> scan_after_changes();
@@ -19,6 +21,7 @@ class LostStripeMarker {
   Term& term_;
   const DataServers& servers_;
   absl::btree_set<ServerId> scanned_server_ids_;  // The unreported ones at the last scan.
+  DeletedFileDetector deleted_file_detector_;
   TaskScope scope_;
 };
 
