@@ -23,7 +23,8 @@ namespace leasefs::fuse {
 // What the handles of one file share.
 struct OpenInode {
   std::atomic<size_t> handle_count = 0;
-  std::atomic<size_t> writer_count = 0;  // Of writable handles.
+  std::atomic<size_t> writer_count = 0;        // Of writable handles.
+  std::atomic<size_t> direct_write_count = 0;  // Of running write_directly() calls.
   AppendTracker append_tracker;
   KernelSize kernel_size;
   PageDigests page_digests;

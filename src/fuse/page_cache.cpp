@@ -1,4 +1,5 @@
 // Fills the kernel's page cache and writes it back, for mappings. See page_digests.h.
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -73,6 +74,7 @@ class StoreCheck final : public Precondition {
 
   // As read_padded().
   Task<Result<uint64_t>> read_content(uint64_t offset, std::span<char> content) {
+    if (handle_.file) epoch_ = handle_.file->get_epoch();
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read_padded(handle_, offset, content));
     change_count_ = handle_.file->get_attributes().change_count();
     end_ = offset + byte_count;
@@ -83,7 +85,7 @@ class StoreCheck final : public Precondition {
   Status check_attempt(bool is_resend) override {
     const pb::Attributes attributes = handle_.file->get_attributes();
     // Continuous commits to other ranges must not starve the write-back.
-    if (attributes.size() < end_ ||
+    if (attributes.size() < end_ || handle_.file->get_epoch() != epoch_ ||
         (attributes.change_count() != change_count_ && read_count_ < kMaxReadCount)) {
       if (is_resend) content_before_split_.assign(content_.data(), content_.size());
       return make_error(ErrorCode::kWouldBlock, "the file must be read again");
@@ -111,6 +113,7 @@ class StoreCheck final : public Precondition {
   Precondition& caller_check_;
   FuseHandle& handle_;
   uint64_t change_count_ = 0;
+  uint64_t epoch_ = 0;
   uint64_t end_ = 0;
   int read_count_ = 0;
   std::span<const char> content_;
@@ -125,6 +128,18 @@ bool is_local_extension(const LocalEnd& local_end, client::WritePiece tail) {
          !has_nonzero_byte(local_end.get_unwritten_prefix(tail.offset, tail.bytes));
 }
 
+// Returns the unit in which a write-back may save unchanged bytes with its stores. Call it after
+// reserving the stamps and before reading the file. Unchanged bytes would overwrite a write that
+// has an earlier stamp and that the read does not see, so there must be no such write.
+Result<size_t> choose_store_unit(const Request& request, const FuseHandle& handle) {
+  if (handle.inode->direct_write_count > 0) return 1;
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
+  // is_only_writer() would miss a call that a recall has split, whose layout has no segment.
+  if (attributes.open_transaction_count() != 1 || attributes.is_incomplete()) return 1;
+  // A store into a part of a page must not count as a rewrite of the lost bytes in the rest.
+  return attributes.may_be_incomplete() ? sizeof(uint64_t) : get_page_size();
+}
+
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has
 // room for the whole pages of `pages`. `changes` may point into it and into `restored_pages`.
 Status commit_stores(const Request& request, FuseHandle& handle, const HandleList& mappable_handles,
@@ -136,6 +151,7 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   ASSIGN_OR_RETURN(const client::ReservedStamps stamps,
                    request.run_task(handle.file->reserve_stamps(
                        {pages.offset, pages.offset + content.size()}, content.size() / 2)));
+  ASSIGN_OR_RETURN(size_t unit_size, choose_store_unit(request, handle));
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    request.run_task(check.read_content(pages.offset, content)));
   PageDigests& digests = handle.inode->page_digests;
@@ -147,7 +163,10 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   // Another machine's truncate has discarded the stores past the end of the file.
   const client::WritePiece remaining{pages.offset, pages.bytes.substr(0, byte_count)};
   const Status page_status = digests.check_unchanged(remaining, content);
-  changes = find_differences(remaining, content);
+  if (!page_status || digests.has_direct_write({pages.offset, pages.offset + content.size()})) {
+    unit_size = 1;
+  }
+  changes = find_differences(remaining, content, unit_size);
   // The kernel ends a write-back at its cached size, and discards the stores past it.
   const ByteRange cropped{pages.offset + remaining.bytes.size(), pages.offset + byte_count};
   const client::WritePiece tail{
@@ -158,10 +177,16 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   if (may_lack_stores) changes.push_back(tail);
   RETURN_IF_ERROR(page_status);
   if (store_count > 0) {
+    // A failure loses only the changed bytes.
+    absl::Cleanup narrow_changes = [&] {
+      changes = find_differences(remaining, content, /*unit_size=*/1);
+      if (may_lack_stores) changes.push_back(tail);
+    };
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
     RETURN_IF_ERROR(request.get_file_system().context.run_task(
         handle.file->write_with_stamps(std::span(changes).first(store_count), stamps), &check));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
+    std::move(narrow_changes).Cancel();
   }
   std::ranges::copy(pages.bytes, content.begin());
   digests.store_digests(pages.offset, {content.data(), content.size()});

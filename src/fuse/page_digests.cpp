@@ -29,12 +29,19 @@ size_t get_page_size() {
 }
 
 std::vector<client::WritePiece> find_differences(client::WritePiece pages,
-                                                 std::span<const char> content) {
+                                                 std::span<const char> content, size_t unit_size) {
   std::vector<client::WritePiece> runs;
-  for (size_t index = 0; index < pages.bytes.size(); ++index) {
-    const size_t start = index;
-    while (index < pages.bytes.size() && pages.bytes[index] != content[index]) ++index;
-    if (index == start) continue;
+  for (size_t index = 0; index < pages.bytes.size();) {
+    if (pages.bytes[index] == content[index]) {
+      ++index;
+      continue;
+    }
+    size_t start = index - index % unit_size;
+    index = start + unit_size;
+    if (!runs.empty() && runs.back().offset + runs.back().bytes.size() == pages.offset + start) {
+      start = runs.back().offset - pages.offset;
+      runs.pop_back();
+    }
     runs.push_back({pages.offset + start, pages.bytes.substr(start, index - start)});
   }
   return runs;
@@ -149,6 +156,12 @@ Status PageDigests::check_unchanged(client::WritePiece pages, std::span<char> co
     }
   }
   return {};
+}
+
+bool PageDigests::has_direct_write(ByteRange range) {
+  const MutexLock lock(mutex_);
+  return std::any_of(pages_.lower_bound(range.offset), pages_.lower_bound(range.end),
+                     [](const auto& entry) { return entry.second.written_end > 0; });
 }
 
 bool PageDigests::has_page(uint64_t offset) {

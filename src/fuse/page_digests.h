@@ -20,8 +20,9 @@ namespace leasefs::fuse {
 size_t get_page_size();
 bool has_nonzero_byte(std::string_view bytes);
 // Returns the runs of `pages` that differ from `content`, which starts at the same offset.
+// Each is extended to multiples of `unit_size` within `pages`.
 std::vector<client::WritePiece> find_differences(client::WritePiece pages,
-                                                 std::span<const char> content);
+                                                 std::span<const char> content, size_t unit_size);
 
 // The digests of the cached pages of one file. Each `offset` starts a page, and each `content`
 // consists of whole pages of the file, with zeros past its end. Thread-safe.
@@ -55,6 +56,8 @@ class PageDigests {
   // Fails if another machine has changed one of `pages`, of which the last may be partial.
   // Otherwise they then differ from `content` only in their stores.
   Status check_unchanged(client::WritePiece pages, std::span<char> content);
+  // True if record_direct_write() has covered a part of a page of `range` since that was read.
+  [[nodiscard]] bool has_direct_write(ByteRange range);
   [[nodiscard]] bool has_page(uint64_t offset);
 
  private:

@@ -135,10 +135,9 @@ fuse_entry_param make_entry(const pb::Attributes& attributes) {
   status.st_size = attributes.size();
   status.st_blksize = kDefaultStripeUnit;
   status.st_blocks = round_up(get_allocated_bytes(attributes), S_BLKSIZE) / S_BLKSIZE;
-  // tar takes a file without blocks for one hole, and reads none of it.
-  if (status.st_blocks == 0 && attributes.size() > 0 && attributes.open_transaction_count() > 0) {
-    status.st_blocks = 1;
-  }
+  // tar takes a file without blocks for one hole, and reads none of it. But the file may have
+  // uncommitted writes, or a hole_bytes that an earlier release has counted too high.
+  if (status.st_blocks == 0 && attributes.size() > 0) status.st_blocks = 1;
   // cp asks for holes, which check_copy_holes() can refuse, only if a whole block is missing.
   if (attributes.may_be_incomplete()) {
     status.st_blocks =

@@ -1,5 +1,6 @@
 // Requests that read and write file data. read() and write() bypass the page cache; only mappings
 // and splice use it.
+#include <absl/cleanup/cleanup.h>
 #include <absl/hash/hash.h>
 #include <linux/falloc.h>
 
@@ -10,6 +11,12 @@
 
 namespace leasefs::fuse {
 namespace {
+
+Status run_direct_write(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  ++handle.inode->direct_write_count;
+  const absl::Cleanup on_exit = [&handle] { --handle.inode->direct_write_count; };
+  return write_directly(request, handle, write);
+}
 
 // Copying this much takes longer than handing the next request to another thread.
 constexpr size_t kMinParallelTransferSize = 256 * kKiB;
@@ -64,7 +71,7 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
     const auto extension = handle.inode->local_end.begin_request(offset + size);
-    RETURN_IF_ERROR(write_directly(request, handle, write));
+    RETURN_IF_ERROR(run_direct_write(request, handle, write));
     if (!record_size_extension(request, handle, offset + size)) return {};
   }
   request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, write.reply_time);
@@ -109,7 +116,7 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
     ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(source.file->read({&piece, 1})));
     if (byte_count == 0) return 0;
     write.piece = {target_offset + start, {buffer.data(), byte_count}};
-    RETURN_IF_ERROR(write_directly(request, target, write));
+    RETURN_IF_ERROR(run_direct_write(request, target, write));
     return byte_count;
   };
   uint64_t copied_count = 0;

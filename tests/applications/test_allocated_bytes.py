@@ -10,9 +10,11 @@ from pathlib import Path
 
 import pytest
 
+from support.build import BINARY
 from support.cluster import Cluster
 from support.loop_disk import limit_disk_sizes
 from support.processes import wait_until
+from support.releases import get_release_binary
 
 MIB = 1 << 20
 StartCluster = Callable[..., Cluster]
@@ -38,11 +40,18 @@ def store_file(path: Path, data: bytes) -> None:
             mapping.flush()
 
 
-@parametrize_trigger("has_quota", "overwrites use up the quota grant only at the metadata server")
+@pytest.mark.parametrize("has_quota, old_component", [
+    (False, None), (True, None), (True, "writer"), (True, "servers")])
 def test_archive_has_a_file_that_was_rewritten_under_a_quota(
-        start_cluster: StartCluster, has_quota: bool) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1)
-    path, other_path = (cluster.mount().path / "project/file" for _ in range(2))
+        start_cluster: StartCluster, has_quota: bool, old_component: str | None) -> None:
+    def get_binary(component: str) -> Path:
+        return get_release_binary("8280f62") if component == old_component else BINARY
+
+    cluster = start_cluster(data_servers=2, metadata_servers=1, binary=get_binary("servers"))
+    cluster.binary = get_binary("writer")
+    path = cluster.mount().path / "project/file"
+    cluster.binary = BINARY
+    other_path = cluster.mount().path / "project/file"
     path.parent.mkdir()
     if has_quota:
         cluster.run_command("quota", "set", "--directory", "/project", "--bytes", "64M")
@@ -66,9 +75,29 @@ def test_archive_has_a_file_that_was_rewritten_under_a_quota(
     is_intact = archived_data == data
     assert is_intact, (f"{archived_data.count(0)} of {len(data)} archived bytes are zeros; "
                        f"st_blocks={path.stat().st_blocks}, used_bytes={get_used_bytes(cluster)}")
+    assert other_path.stat().st_blocks * 512 == get_used_bytes(cluster) == len(data)
 
 
-@parametrize_trigger("is_mapped", "a write-back leaves each stored zero byte as a hole", OSError)
+def test_file_without_counted_bytes_has_one_block(start_cluster: StartCluster) -> None:
+    path = start_cluster(data_servers=2, metadata_servers=1).mount().path / "file"
+    os.mknod(path)
+    assert path.stat().st_blocks == 0
+    os.truncate(path, MIB)
+    assert path.stat().st_blocks == 1
+
+
+@parametrize_trigger("has_other_writer", "stored zero bytes stay holes beside a writer")
+def test_completely_stored_file_is_charged_in_full(
+        start_cluster: StartCluster, has_other_writer: bool) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    path, other_path = (cluster.mount().path / "file" for _ in range(2))
+    os.mknod(path)
+    with open(other_path, "r+b" if has_other_writer else "rb"):
+        store_file(path, (bytes(1023) + b"x") * 1023)
+    assert path.stat().st_blocks * 512 == path.stat().st_size
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
 def test_completely_stored_file_can_be_overwritten_at_its_quota(
         start_cluster: StartCluster, is_mapped: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -80,8 +109,7 @@ def test_completely_stored_file_can_be_overwritten_at_its_quota(
         assert file.write(os.urandom(MIB // 4)) == MIB // 4
 
 
-@parametrize_trigger("is_mapped", "a write-back makes an extent of each run of changed bytes",
-                     OSError)
+@pytest.mark.parametrize("is_mapped", [False, True])
 def test_array_of_small_integers_fits_an_index_of_its_own_size(
         start_cluster: StartCluster, is_mapped: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -94,7 +122,7 @@ def test_array_of_small_integers_fits_an_index_of_its_own_size(
     assert is_intact
 
 
-@parametrize_trigger("is_mapped", "a write-back omits the stored bytes that are unchanged", OSError)
+@pytest.mark.parametrize("is_mapped", [False, True])
 def test_complete_rewrite_ends_an_unreported_loss(
         start_cluster: StartCluster, is_mapped: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="3s")

@@ -71,6 +71,7 @@ class OpenFile final : public File {
   [[nodiscard]] bool is_only_writer() const override {
     return handle_->get_layout().is_only_writer();
   }
+  [[nodiscard]] uint64_t get_epoch() const override { return handle_->get_layout().get_epoch(); }
   [[nodiscard]] std::string get_ticket() const override {
     return handle_->get_layout().get_ticket();
   }

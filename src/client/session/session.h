@@ -68,6 +68,8 @@ class File {
   [[nodiscard]] virtual uint64_t get_uncommitted_end() const = 0;
   // True while no other handle can write, so that writes need no ordering wait.
   [[nodiscard]] virtual bool is_only_writer() const = 0;
+  // The epoch that this handle knows. Each truncate that shrinks the file raises it.
+  [[nodiscard]] virtual uint64_t get_epoch() const = 0;
   // The current signed ticket, for tools that check fencing.
   [[nodiscard]] virtual std::string get_ticket() const = 0;
 

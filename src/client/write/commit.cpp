@@ -98,6 +98,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_close(close);
   request.set_written_bytes(transaction.written_bytes);
   request.set_compressed_bytes(transaction.compressed_bytes);
+  request.set_quota_bytes(transaction.quota_bytes);
   transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());
   request.set_range_checksum(transaction.ranges.get_range_checksum());
   for (const auto& [stripe, writes] : transaction.stripes) {

@@ -221,7 +221,6 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
   if (request.sequence() > grant->sequence) {
     set_grant(*file, layout->id, request.held_quota_bytes()).sequence = request.sequence();
     grant->transaction = layout->last_transaction;
-    grant->committed_bytes = 0;
     invalid_layout_ids_.erase(layout->id);
   }
   const uint64_t required_bytes =
@@ -291,22 +290,18 @@ Status QuotaGrants::check_ungranted_room(QuotaKey key, uint64_t byte_count) {
                     describe_quota(term_.state, key));
 }
 
-// The writer has needed a grant for each byte that was no overwrite, so its commits together fill
-// at most that much of a hole.
+// The writer has needed a grant for each byte that was no overwrite, so the grant is the bound for
+// a client that sends no quota_bytes. Its earlier commits may have used none of it.
 uint64_t QuotaGrants::charge_commit(const Layout& layout,
-                                    const pb::LayoutCommit::Request& request) {
-  FileQuota* quota = find_value(files_, layout.file_id);
-  LayoutQuota* grant = quota != nullptr ? find_value(quota->layouts, layout.id) : nullptr;
-  uint64_t byte_count = request.written_bytes();
-  if (grant == nullptr) return byte_count;
+                                    const pb::LayoutCommit::Request& request) const {
+  const FileQuota* quota = find_value(files_, layout.file_id);
+  const LayoutQuota* grant = quota != nullptr ? find_value(quota->layouts, layout.id) : nullptr;
   const File& file = *term_.state.find_file(layout.file_id);
-  if (grant->had_free_overwrites && get_charged_bytes(file) < file.size) {
-    byte_count =
-        std::min(byte_count, subtract_saturating(grant->byte_count, grant->committed_bytes));
+  if (grant == nullptr || !grant->had_free_overwrites || get_charged_bytes(file) >= file.size) {
+    return request.written_bytes();
   }
-  grant->committed_bytes +=
-      std::min(byte_count, std::max(file.size, request.end_offset()) - get_charged_bytes(file));
-  return byte_count;
+  return std::min(request.written_bytes(),
+                  request.has_quota_bytes() ? request.quota_bytes() : grant->byte_count);
 }
 
 uint64_t QuotaGrants::sum_uncommitted_bytes(const Account& account) const {

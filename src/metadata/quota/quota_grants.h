@@ -19,9 +19,10 @@ class QuotaGrants {
   // Checks that `byte_count` bytes that enter the quota leave room for the writes that it has
   // granted. Fails with kRetryLater while the writers return their unused grants.
   Status check_ungranted_room(QuotaKey key, uint64_t byte_count);
-  // Call it once for each new transaction, before its record is written. Returns the part of its
+  // Call it before the record of a new transaction is written. Returns the part of its
   // written bytes that may fill holes, which excludes the overwrites that needed no grant.
-  uint64_t charge_commit(const Layout& layout, const pb::LayoutCommit::Request& request);
+  [[nodiscard]] uint64_t charge_commit(const Layout& layout,
+                                       const pb::LayoutCommit::Request& request) const;
   // Call it after a change of the quota's limits. If they no longer cover its grants, these become
   // invalid, so that wait_for_recalls() waits for them.
   void invalidate_excess_grants(QuotaKey key);
@@ -44,7 +45,6 @@ class QuotaGrants {
     bool is_complete = false;  // `byte_count` is the reply to that request or to OPEN.
     bool is_presumed = false;  // An upper bound, until the client sends CONNECT.
     bool had_free_overwrites = false;  // Any of its grants may have had an allocated_end.
-    uint64_t committed_bytes = 0;      // The part of `byte_count` that commits have added to usage.
     std::optional<ClusterTime> wait_start_time;
   };
   struct FileQuota {
