@@ -1,0 +1,29 @@
+"""The first append to an empty file, just after the mirrors of another stripe have stopped."""
+
+import time
+
+import pytest
+
+from cluster.restores import list_stripe_servers
+from cluster.test_move_planning import StartCluster
+
+
+@pytest.mark.parametrize("mode, delay_seconds", [
+    ("r+b", 0.05), ("ab", 1),
+    pytest.param("ab", 0.05, marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="an OPEN within 0.3 s grants no only writer, so the append waits for a fence"))])
+def test_first_append_does_not_wait_for_stopped_mirrors_of_another_stripe(
+        start_cluster: StartCluster, mode: str, delay_seconds: float) -> None:
+    cluster = start_cluster(data_servers=6, metadata_servers=1)
+    path = cluster.mount().path / "file"
+    path.touch()
+    time.sleep(1)  # The kernel releases the file after close() has returned.
+    stripes = list_stripe_servers(cluster, "/file")
+    cluster.kill_nodes(*next(nodes for nodes in stripes if set(nodes).isdisjoint(stripes[0])))
+    time.sleep(delay_seconds)
+    start_time = time.monotonic()
+    with path.open(mode) as file:
+        file.write(b"record")
+    assert time.monotonic() - start_time < 3
+    assert path.read_bytes() == b"record"
