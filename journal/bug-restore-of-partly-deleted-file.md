@@ -7,11 +7,14 @@ restore, `fsck` passed, and `get` returned the full size with half of it as zero
 
 **Partial fix.** A commit needs a full set of mirrors. `DeletedFileDetector` counts the reported replicas of each stripe with a commit from after the
 backup, and one for each server without a complete report. If they are too few and a stripe within the size has no data, the file becomes incomplete.
+The counts are journaled, so they survive a failover. While a report is awaited, such a file waits. If all reports are complete, the mark adds an abort
+record, because a repeated restore finds full sets of replicas after the repair.
 
-**Cost.** Memory for each such stripe until the last report. An intact sparse file is marked too if a damaged replica had been removed and not yet replaced.
+**Cost.** One journal record for each inventory page with such stripes, and the counts until the file's first change. A sparse file that was written after
+the backup waits for all its mirrors to report or be drained. It is marked although intact if a damaged replica had been removed and not yet replaced.
 
-**Open.** The counts are not journaled, so a failover between the reports defeats the check. From reading, so does a server that is lost or has yet to
-report, an outage of all mirrors of each remaining stripe, and a repeated restore after the repair. A record of the written stripes on each replica
-would cover these; it was not tried.
+**Open.** The reports equal those of an intact sparse file if a server is lost or lacks a disk, or if all mirrors of each remaining stripe were down during
+the deletion. From reading, they also do if a restore is repeated after a repair, but before the mark. A record of the written stripes on each replica would
+cover these. It changes the data servers' format, and was not tried.
 
-**Tests.** `tests/cluster/test_restore_of_deleted_files.py`; `has_failover` is an expected failure.
+**Tests.** `tests/cluster/test_restore_of_deleted_files.py`; those with `UNDETECTED_DELETION` are expected failures.

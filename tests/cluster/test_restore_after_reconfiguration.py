@@ -13,9 +13,10 @@ from support.cluster import Cluster, get_server_status
 from support.processes import wait_until
 
 
-@pytest.mark.parametrize("is_change_in_backup", [True, False])
+@pytest.mark.parametrize("is_change_in_backup, is_change_listed", [
+    (True, True), (False, True), (False, False)])
 def test_restore_waits_for_a_server_with_a_new_failure_domain(
-        start_cluster: StartCluster, is_change_in_backup: bool) -> None:
+        start_cluster: StartCluster, is_change_in_backup: bool, is_change_listed: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
     for node in ("ds1", "ds2"):
         cluster.reconfigure_node(node, failure_domain="rack1")
@@ -23,10 +24,13 @@ def test_restore_waits_for_a_server_with_a_new_failure_domain(
     client.write_file("/file", b"old", striping={"stripe_count": 1})
     wait_until_fsck_passes(cluster)
     backup_path = take_backup(cluster)
+    if not is_change_listed:
+        cluster.stop_node("ds0")
     cluster.reconfigure_node("ds2", failure_domain="rack2")
     if is_change_in_backup:
         backup_path = take_backup(cluster, "second.backup")
-    cluster.stop_node("ds0")
+    if is_change_listed:
+        cluster.stop_node("ds0")
     client.write_file("/file", b"new content")
     client.disconnect()
     wait_until_fsck_passes(cluster)

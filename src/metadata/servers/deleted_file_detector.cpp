@@ -18,55 +18,81 @@ bool has_empty_stripe_within_size(const File& file) {
   return false;
 }
 
+// True if `server` may have had replicas before the restore that no awaited report will list.
+bool may_have_lost_replicas(const State& state, const stored::Server& server) {
+  if (server.inventory() == stored::INVENTORY_AWAITED) return false;
+  // Adding a removed name again resets its inventory state.
+  return server.inventory() != stored::INVENTORY_COMPLETE ||
+         (server.rejoin_count() > 0 &&
+          server.first_incarnation() >= get_restore_id_boundary(state));
+}
+
+// A commit needs a full set of mirrors, and only a deletion removes replicas from such a set.
+bool has_deleted_replica(const State& state, const File& file,
+                         const stored::ReportedStripe& stripe) {
+  const int64_t missing_count = int64_t{file.mirror_count} - stripe.server_ids_size();
+  if (missing_count <= 0 || !stripe.has_commit() ||
+      find_restored_stripe(file.restorations.back(), stripe.stripe()).version() == 0) {
+    return false;
+  }
+  return missing_count > std::ranges::count_if(state.servers, [&](const stored::Server& server) {
+           return may_have_lost_replicas(state, server) &&
+                  std::ranges::count(stripe.server_ids(), server.server_id()) == 0;
+         });
+}
+
 }  // namespace
+
+bool is_deletion_suspected(const State& state, const File& file) {
+  return file.is_restored && has_empty_stripe_within_size(file) &&
+         std::ranges::any_of(file.restorations.back().reported_stripes(), [&](const auto& stripe) {
+           return has_deleted_replica(state, file, stripe);
+         });
+}
+
+DeletedFileDetector::DeletedFileDetector(Term& term) : term_(term) {
+  if (!term.state.settings.has_restore()) return;
+  for (const auto& [file_id, file] : term.state.files) {
+    if (file.is_restored && !file.restorations.back().reported_stripes().empty()) {
+      unchecked_file_ids_.insert(file_id);
+    }
+  }
+}
 
 void DeletedFileDetector::record_page(ServerId server_id,
                                       const pb::ReportInventory::Request& page) {
+  stored::Record record;
   for (const pb::InventoryEntry& entry : page.entries()) {
     const File* file = term_.state.find_file(entry.file_id());
-    if (file == nullptr || !file->is_restored) continue;
-    const stored::Restoration& restoration = file->restorations.back();
-    const LayoutId first_id = restoration.first_open_layout_id();
+    if (file == nullptr || !file->is_restored || entry.stripe() >= file->stripes.size()) continue;
+    const LayoutId first_id = file->restorations.back().first_open_layout_id();
     const bool has_commit = entry.last_committed_layout_id() >= first_id;
     if (!has_commit && entry.last_aborted_layout_id() < first_id && entry.uncommitted().empty()) {
       continue;
     }
-    ReportedStripe& stripe = stripes_[{file->id, entry.stripe()}];
-    stripe.server_ids.insert(server_id);
-    stripe.has_later_commit |=
-        has_commit && find_restored_stripe(restoration, entry.stripe()).version() > 0;
+    stored::CountReplica& change = *record.add_mutations()->mutable_count_replica();
+    change.set_file_id(file->id);
+    change.set_stripe(entry.stripe());
+    change.set_server_id(server_id);
+    change.set_has_commit(has_commit);
+    unchecked_file_ids_.insert(file->id);
   }
-  if (!page.is_last()) return;
-  if (!term_.state.unreported_server_ids.contains(server_id)) {
-    complete_server_ids_.insert(server_id);
-  }
-  mark_files();
+  if (!record.mutations().empty()) term_.write_record(std::move(record));
+  if (page.is_last()) mark_files();
 }
 
-// A commit needs a full set of mirrors, and only a deletion removes replicas from such a set.
 void DeletedFileDetector::mark_files() {
   const State& state = term_.state;
-  size_t unknown_count = 0;
-  for (const stored::Server& server : state.servers) {
-    if (server.inventory() == stored::INVENTORY_AWAITED) return;
-    const bool is_empty = server.is_removed() && server.inventory() == stored::INVENTORY_COMPLETE;
-    if (!is_empty && !complete_server_ids_.contains(server.server_id())) ++unknown_count;
-  }
-  const auto is_complete = [this](ServerId id) { return complete_server_ids_.contains(id); };
-  for (const auto& [key, stripe] : std::exchange(stripes_, {})) {
-    const File* file = state.find_file(key.first);
-    const size_t max_count = unknown_count + std::ranges::count_if(stripe.server_ids, is_complete);
-    if (file == nullptr || !file->is_restored || !stripe.has_later_commit ||
-        max_count >= file->mirror_count || !has_empty_stripe_within_size(*file)) {
-      continue;
-    }
+  if (has_awaited_server(state)) return;
+  for (const FileId file_id : std::exchange(unchecked_file_ids_, {})) {
+    const File* file = state.find_file(file_id);
+    if (file == nullptr || !is_deletion_suspected(state, *file)) continue;
     spdlog::error(
-        "file {} was probably deleted after the backup: stripe {} has at most {} of {} replicas, "
+        "file {} was probably deleted after the backup: one stripe has fewer than {} replicas, "
         "and another stripe has none; the file is incomplete",
-        file->id, key.second, max_count, file->mirror_count);
+        file_id, file->mirror_count);
     mark_file_diverged(term_, *file, file->size);
   }
-  complete_server_ids_.clear();
 }
 
 }  // namespace leasefs::metadata

@@ -2,7 +2,6 @@
 // See journal/bug-restore-of-partly-deleted-file.md.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "metadata/term.h"
@@ -10,24 +9,22 @@
 
 namespace leasefs::metadata {
 
+// True if a stripe within the size of the restored `file` has no data, and one with a commit from
+// after the backup has too few replicas. Only the report of an awaited server can refute it.
+bool is_deletion_suspected(const State& state, const File& file);
+
 class DeletedFileDetector {
  public:
-  explicit DeletedFileDetector(Term& term) : term_(term) {}
+  explicit DeletedFileDetector(Term& term);
 
-  // Call it after `page` has been applied to the state.
+  // Journals the replica counts. Call it after `page` has been applied to the state.
   void record_page(ServerId server_id, const pb::ReportInventory::Request& page);
-  // Evaluates and discards the recorded pages, unless an inventory is awaited.
+  // Marks the files for which is_deletion_suspected() holds, unless an inventory is awaited.
   void mark_files();
 
  private:
-  struct ReportedStripe {
-    std::set<ServerId> server_ids;
-    bool has_later_commit = false;  // From after the backup.
-  };
-
   Term& term_;
-  std::map<std::pair<FileId, uint32_t>, ReportedStripe> stripes_;
-  std::set<ServerId> complete_server_ids_;  // `stripes_` reflects all their replicas.
+  std::set<FileId> unchecked_file_ids_;
 };
 
 }  // namespace leasefs::metadata

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "metadata/placement/replica_tracker.h"
+#include "metadata/servers/deleted_file_detector.h"
 #include "metadata/state/restoration.h"
 #include "metadata/state/restored_times.h"
 
@@ -185,13 +186,26 @@ bool is_inventory_missing(const stored::Server& server) {
          server.inventory() == stored::INVENTORY_ABANDONED;
 }
 
+bool has_awaited_server(const State& state) {
+  return std::ranges::any_of(state.unreported_server_ids, [&](ServerId server_id) {
+    return state.get_server(server_id).inventory() == stored::INVENTORY_AWAITED;
+  });
+}
+
 bool may_have_unreported_commit(const State& state, const File& file) {
   if (!file.is_restored) return false;
   std::set<std::string_view> domains;
+  size_t unknown_domain_count = 0;
   for (const ServerId server_id : state.unreported_server_ids) {
-    domains.insert(state.get_server(server_id).failure_domain());
+    const stored::Server& server = state.get_server(server_id);
+    // The domain may have changed after the backup. A registration sets it and `boot_id`.
+    if (server.inventory() == stored::INVENTORY_AWAITED && server.boot_id() == 0) {
+      ++unknown_domain_count;
+    } else {
+      domains.insert(server.failure_domain());
+    }
   }
-  return domains.size() >= file.mirror_count;
+  return domains.size() + unknown_domain_count >= file.mirror_count;
 }
 
 bool may_lack_stripe(const State& state, const File& file) {
@@ -224,14 +238,10 @@ std::string describe_missing_reports(const State& state, const File& file) {
 }
 
 Status check_inventories(const State& state, const File& file) {
-  if (!may_have_unreported_commit(state, file)) return {};
-  const auto is_awaited = [&](ServerId server_id) {
-    return state.get_server(server_id).inventory() == stored::INVENTORY_AWAITED;
-  };
-  if (std::ranges::none_of(state.unreported_server_ids, is_awaited) &&
-      !may_lack_stripe(state, file)) {
-    return {};
-  }
+  const bool needs_awaited_report =
+      has_awaited_server(state) &&
+      (may_have_unreported_commit(state, file) || is_deletion_suspected(state, file));
+  if (!needs_awaited_report && !may_lack_stripe(state, file)) return {};
   return make_error(ErrorCode::kRetryLater, "{}", describe_missing_reports(state, file));
 }
 

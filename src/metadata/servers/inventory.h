@@ -12,6 +12,7 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
                                                     const pb::InventoryEntry& entry);
 // True until the server has reported. Its versions may belong to other records until then.
 bool is_inventory_missing(const stored::Server& server);
+bool has_awaited_server(const State& state);
 // Makes the whole file, and at least the bytes up to `end_offset`, a hidden lost range.
 void mark_file_diverged(Term& term, const File& file, uint64_t end_offset);
 // True if every replica of a commit to `file` from before the restore may be unreported.
@@ -20,8 +21,8 @@ bool may_have_unreported_commit(const State& state, const File& file);
 // size has no data.
 bool may_lack_stripe(const State& state, const File& file);
 std::string describe_missing_reports(const State& state, const File& file);
-// Fails with kRetryLater while an awaited server may have such a commit, and while
-// may_lack_stripe() holds, which LostStripeMarker ends.
+// Fails with kRetryLater while an awaited server may have such a commit or refute
+// is_deletion_suspected(), and while may_lack_stripe() holds, which LostStripeMarker ends.
 Status check_inventories(const State& state, const File& file);
 
 }  // namespace leasefs::metadata

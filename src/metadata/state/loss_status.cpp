@@ -14,7 +14,7 @@ pb::LossStatus RecordApplier::compute_loss_status(const File& file) const {
 }
 
 void RecordApplier::queue_loss_status(const File& file) {
-  // Neither mark_diverged() nor an abort record of an earlier release has stored a status.
+  // mark_diverged() may store no status, and an abort record of an earlier release has none.
   const bool has_abort_record = file.lost_transaction_count > 0 && file.aborted_layout_ids.empty();
   if (file.loss_status != pb::LOSS_UNKNOWN || file.hides_lost_ranges || has_abort_record) {
     loss_status_file_ids_.push_back(file.id);

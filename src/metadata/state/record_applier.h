@@ -96,6 +96,7 @@ class RecordApplier {
   void append_permissions(File& file, uint32_t stripe, const stored::Attributes& attributes);
   void adopt_permissions(File& file, const pb::LastPermissions& permissions);
   Status adopt_replica(const stored::AdoptReplica& change);
+  Status count_replica(const stored::CountReplica& change);
   Status mark_diverged(const stored::MarkDiverged& change);
   void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges,
                          uint64_t hole_bytes);

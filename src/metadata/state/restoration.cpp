@@ -16,16 +16,17 @@ struct RestoredView {
   bool has_lost_transaction = false;
 };
 
-void store_stripe(stored::Restoration& restoration, const stored::RestoredStripe& stripe) {
-  auto& stripes = *restoration.mutable_stripes();
-  const auto index =
-      std::ranges::lower_bound(stripes, stripe.stripe(), {}, &stored::RestoredStripe::stripe) -
-      stripes.begin();
-  if (index == stripes.size() || stripes[static_cast<int>(index)].stripe() != stripe.stripe()) {
-    stripes.Add();
+// `stripes` is in ascending order.
+template <typename Message>
+Message& find_or_insert_stripe(google::protobuf::RepeatedPtrField<Message>& stripes,
+                               uint32_t stripe) {
+  const auto index = static_cast<int>(
+      std::ranges::lower_bound(stripes, stripe, {}, &Message::stripe) - stripes.begin());
+  if (index == stripes.size() || stripes[index].stripe() != stripe) {
+    stripes.Add()->set_stripe(stripe);
     std::rotate(stripes.pointer_begin() + index, stripes.pointer_end() - 1, stripes.pointer_end());
   }
-  stripes[static_cast<int>(index)] = stripe;
+  return stripes[index];
 }
 
 // True if a stripe lacks the record of `truncate`, and so holds bytes that it removed.
@@ -151,6 +152,7 @@ void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first
     record_accepted_loss(file.restorations.back());
   }
   file.placement.epoch += epoch_gap;
+  file.restorations.back().clear_reported_stripes();  // Every server reports again.
   file.restorations.back().set_first_id(first_id);
   file.restorations.back().set_first_epoch(file.placement.epoch);
 }
@@ -167,6 +169,7 @@ void RecordApplier::fork_file(File& file) {
   }
   restoration.clear_lost_ranges();
   restoration.clear_reported_ranges();
+  restoration.clear_reported_stripes();
   restoration.clear_stripes();
   for (const auto& [index, stripe] : file.stripes.get_entries()) {
     stored::RestoredStripe& message = *restoration.add_stripes();
@@ -283,7 +286,7 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
               : change.modify_time_ns());
     }
   }
-  store_stripe(file->restorations.back(), change.newer());
+  find_or_insert_stripe(*file->restorations.back().mutable_stripes(), index) = change.newer();
   if (change.newer().has_abort()) {
     file->loss_status = pb::LOSS_POSSIBLE;
   } else if (change.newer().has_lossless_abort() && file->loss_status == pb::LOSS_UNKNOWN) {
@@ -310,6 +313,22 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
   return {};
 }
 
+Status RecordApplier::count_replica(const stored::CountReplica& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  if (!file->is_restored || change.stripe() >= file->stripes.size() ||
+      !state_.has_server(change.server_id())) {
+    return make_error(ErrorCode::kCorrupt, "file {} cannot count stripe {} on server {}", file->id,
+                      change.stripe(), change.server_id());
+  }
+  stored::ReportedStripe& stripe =
+      find_or_insert_stripe(*file->restorations.back().mutable_reported_stripes(), change.stripe());
+  if (std::ranges::count(stripe.server_ids(), change.server_id()) == 0) {
+    stripe.add_server_ids(change.server_id());
+  }
+  if (change.has_commit()) stripe.set_has_commit(true);
+  return {};
+}
+
 Status RecordApplier::mark_diverged(const stored::MarkDiverged& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   fork_file(*file);
@@ -320,6 +339,8 @@ Status RecordApplier::mark_diverged(const stored::MarkDiverged& change) {
       {0, std::clamp<uint64_t>(std::max(change.end_offset(), file->size), 1, kMaxFileSize)});
   set_restored_view(*file, file->size, std::move(ranges), /*hides_lost_ranges=*/true,
                     /*hole_bytes=*/0);
+  // A repeated restore must find the mark. The record would keep a later report from being adopted.
+  if (state_.unreported_server_ids.empty()) queue_loss_status(*file);
   return {};
 }
 

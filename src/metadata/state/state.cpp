@@ -205,6 +205,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return trim_records(mutation.trim_records());
     case Kind::kAdoptReplica:
       return adopt_replica(mutation.adopt_replica());
+    case Kind::kCountReplica:
+      return count_replica(mutation.count_replica());
     case Kind::kMarkDiverged:
       return mark_diverged(mutation.mark_diverged());
     case Kind::kAddFence:
