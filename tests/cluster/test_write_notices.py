@@ -6,7 +6,7 @@ import pytest
 
 from support.client import ClientError
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import pause_process, wait_until
 
 
 @pytest.fixture
@@ -133,4 +133,26 @@ def test_relayed_notice_survives_data_server_restarts(start_cluster: Callable[..
     client.write_file("/new", b"head")
     assert not try_rename(cluster)
     client.write_file("/new", b"tail", 4)
+    assert try_rename(cluster)
+
+
+@pytest.mark.parametrize("paused_name", ["ds0", "ds1"])  # At least one of them is a mirror.
+def test_notice_that_is_forwarded_after_a_truncate_is_ignored(
+        start_cluster: Callable[..., Cluster], paused_name: str) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, lease="8s")
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    file = writer.open_file("/new", "w")
+    cluster.kill_nodes("mds0")
+    file.write(100, b"tail")
+    with pause_process(cluster.get_pid(paused_name)):
+        cluster.start_node("mds0")
+        file.sync()
+        file.truncate(0)
+    cluster.wait_until_healthy()
+    file.write(0, b"LOST")
+    writer.process.kill()
+    wait_for_abort(cluster)
+    assert not try_rename(cluster)
+    cluster.start_client().write_file("/new", b"head")
     assert try_rename(cluster)

@@ -224,10 +224,12 @@ Task<Result<pb::ReadClocks::Reply>> DataServerLink::read_clocks(Duration timeout
   co_return std::move(response.reply);
 }
 
-Task<Status> DataServerLink::relay_notice(std::string ticket, uint64_t announced_end) {
+Task<Status> DataServerLink::relay_notice(std::string ticket, uint64_t announced_end,
+                                          uint64_t transaction_number) {
   pb::RelayNotice::Request request;
   request.set_ticket(std::move(ticket));
   request.set_announced_end(announced_end);
+  request.set_announced_transaction(transaction_number);
   rpc::ChannelPointer& channel = select_channel({});
   CO_RETURN_IF_ERROR(co_await call<pb::RelayNotice>(channel, request, kCallTimeout));
   co_return Status();

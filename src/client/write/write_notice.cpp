@@ -33,7 +33,7 @@ void WriteNotice::record_call(std::span<const WritePiece> pieces, uint64_t trans
   if (pending_count_++ == 0) {
     deadline_ = layout_.get_runtime().get_time() + get_timeout();
   }
-  scope_.spawn(send_notice(end_offset));
+  scope_.spawn(send_notice(end_offset, transaction_number));
 }
 
 Task<> WriteNotice::wait_for_reply() {
@@ -43,12 +43,13 @@ Task<> WriteNotice::wait_for_reply() {
   }
 }
 
-Task<> WriteNotice::send_notice(uint64_t end_offset) {
+Task<> WriteNotice::send_notice(uint64_t end_offset, uint64_t transaction_number) {
   pb::LayoutGet::Request request;
   request.set_known_epoch(layout_.get_epoch());
   request.set_announced_end(end_offset);
+  request.set_announced_transaction(transaction_number);
   TaskScope relay_scope;
-  relay_scope.spawn(relay_notice(end_offset));
+  relay_scope.spawn(relay_notice(end_offset, transaction_number));
   Result<pb::LayoutGet::Reply> reply;
   do {
     reply = co_await layout_.call<pb::LayoutGet>(request);
@@ -57,7 +58,7 @@ Task<> WriteNotice::send_notice(uint64_t end_offset) {
   answered_.notify_all();
 }
 
-Task<> WriteNotice::relay_notice(uint64_t end_offset) {
+Task<> WriteNotice::relay_notice(uint64_t end_offset, uint64_t transaction_number) {
   co_await sleep_for(layout_.get_runtime(), get_timeout() / 2);
   if (!layout_.get_status()) co_return;
   const Placement& placement = *layout_.get_placement();
@@ -67,7 +68,7 @@ Task<> WriteNotice::relay_notice(uint64_t end_offset) {
   tasks.reserve(stripe.replicas.size());
   for (const ReplicaPlacement& replica : stripe.replicas) {
     DataServerLink& link = layout_.get_pool().get_link(replica.server_id);
-    tasks.push_back(link.relay_notice(layout_.get_ticket(), end_offset));
+    tasks.push_back(link.relay_notice(layout_.get_ticket(), end_offset, transaction_number));
   }
   std::ignore = co_await wait_for_all(layout_.get_runtime(), std::move(tasks));
 }

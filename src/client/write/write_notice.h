@@ -33,9 +33,9 @@ class WriteNotice {
     bool includes_run_start = false;
   };
 
-  Task<> send_notice(uint64_t end_offset);
+  Task<> send_notice(uint64_t end_offset, uint64_t transaction_number);
   // After half of the timeout, gives the notice to the replicas of the write's last stripe.
-  Task<> relay_notice(uint64_t end_offset);
+  Task<> relay_notice(uint64_t end_offset, uint64_t transaction_number);
   [[nodiscard]] Duration get_timeout() const { return layout_.get_lease()->get_duration() / 10; }
 
   Layout& layout_;

@@ -17,11 +17,12 @@ Task<Result<rpc::Response<pb::RelayNotice>>> NoticeRelay::handle_notice(
   CO_RETURN_IF_ERROR(server_.admission.check_key(call.channel->get_peer()));
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       verify_ticket(call.request.ticket(), server_.options.ticket_key));
-  if (notices_.size() >= kMaxNoticeCount && !notices_.contains(ticket.layout_id())) {
+  const Notices::key_type key{ticket.layout_id(), call.request.announced_transaction()};
+  if (notices_.size() >= kMaxNoticeCount && !notices_.contains(key)) {
     co_return make_error(ErrorCode::kRetryLater, "the data server already has {} write notices",
                          kMaxNoticeCount);
   }
-  uint64_t& announced_end = notices_[ticket.layout_id()];
+  uint64_t& announced_end = notices_[key];
   announced_end = std::max(announced_end, call.request.announced_end());
   co_return pb::RelayNotice::Reply();
 }
@@ -32,17 +33,17 @@ void NoticeRelay::start_forwarding(const rpc::ChannelPointer& channel) {
 
 Task<> NoticeRelay::forward_notices(rpc::ChannelPointer channel) {
   pb::ForwardNotices::Request request;
-  for (const auto& [layout_id, announced_end] : notices_) {
+  for (const auto& [key, announced_end] : notices_) {
     pb::ForwardNotices::Notice& notice = *request.add_notices();
-    notice.set_layout_id(layout_id);
+    notice.set_layout_id(key.first);
+    notice.set_announced_transaction(key.second);
     notice.set_announced_end(announced_end);
   }
   const auto response = co_await channel->call<pb::ForwardNotices>(request, kCallTimeout);
   if (!response && !has_error(response, ErrorCode::kNotSupported)) co_return;
   for (const pb::ForwardNotices::Notice& notice : request.notices()) {
-    if (notices_.at(notice.layout_id()) == notice.announced_end()) {
-      notices_.erase(notice.layout_id());
-    }
+    const Notices::key_type key{notice.layout_id(), notice.announced_transaction()};
+    if (notices_.at(key) == notice.announced_end()) notices_.erase(key);
   }
 }
 

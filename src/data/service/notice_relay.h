@@ -17,7 +17,8 @@ class NoticeRelay {
   void start_forwarding(const rpc::ChannelPointer& channel);
 
  private:
-  using Notices = absl::btree_map<LayoutId, uint64_t>;  // The highest announced_end.
+  // The highest announced_end, by layout and announced_transaction.
+  using Notices = absl::btree_map<std::pair<LayoutId, uint64_t>, uint64_t>;
 
   Task<Result<rpc::Response<pb::RelayNotice>>> handle_notice(rpc::Call<pb::RelayNotice> call);
   Task<> forward_notices(rpc::ChannelPointer channel);

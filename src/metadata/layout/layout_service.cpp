@@ -74,12 +74,15 @@ void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Requ
   term.write_record(std::move(record));
 }
 
-Status announce_end(Term& term, const Layout& layout, uint64_t end_offset) {
+Status announce_end(Term& term, const Layout& layout, uint64_t end_offset,
+                    uint64_t transaction_number) {
   if (!layout.may_write || end_offset > kMaxFileSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "announced_end {} exceeds {}, or layout {} is not open for writing",
                       end_offset, kMaxFileSize, layout.id);
   }
+  // The size covers a committed write, unless a truncate has removed it.
+  if (transaction_number != 0 && transaction_number <= layout.last_transaction) return {};
   if (end_offset <= term.state.files.at(layout.file_id).announced_end) return {};
   stored::Record record;
   stored::AnnouncedEnd& change = *record.add_mutations()->mutable_set_announced_end();
@@ -248,7 +251,8 @@ Result<pb::ForwardNotices::Reply> LayoutService::record_notices(
   for (const pb::ForwardNotices::Notice& notice : request.notices()) {
     if (const Layout* layout = term_.state.find_layout(notice.layout_id())) {
       // An invalid notice must not block those of other clients.
-      std::ignore = announce_end(term_, *layout, notice.announced_end());
+      std::ignore =
+          announce_end(term_, *layout, notice.announced_end(), notice.announced_transaction());
     }
   }
   return pb::ForwardNotices::Reply();
@@ -262,7 +266,8 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
   if (request.announced_end() > 0) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));
-    CO_RETURN_IF_ERROR(announce_end(term_, *layout, request.announced_end()));
+    CO_RETURN_IF_ERROR(
+        announce_end(term_, *layout, request.announced_end(), request.announced_transaction()));
   }
   if (request.is_commit_pending()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,
