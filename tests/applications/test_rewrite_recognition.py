@@ -260,7 +260,8 @@ def test_truncate_ends_the_loss_of_an_unresponsive_writer(machines: Machines,
         os.truncate(machines.paths[1] / "new", 0)
         write_in_place(machines, b"restarted", "ab")
         wait_for_abort(machines)
-        assert rename_and_read(machines) == b"restarted"
+        os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
+        assert (machines.paths[1] / "state").read_bytes() == b"restarted"
 
 
 @pytest.mark.parametrize("handle_count, delay_seconds", [(1, 0), (16, 6), pytest.param(
