@@ -166,3 +166,32 @@ wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_coun
 The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` [times out in some runs](bug-empty-file-keeps-down-mirrors.md).
 An independent reviewer, a model, rejected an added wait and the acceptance of any `ClientError`. As it proposed, only that write's `ETIMEDOUT` is now an
 expected failure. That bug has since been fixed and has its own tests, so the write must succeed again.
+
+## Changes from `eb682f0` to `58d7a8e`
+
+An independent reviewer, a model, read each changed line of the existing tests, and wrote none of them. It built and ran nothing.
+
+### Loosened
+
+These edits are proposed, and have not been applied or run.
+
+| Change | What it now misses | Smallest edit |
+| --- | --- | --- |
+| `test_programs_that_ignore_close_see_the_error` calls `exhaust_space_for_file` (`88f45c2`) | The old test wrongly took `f_bavail` for an upper bound, but that cause of its failure is [inferred](bug-df-subtracts-the-reserve-of-a-closed-file.md). The new set-up writes until `ENOSPC` again, which removes the state that failed: little available space, but more free space than the file needs. A false success in that state is no longer detected | Keep the old set-up as a second case. There, each program must report `ENOSPC` and leave its input unchanged, or exit with 0 and have its exact output on a second mount |
+| `test_zero_over_saved_bytes_after_a_write_back_beside_an_extension` uses `store_or_fail` (`8ef14cc`) | The old test was wrong: `SIGBUS` is documented for a lost page. But any `EFAULT` now counts as a reported loss, and skips `msync`. The memfd is also created and written between the race and the store, which must precede the background invalidation to show the bug | Prepare the memfd before `run_concurrently`. After `EFAULT`, wait until `stat` shows `is_incomplete` |
+| The conditional `xfail` of `test_mapped_buffer_may_be_evicted_during_a_library_write` (`480e0c3`) | Stricter from Linux 6.11 on. On earlier kernels any exception is now an expected failure, also one in the set-up | Restore `raises=AssertionError` |
+
+### Accepted
+
+| Change | Old test | New test |
+| --- | --- | --- |
+| `WideFileCallbacksTest` takes each callback's minimum of two runs (`23e693d`) | Wrong: one inflated sample could fail it. That cause is [inferred](bug-planning-steps-are-too-long.md) | As strict for work that repeats, like `StepLengthTest`: the workload is the same, both runs always execute, and the limit is the lower one. It misses a cost that only the first run has. It does not detect a revert of the `ScanPacer` fix: without it, a step took at most 65% of the limit |
+| `test_one_mirror.py` is replaced (`64186e2`) | Wrong: it required data to survive the loss of its only copy | Stricter: the error must be `EIO`, and a file with two mirrors must survive |
+| `test_restore_waits_for_servers_that_joined_while_the_others_were_down` permits no `ETIMEDOUT` (`8d680c5`) | Outdated: that bug is fixed | Stricter |
+| `ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout` expects two LAYOUTGETs in place of one (`1497d87`) | Outdated: [an append sends a notice](bug-header-update-counted-as-rewrite.md) | As strict. The count, both modes and `announced_end` are exact |
+| `test_rewrite_recognition.py` (`1497d87`) | Not wrong | All old cases keep their values and assertions. The new expected failure `append` is [a regression of that commit](bug-growth-restored-loss.md) |
+| `test_file_that_was_deleted_during_an_outage_reads_no_zeros_after_a_restore` gains `has_failover` (`92623ef`) | Not wrong | Both old cases start the servers in the same order, and must pass. The new one is an expected failure |
+| `test_archive_has_a_file_that_was_rewritten_under_a_quota` gains `old_component` (`843ac38`) | Not wrong | Stricter. The old cases remain, and `st_blocks` and the usage must be exact, so the new minimum of one block cannot hide the bug |
+| `store_file` opens without `O_TRUNC` (`3d0b022`) | Not wrong | As strict: its earlier callers pass new files |
+| More parameter values in `test_disk_capacities.py`, `test_move_estimates.py` and `test_move_planning.py` (`893a4a8`) | Not wrong | Stricter. Every old value remains |
+| `write_after_disk_copy` is extracted (`e4c86ab`), and `write_user_config` gains `overrides` (`aefac00`) | Not wrong | The same steps and assertions |
