@@ -167,7 +167,7 @@ The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the
 An independent reviewer, a model, rejected an added wait and the acceptance of any `ClientError`. As it proposed, only that write's `ETIMEDOUT` is now an
 expected failure. That bug has since been fixed and has its own tests, so the write must succeed again.
 
-## Changes from `eb682f0` to `58d7a8e`
+## Changes from `eb682f0` to `faaf023`
 
 An independent reviewer, a model, read each changed line of the existing tests, and wrote none of them. It built and ran nothing.
 
@@ -195,3 +195,6 @@ These edits are proposed, and have not been applied or run.
 | `store_file` opens without `O_TRUNC` (`3d0b022`) | Not wrong | As strict: its earlier callers pass new files |
 | More parameter values in `test_disk_capacities.py`, `test_move_estimates.py` and `test_move_planning.py` (`893a4a8`) | Not wrong | Stricter. Every old value remains |
 | `write_after_disk_copy` is extracted (`e4c86ab`), and `write_user_config` gains `overrides` (`aefac00`) | Not wrong | The same steps and assertions |
+| The case `has_failover` uses `restart_metadata_server` (`0c60382`) | Outdated: it awaited full redundancy, which now needs the last report | As strict. It kills the server in place of a clean stop, and has the same assertion |
+| `test_restore_waits_for_a_server_with_a_new_failure_domain` gains `is_change_listed` (`0c60382`) | Not wrong | Both old cases are unchanged |
+| `test_truncate_ends_the_loss_of_an_unresponsive_writer` no longer suppresses the rename's error (`faaf023`) | Not wrong | Stricter |
