@@ -1,4 +1,4 @@
-# The last mapped page: stores vanished, and zeros replaced saved bytes
+# The last mapped page: stores vanished, and zeros replaced saved bytes (open)
 
 An independent tester, a model, found the first three in [the fix for stores past the cached size](bug-discarded-stores.md#past-the-cached-size).
 I found the fourth while looking for their twins. None needs a fault. The tests are in `tests/applications/test_mapped_stores.py`.
@@ -57,13 +57,6 @@ the rest of the page as lost, as it does without the local call, in each of thes
 - The file was longer before the write. A write that skips a range asks for the size first, if the file has cached pages and is open with `O_RDWR`. That costs one request.
 - An append has landed past the cached size.
 
-A store can still be lost without an error in these cases, which are known only from the code and have no test:
-
-- The other machine has added only zeros, and it did so during the local call, or the file's first page read came during it.
-- It has added only zeros, and the write-back ends while the write asks for the size. Untried: ask before `LocalEnd::begin_request`. That would also keep the later steps of a
-  `copy_file_range` from recording its own bytes as another machine's.
-- The write-back ends while a local append waits for its offset.
-
 Tests: `test_zero_over_saved_bytes_after_a_write_back_beside_an_extension`, `test_store_before_a_local_extension_is_saved_or_reported`.
 
 ## A page that was first read during a growth was zeroed
@@ -84,3 +77,27 @@ Cost: a read of `/proc` for a growth from an unaligned size of a file that is op
 if another machine has written into it and the resizing thread never sleeps.
 
 Tests: `test_first_store_during_a_growth_keeps_the_bytes_of_another_machine`, `test_zeros_are_saved_after_a_finished_growth`, `test_local_growth_keeps_a_concurrent_commit_of_another_machine`.
+
+## A local call that was still waiting hid the loss
+
+I found these by reading, and reproduced them with 20 ms of delay on each reply. `msync` succeeded, and a store into zeros that another machine had added was gone.
+
+- A write counted as a local extension from the start of its request, so also while it waited for the size, a layout or its append offset. It now counts from the moment at which
+  the client admits it (`ExtensionRecorder`). A size that the client knows then, and that no local call explains, is another machine's. Each step of a `copy_file_range` counts until the next begins.
+- A growth of a file without cached pages did not ask for the size. It now does, and if the file was longer, a page that is read before the call ends has an erased tail.
+
+Cost: one request for a growth from an unaligned size of a file that is open with `O_RDWR`.
+
+Test: `test_store_during_a_slow_extension_is_saved_or_reported`.
+
+## Two machines extend the page at once (open)
+
+A store into another machine's zeros past the cached size is still lost without an error if the store precedes the end of a local extension, and:
+
+- the zeros were added during that call, after the metadata server's last reply with the size; or
+- from reading, without a test: the page is first read during the call, and either a write takes effect first under a layout that is older than the zeros, or the mount may not trace the caller of a growth.
+
+The mount would need the size that its own commit or resize has replaced, which no reply has. I did not build the alternative, to report a loss whenever another machine can write: it would
+mark intact shared files as incomplete.
+
+Test, expected to fail: `test_store_during_extensions_by_two_machines_is_saved_or_reported`. It depends on timing, so the marker is not strict.

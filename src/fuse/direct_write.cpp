@@ -14,6 +14,39 @@
 namespace leasefs::fuse {
 namespace {
 
+// Begins `write.extension` directly before the write takes effect. Until then, a write-back must
+// attribute all bytes past the kernel's size to another machine.
+class ExtensionRecorder final : public Precondition {
+ public:
+  ExtensionRecorder(const Request& request, const FuseHandle& handle, DirectWrite& write)
+      : caller_check_(request.get_caller_check()), handle_(handle), write_(write) {}
+
+  Status check_attempt(bool is_resend) override {
+    RETURN_IF_ERROR(caller_check_.check_attempt(is_resend));
+    if (is_resend) return {};
+    OpenInode& inode = *handle_.inode;
+    const uint64_t end = write_.piece.offset + write_.piece.bytes.size();
+    if (inode.may_allow_stores() && inode.kernel_size.may_be_below(end)) {
+      const uint64_t size = handle_.file->get_attributes().size();
+      if (inode.local_end.is_below(size)) inode.local_end.record_remote_size(size);
+    }
+    write_.extension.emplace(inode.local_end.begin_request(end));
+    return {};
+  }
+  bool hold_caller(Duration duration) override { return caller_check_.hold_caller(duration); }
+
+ private:
+  Precondition& caller_check_;
+  const FuseHandle& handle_;
+  DirectWrite& write_;
+};
+
+template <typename T>
+T run_write(const Request& request, const FuseHandle& handle, DirectWrite& write, Task<T> task) {
+  ExtensionRecorder recorder(request, handle, write);
+  return request.get_file_system().context.run_task(std::move(task), &recorder);
+}
+
 client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
                                    const DirectWrite& write) {
   const client::WritePiece& piece = write.piece;
@@ -26,12 +59,12 @@ client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
 
 // Fails with kInterrupted, and writes nothing, if the bytes would not follow the earlier ones of
 // their call. The kernel then returns the count of those, or EINTR if there are none.
-Status append_bytes(const Request& request, FuseHandle& handle, const DirectWrite& write) {
+Status append_bytes(const Request& request, FuseHandle& handle, DirectWrite& write) {
   OpenInode& inode = *handle.inode;
   const client::WritePiece& piece = write.piece;
   const client::AppendOptions options = begin_append(request, handle, write);
   ASSIGN_OR_RETURN(const uint64_t offset,
-                   request.run_task(handle.file->append(piece.bytes, options)));
+                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
   if (options.required_offset && offset != *options.required_offset) {
     spdlog::warn(
         "short append by thread {}: the end of file {} moved from {} to {} during the call",
@@ -46,7 +79,8 @@ Status append_bytes(const Request& request, FuseHandle& handle, const DirectWrit
 
 Status write_in_place(const Request& request, FuseHandle& handle, DirectWrite& write) {
   handle.inode->append_tracker.end_call();
-  return request.run_task(handle.file->write({&write.piece, 1}, &write.reply_time));
+  return run_write(request, handle, write,
+                   handle.file->write({&write.piece, 1}, &write.reply_time));
 }
 
 // Reads through a handle of its own, because the writer's may be write-only.
@@ -72,7 +106,7 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
   options.required_offset = piece.offset;
   options.may_be_positional = (write.flags & O_APPEND) == 0;
   ASSIGN_OR_RETURN(const uint64_t size,
-                   request.run_task(handle.file->append(piece.bytes, options)));
+                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
   if (size == piece.offset) {
     handle.inode->append_tracker.finish_request(size + piece.bytes.size());
     return {};
@@ -108,10 +142,9 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
 // machine had already extended the file there, which made stores valid.
 Status record_size_before_gap(const Request& request, const FuseHandle& handle, uint64_t offset) {
   OpenInode& inode = *handle.inode;
-  const uint64_t reply_end = inode.local_end.get_reply_end();
-  if (offset <= reply_end || !inode.kernel_size.may_be_below(offset)) return {};
+  if (!inode.local_end.is_below(offset) || !inode.kernel_size.may_be_below(offset)) return {};
   ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
-  if (attributes.size() > reply_end) {
+  if (inode.local_end.is_below(attributes.size())) {
     inode.local_end.record_remote_size(std::min(attributes.size(), offset));
   }
   return {};

@@ -51,7 +51,7 @@ class LocalEnd {
       state_->gap.end = range.offset;
     }
   }
-  // The file had `size` before the running write, and not by a call of this machine.
+  // The file had at least `size` before the running call, and not by a call of this machine.
   void record_remote_size(uint64_t size) {
     const MutexLock lock(state_->mutex);
     state_->remote_end = std::max(state_->remote_end, size);
@@ -61,10 +61,6 @@ class LocalEnd {
     const MutexLock lock(state_->mutex);
     return state_->reply_end < end &&
            std::ranges::all_of(state_->request_ends, [end](uint64_t other) { return other < end; });
-  }
-  [[nodiscard]] uint64_t get_reply_end() const {
-    const MutexLock lock(state_->mutex);
-    return state_->reply_end;
   }
   [[nodiscard]] uint64_t get_remote_size() const {
     const MutexLock lock(state_->mutex);

@@ -247,7 +247,12 @@ void record_erasable_bytes(const Request& request, const FuseHandle& handle,
   const KernelSize::Growth growth = inode.kernel_size.get_growth();
   const auto [offset, end] = growth.range;
   const std::string_view tail = get_page_tail(pages, offset).substr(0, end - offset);
-  if (!has_nonzero_byte(tail) || !may_be_unfinished(request, handle.file_id, growth)) return;
+  // A store into another machine's zeros leaves no trace once the kernel has erased it.
+  const bool may_erase_stores =
+      !tail.empty() && growth.call && inode.local_end.get_remote_size() > offset;
+  if (!may_erase_stores && !has_nonzero_byte(tail)) return;
+  if (!may_be_unfinished(request, handle.file_id, growth)) return;
+  if (may_erase_stores) inode.page_digests.record_erased_tail(offset);
   inode.page_digests.record_erasable_tail({offset, tail});
   // After fallocate() the kernel would keep the zeroed page.
   std::ignore = request.get_file_system().inode_barrier.start_invalidation(handle.file_id);
@@ -354,11 +359,12 @@ Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, ui
     ASSIGN_OR_RETURN(const auto cached_size, find_cached_size(request, file_id, inode.kernel_size));
     if (cached_size) record_growth(request, inode, {*cached_size, size});
   }
-  if (!inode.has_cached_pages) return resize();
+  if (!inode.has_cached_pages && inode.kernel_size.get_growth().range.is_empty()) return resize();
   // The kernel zeroes the cached bytes from its size to the new one. Those that another machine has
   // written would then look like stores.
   ASSIGN_OR_RETURN(const auto outdated_size,
                    find_outdated_size(request, file_id, inode.kernel_size));
+  if (outdated_size) inode.local_end.record_remote_size(*outdated_size + 1);
   RETURN_IF_ERROR(resize());
   if (outdated_size && *outdated_size < size) inode.page_digests.record_erased_tail(*outdated_size);
   return {};

@@ -70,7 +70,6 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   if (info->writepage != 0) {
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
-    const auto extension = handle.inode->local_end.begin_request(offset + size);
     RETURN_IF_ERROR(run_direct_write(request, handle, write));
     if (!record_size_extension(request, handle, offset + size)) return {};
   }
@@ -107,7 +106,6 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
       check_copy_target(request, source, target, {target_start, target_start + length}));
   RETURN_IF_ERROR(check_copy_end(request, source, source_offset + length));
   const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
-  const auto extension = target.inode->local_end.begin_request(target_start + length);
   DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
   const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
     const client::ReadPiece piece{source_offset + start,
@@ -151,7 +149,10 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   if (handle.inode->has_cached_pages) {
     ASSIGN_OR_RETURN(const auto outdated_size,
                      find_outdated_size(request, handle.file_id, handle.inode->kernel_size));
-    if (outdated_size) RETURN_IF_ERROR(invalidate_pages(request, handle));
+    if (outdated_size) {
+      handle.inode->local_end.record_remote_size(*outdated_size + 1);
+      RETURN_IF_ERROR(invalidate_pages(request, handle));
+    }
   }
   const auto extension = handle.inode->local_end.begin_request(offset + length);
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
