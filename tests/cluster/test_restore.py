@@ -123,6 +123,8 @@ def test_stripe_whose_mirrors_are_on_absent_disks_is_no_hole(start_cluster, fate
     files.write_range("/file", 0, 8 * MIB)
     nodes = list_stripe_servers(cluster, "/file")[0]
     paths = [cluster.get_disk_path(node) for node in nodes]
+    for node in nodes:  # An outage above repair_delay would copy the stripe to a third server.
+        cluster.run_command("maintenance", node, "--duration=1h")
     if fate in ("second_replaced", "returned"):
         for node, path in zip(nodes, paths):
             cluster.reconfigure_node(node, data_dir=[str(path), str(path.with_name("other"))])
