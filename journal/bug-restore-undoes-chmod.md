@@ -12,7 +12,7 @@ no mode, because a `chmod` after the last write leaves no record.
 A record at each `chmod` would make `chmod -R` write to every replica of a tree. Making every adopted file private would lock out the users of
 each shared file.
 
-**Cost.** Two more records on each stripe of that commit. Data servers of earlier releases apply them as empty commits, and may drop their content.
+**Cost.** Two more records on each stripe that is in use. Data servers of earlier releases apply them as empty commits, and may drop their content.
 
 **Limit.** [A directory's permissions](bug-restore-undoes-directory-chmod.md) are still those of the backup.
 

@@ -1,7 +1,9 @@
 """Restores whose replicas lack permission records, or lack one mirror of a sparse file."""
 
+import concurrent.futures
 import os
 import stat
+import subprocess
 import time
 
 import pytest
@@ -14,7 +16,9 @@ from cluster.test_restore_permissions import run_steps, write_byte
 from cluster.workloads import MIB
 from support.build import BINARY
 from support.cluster import Cluster
+from support.processes import wait_until
 from support.releases import get_release_binary
+from support.users import needs_root
 
 
 def get_mode(cluster: Cluster) -> str:
@@ -29,10 +33,10 @@ def set_mode(cluster: Cluster, mode: int) -> None:
 
 @pytest.mark.parametrize("steps", [
     "backup mds0 ds0 ds1 chmod write",
-    mark_xfail("backup chmod mds0 ds0 ds1 write", "the upgrade does not set has_new_permissions"),
+    "backup chmod mds0 ds0 ds1 write",
     "mds0 ds0 ds1 backup chmod fill write",
-    mark_xfail("mds0 backup chmod fill ds0 ds1 write", "old summaries lack numbered_mode"),
-    mark_xfail("mds0 ds1 backup chmod fill ds0 write", "only the first report sets the mode")])
+    "mds0 backup chmod fill ds0 ds1 write",
+    "mds0 ds1 backup chmod fill ds0 write"])
 def test_write_after_an_upgrade_keeps_its_mode_across_a_restore(
         start_cluster: StartCluster, steps: str) -> None:
     """A step that names a node upgrades it."""
@@ -66,8 +70,7 @@ def test_write_after_an_upgrade_keeps_its_mode_across_a_restore(
     assert get_mode(cluster) == "600"
 
 
-@pytest.mark.parametrize("mode", [
-    "750", mark_xfail("640", "adopt_permissions() precedes clear_set_id_bits()")])
+@pytest.mark.parametrize("mode", ["750", "640", "700"])
 def test_restore_clears_the_set_group_id_bit_of_a_written_file(
         start_cluster: StartCluster, mode: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -75,8 +78,21 @@ def test_restore_clears_the_set_group_id_bit_of_a_written_file(
     assert get_mode(cluster) == mode
 
 
+def run_with_unreadable_log(cluster: Cluster, node: str) -> None:
+    """Runs `node` until it asks the operator to move its only replica away."""
+    path, = cluster.get_disk_path(node).glob("*.log")
+    subprocess.run(["mount", "--bind", "--read-only", path, path], check=True)
+    try:
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pool.submit(cluster.start_node, node)  # It fails when the node is killed.
+            wait_until(lambda: "move its files" in cluster.read_log(node), "the load has failed")
+            cluster.kill_nodes(node)
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
 @pytest.mark.parametrize("fault", [
-    "none", "empty_disk",
+    "none", "empty_disk", pytest.param("unreadable_replica", marks=needs_root),
     mark_xfail("moved_replica", "DeletedFileDetector infers a deletion"),
     mark_xfail("older_disk", "DeletedFileDetector infers a deletion")])
 def test_sparse_file_with_one_intact_mirror_is_readable_after_a_restore(
@@ -94,22 +110,23 @@ def test_sparse_file_with_one_intact_mirror_is_readable_after_a_restore(
     write_byte(cluster, "/file", MIB)
     wait_until_fsck_passes(cluster)
     stop_data_servers(cluster)
+    paths = set(cluster.list_disk_files(node)) - initial_paths
     if fault == "older_disk":
         cluster.restore_disk(node)
     elif fault == "empty_disk":
         cluster.wipe_disk(node)
-    elif fault == "moved_replica":
-        for path in set(cluster.list_disk_files(node)) - initial_paths:
-            print("MOVED", path)
-            path.rename(cluster.directory / path.name)
     restore_backup(cluster, backup_path)
+    if fault == "unreadable_replica":
+        run_with_unreadable_log(cluster, node)
+    if fault in ("moved_replica", "unreadable_replica"):
+        for path in paths:
+            path.rename(cluster.directory / path.name)
     start_in_turn(cluster, cluster.list_nodes("ds"))
     result = cluster.run_command("get", "/file", "-", check=False)
     assert (result.stderr, len(result.stdout)) == ("", MIB + 1)
 
 
-@pytest.mark.parametrize("is_metadata_server_upgraded", [
-    True, mark_xfail(False, "a first_boot_id of 0 in the backup counts as a replaced disk")])
+@pytest.mark.parametrize("is_metadata_server_upgraded", [True, False])
 def test_servers_that_joined_during_an_upgrade_mark_no_file_after_a_restore(
         start_cluster: StartCluster, is_metadata_server_upgraded: bool) -> None:
     earlier_binary = get_release_binary("8280f62")
@@ -130,14 +147,17 @@ def test_servers_that_joined_during_an_upgrade_mark_no_file_after_a_restore(
     assert (result.stderr, len(result.stdout)) == ("", MIB)
 
 
-@pytest.mark.parametrize("steps", [
-    "write=0 write=1", mark_xfail("write=1 write=0", "only the first commit records the mode")])
+@pytest.mark.parametrize("steps, lost_stripe", [
+    ("write=1 backup chmod=600 write=0 write=1", 1),
+    ("write=1 backup chmod=600 write=1 write=0", 1),
+    ("write=1 backup chmod=600 write=1", 1),
+    ("backup chmod=600 write=0 write=1", 0)])
 def test_stripe_that_survives_a_restore_keeps_the_mode_of_its_write(
-        start_cluster: StartCluster, steps: str) -> None:
+        start_cluster: StartCluster, steps: str, lost_stripe: int) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
-    backup_path = run_steps(cluster, f"write=1 backup chmod=600 {steps}")
+    backup_path = run_steps(cluster, steps)
     wait_until_fsck_passes(cluster)
-    for node in list_stripe_servers(cluster, "/file")[1]:
+    for node in list_stripe_servers(cluster, "/file")[lost_stripe]:
         cluster.wipe_disk(node)
     restore_cluster(cluster, backup_path)
     assert get_mode(cluster) == "600"

@@ -262,6 +262,11 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }
+  // Earlier releases store the mode record as a transaction.
+  if (const auto found = summary.finished_transactions.find(kModeRecordId);
+      found != summary.finished_transactions.end()) {
+    summary.numbered_mode = std::max(summary.numbered_mode, found->second);
+  }
   for (int i = 0; i < message.first_aborted_ids_size(); ++i) {
     summary.aborted_ranges[message.first_aborted_ids(i)] = message.last_aborted_ids(i);
   }

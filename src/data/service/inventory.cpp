@@ -137,6 +137,7 @@ class InventoryReporter {
   Task<Status> report_unreadable_replicas() {
     for (const RoutedReplica& source : unreadable_) {
       const ReplicaKey key = source.replica->get_key();
+      CO_RETURN_IF_ERROR(co_await send_unreadable_key(key));
       spdlog::error(
           "after a restore, this server serves only once it has read every replica; repair {}, or "
           "move its files {}-{}.log and {}-{}-*.seg away and restart the server",
@@ -150,6 +151,17 @@ class InventoryReporter {
   }
 
  private:
+  // Keeps the replica from counting as deleted once the operator has moved it away.
+  Task<Status> send_unreadable_key(ReplicaKey key) {
+    pb::ReportInventory::Request request;
+    request.set_is_partial(true);
+    pb::InventoryEntry& entry = *request.add_entries();
+    entry.set_file_id(key.file_id);
+    entry.set_stripe(key.stripe);
+    CO_RETURN_IF_ERROR(co_await channel_->call<pb::ReportInventory>(request, kCallTimeout));
+    co_return Status();
+  }
+
   Task<Status> send_entries(pb::ReportInventory::Request request,
                             std::span<const RoutedReplica> sources) {
     CO_ASSIGN_OR_RETURN(const auto response,

@@ -116,7 +116,8 @@ Result<pb::ReportInventory::Reply> ControlService::process_inventory(
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   pb::ReportInventory::Reply reply;
   for (const pb::InventoryEntry& entry : request.entries()) {
-    reply.add_actions(process_inventory_entry(term_, server_id, entry));
+    reply.add_actions(request.is_partial() ? pb::ReportInventory::KEEP
+                                           : process_inventory_entry(term_, server_id, entry));
   }
   const bool is_missing = is_inventory_missing(term_.state.get_server(server_id));
   if (request.is_last() && is_missing) {

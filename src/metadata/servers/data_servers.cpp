@@ -275,7 +275,13 @@ void DataServers::finish_inventory(ServerId id, const pb::ReportInventory::Reque
   // A disk that was replaced between the backup and the restore may have had the only replicas.
   const uint64_t incarnation = last_page.empty_disk_incarnation();
   stored.set_empty_disk_incarnation(incarnation);
-  const bool is_partial = last_page.is_partial() || stored.has_new_identity() ||
+  // A metadata server that stored no first_incarnation may have stored no first_boot_id either.
+  // The incarnation then dates the identity: a new one has a later incarnation, or 0.
+  const bool has_identity_from_before_backup = stored.first_incarnation() == 0 &&
+                                               incarnation != 0 &&
+                                               incarnation < term_.state.settings.first_lost_id();
+  const bool is_partial = last_page.is_partial() ||
+                          (stored.has_new_identity() && !has_identity_from_before_backup) ||
                           (incarnation > stored.first_incarnation() &&
                            incarnation >= term_.state.settings.first_lost_id() &&
                            incarnation < get_restore_id_boundary(term_.state));

@@ -67,7 +67,9 @@ void DeletedFileDetector::record_page(ServerId server_id,
     if (file == nullptr || !file->is_restored || entry.stripe() >= file->stripes.size()) continue;
     const LayoutId first_id = file->restorations.back().first_open_layout_id();
     const bool has_commit = entry.last_committed_layout_id() >= first_id;
-    if (!has_commit && entry.last_aborted_layout_id() < first_id && entry.uncommitted().empty()) {
+    // The replicas of a partial page are unreadable, but were not deleted.
+    if (!page.is_partial() && !has_commit && entry.last_aborted_layout_id() < first_id &&
+        entry.uncommitted().empty()) {
       continue;
     }
     stored::CountReplica& change = *record.add_mutations()->mutable_count_replica();

@@ -113,14 +113,19 @@ pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId 
                                          const pb::InventoryEntry& entry,
                                          const std::optional<stored::RestoredStripe>& newer) {
   const StripePlacement stripe = file.placement.stripes[entry.stripe()];
-  if (!newer && find_replica(stripe, server_id) != nullptr) return pb::ReportInventory::KEEP;
+  // An earlier release may have dropped them from a mirror that has reported the same version.
+  const bool has_newer_permissions =
+      (newer || file.is_restored) && entry.permissions().number() > file.permissions_number;
+  if (!newer && !has_newer_permissions && find_replica(stripe, server_id) != nullptr) {
+    return pb::ReportInventory::KEEP;
+  }
   stored::Record record;
   stored::AdoptReplica& change = *record.add_mutations()->mutable_adopt_replica();
   change.set_file_id(file.id);
   change.set_stripe(entry.stripe());
   change.set_server_id(server_id);
   if (newer) *change.mutable_newer() = *newer;
-  *change.mutable_permissions() = entry.permissions();
+  if (has_newer_permissions) *change.mutable_permissions() = entry.permissions();
   const stored::Settings& settings = term.state.settings;
   if (newer && file.is_restored &&
       !may_have_changed_content(file.restorations.back(), entry, *newer)) {

@@ -262,7 +262,6 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
   }
   if (!is_placed) stripe.replicas.push_back({change.server_id(), pb::REPLICA_RETIRED});
   change_stripe(*file, index, [&] { file->placement.stripes.set_stripe(index, stripe); });
-  if (!change.has_newer()) return {};
 
   if (is_ahead) {
     stored::TrimRecords trim;
@@ -270,7 +269,6 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
     trim.add_stripes(index);
     trim.add_versions(version);
     RETURN_IF_ERROR(trim_records(trim));
-    adopt_permissions(*file, change.permissions());
     // The lost writer may have been unprivileged.
     Inode& inode = state_.inodes.at(file->id);
     inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
@@ -286,6 +284,10 @@ Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {
               : change.modify_time_ns());
     }
   }
+  // It may clear S_IXGRP, so it must follow clear_set_id_bits().
+  adopt_permissions(*file, change.permissions());
+  if (!change.has_newer()) return {};
+
   find_or_insert_stripe(*file->restorations.back().mutable_stripes(), index) = change.newer();
   if (change.newer().has_abort()) {
     file->loss_status = pb::LOSS_POSSIBLE;

@@ -78,7 +78,8 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
   file.loss_status = message.loss_status();
-  file.has_new_permissions = message.has_new_permissions();
+  // Up to format version 3, changes of the permissions were not tracked.
+  file.has_new_permissions = message.has_new_permissions() || record_.format_version() <= 3;
   file.permissions_number = message.permissions_number();
   file.announced_end = message.announced_end();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
@@ -173,12 +174,20 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   File& file = get_layout_file(*layout);
   Inode& inode = state_.inodes.at(file.id);
-  const bool records_permissions =
-      !commit.stripes().empty() && std::exchange(file.has_new_permissions, false);
-  if (records_permissions) ++file.permissions_number;
+  const bool records_permissions = record_.format_version() > 3 && !commit.stripes().empty() &&
+                                   std::exchange(file.has_new_permissions, false);
+  // Each stripe with records has the last permissions, because it may be the only one to survive.
+  if (records_permissions) {
+    ++file.permissions_number;
+    for (const auto& [index, stripe] : file.stripes.get_entries()) {
+      if (stripe.version > 0) append_permissions(file, index, inode.attributes);
+    }
+  }
   for (int index = 0; index < commit.stripes_size(); ++index) {
     RETURN_IF_ERROR(check_stripe(file, commit.stripes(index)));
-    if (records_permissions) append_permissions(file, commit.stripes(index), inode.attributes);
+    if (file.permissions_number > 0 && file.stripes[commit.stripes(index)].version == 0) {
+      append_permissions(file, commit.stripes(index), inode.attributes);
+    }
     append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
@@ -231,6 +240,8 @@ Status RecordApplier::flush_aborts(FileId file_id) {
                               .first_operand = *first,
                               .second_operand = *std::prev(end)};
     for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
+      file->has_new_permissions |=
+          file->permissions_number > 0 && file->stripes[stripe].version == 0;
       append_record(*file, stripe, record);
     }
     first = end;
