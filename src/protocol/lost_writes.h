@@ -1,8 +1,7 @@
 // Lost writes whose ranges are known exactly. The bytes that they overwrote must not be read.
 #pragma once
 
-#include <algorithm>
-#include <tuple>
+#include <vector>
 
 #include "protocol/range_set.h"
 
@@ -17,7 +16,11 @@ uint64_t find_next_row_byte(const pb::LostWrite& write, uint64_t offset);
 // The number of bytes that `write` covers, to within one row.
 uint64_t estimate_byte_count(const pb::LostWrite& write);
 
-// Returns the parts of `writes` inside `ranges`; the largest kMaxLostRangeCount if there are more.
+// Keeps kMaxLostRangeCount of `writes`: the nonredundant ones if they all fit, and the largest.
+// A write is redundant if others with at least its stamp cover it.
+void limit_lost_writes(std::vector<pb::LostWrite>& writes);
+
+// Returns the parts of `writes` inside `ranges`, reduced by limit_lost_writes().
 // A strided write is not split, and becomes the hull of its parts.
 template <typename Writes>
 std::vector<pb::LostWrite> clip_lost_writes(const Writes& writes, const RangeSet& ranges) {
@@ -33,12 +36,7 @@ std::vector<pb::LostWrite> clip_lost_writes(const Writes& writes, const RangeSet
       *parts.emplace_back(write).mutable_range() = encode_range(range);
     }
   }
-  if (parts.size() <= kMaxLostRangeCount) return parts;
-  std::ranges::sort(parts, std::greater(), [](const pb::LostWrite& part) {
-    return std::tuple(estimate_byte_count(part), part.range().offset(), part.stamp(),
-                      part.range().end(), part.stride(), part.row_length(), part.row_offset());
-  });
-  parts.resize(kMaxLostRangeCount);
+  limit_lost_writes(parts);
   return parts;
 }
 

@@ -14,6 +14,7 @@ void add_lost_range_change(stored::Record& record, const File& file, RangeSet ra
   std::erase_if(writes, [&](const pb::LostWrite& write) {
     return std::ranges::any_of(file.lost_writes, [&](const pb::LostWrite& known) {
       return known.stamp() == write.stamp() && known.row_offset() == write.row_offset() &&
+             known.stride() == write.stride() && known.row_length() == write.row_length() &&
              decode_range(known.range()) == decode_range(write.range());
     });
   });
