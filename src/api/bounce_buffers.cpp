@@ -60,6 +60,10 @@ char* BounceBuffers::allocate_replacement(std::span<const char> original) {
     }
     if (!last_mapping_.may_map_writable_file) continue;
     auto* buffer = static_cast<char*>(std::malloc(original.size()));
+    if (buffer == nullptr) {
+      failed_allocation_size_ = original.size();
+      return nullptr;
+    }
     replacements_.push_back({.buffer = {buffer, std::free}});
     total_size_ += original.size();
     return buffer;

@@ -45,6 +45,8 @@ class BounceBuffers {
   // Each returns its argument if that needs no replacement.
   std::string_view replace_source(std::string_view source);
   std::span<char> replace_destination(const client::ReadPiece& piece);
+  // 0 unless the allocation of a replacement has failed. The call must then fail too.
+  [[nodiscard]] size_t get_failed_allocation_size() const { return failed_allocation_size_; }
   // Fills the replaced destinations, after a read of `pieces` has returned `byte_count`.
   void copy_to_destinations(std::span<const client::ReadPiece> pieces, uint64_t byte_count) const;
 
@@ -62,6 +64,7 @@ class BounceBuffers {
   WritableFiles& files_;
   WritableFiles::Mapping last_mapping_;
   size_t total_size_ = 0;
+  size_t failed_allocation_size_ = 0;
   std::vector<Replacement> replacements_;
   // For the first sources. Copying that much takes less time than finding their mapping.
   std::array<char, 4 * kKiB> inline_buffer_;

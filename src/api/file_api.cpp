@@ -79,6 +79,13 @@ std::string_view prepare_source(leasefs_file* file, const leasefs_write_piece& p
   return bounce_buffers.replace_source({static_cast<const char*>(piece.data), piece.size});
 }
 
+int check_allocations(const BounceBuffers& bounce_buffers) {
+  const size_t size = bounce_buffers.get_failed_allocation_size();
+  if (size == 0) return 0;
+  return report_error(ENOMEM,
+                      fmt::format("cannot allocate {} bytes for a copy of a mapped buffer", size));
+}
+
 uint64_t get_known_size(leasefs_file* file) {
   uint64_t size = 0;
   file->client->context.get_runtime().run_locked(
@@ -200,6 +207,7 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   for (const leasefs_write_piece& piece : std::span(pieces, piece_count)) {
     converted.push_back({piece.offset, prepare_source(file, piece, bounce_buffers)});
   }
+  RETURN_IF_NEGATIVE(check_allocations(bounce_buffers));
   RETURN_IF_NEGATIVE(
       report_outcome(file->client->context.write_pieces(*file->file, converted, file->client)));
   return total_size;
@@ -211,8 +219,9 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
   BounceBuffers bounce_buffers(file->client->writable_files);
-  const auto appended =
-      run_modification(file, file->file->append(prepare_source(file, piece, bounce_buffers)));
+  const std::string_view source = prepare_source(file, piece, bounce_buffers);
+  RETURN_IF_NEGATIVE(check_allocations(bounce_buffers));
+  const auto appended = run_modification(file, file->file->append(source));
   if (!appended) return report_error(appended.error());
   if (offset != nullptr) *offset = *appended;
   return total_size;
@@ -234,6 +243,7 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
   BounceBuffers bounce_buffers(file->client->writable_files);
   if (file->client->has_written) {
     RETURN_IF_NEGATIVE(report_outcome(prepare_destinations(file, converted, bounce_buffers)));
+    RETURN_IF_NEGATIVE(check_allocations(bounce_buffers));
   }
   const auto byte_count = run_task(file, file->file->read(converted));
   if (byte_count) bounce_buffers.copy_to_destinations(converted, *byte_count);

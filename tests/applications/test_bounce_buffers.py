@@ -31,6 +31,20 @@ CALLS = {
                   "size, 5000) == size - 5000; content = os.pread(descriptor, size, 0); "
                   "assert private[:] == content[5000:] + content[-5000:]",
 }
+CALL_UNDER_ADDRESS_SPACE_LIMIT = """
+import errno, mmap, resource
+library, client, file = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
+assert library.leasefs_connect(None, ctypes.byref(client)) == 0
+assert library.leasefs_open(client, b"/file", os.O_RDWR, 0, None, ctypes.byref(file)) == 0
+mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 0, mmap.MAP_PRIVATE)
+buffer = (ctypes.c_char * len(mapping)).from_buffer(mapping)
+assert library.leasefs_pwrite(file, b"u", 1, 0) == 1
+mapped_size = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+resource.setrlimit(resource.RLIMIT_AS, (mapped_size + len(mapping) // 2, -1))
+result = getattr(library, sys.argv[3])(file, buffer, len(mapping), None)
+assert result == -errno.ENOMEM, result
+os._exit(library.leasefs_close(file))
+"""
 
 
 @pytest.mark.parametrize("call_name", CALLS)
@@ -43,3 +57,18 @@ def test_buffer_may_be_evicted_during_a_call(cluster: Cluster, call_name: str) -
                           LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so", root / "file",
                           RACE_DURATION, env=cluster.environment)
     assert caller.wait() == 0
+
+
+@pytest.mark.parametrize("function_name", ["leasefs_pwrite", "leasefs_append", "leasefs_pread"])
+def test_failed_allocation_returns_enomem(cluster: Cluster, function_name: str) -> None:
+    path = cluster.mount().path / "file"
+    file_size = 80 << 20  # Above the address space that a malloc arena reserves.
+    path.touch()
+    os.truncate(path, file_size)
+    caller = start_script(CALL_UNDER_ADDRESS_SPACE_LIMIT,
+                          LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so", path, function_name,
+                          env=cluster.environment)
+    assert caller.wait() == 0
+    assert path.stat().st_size == file_size
+    with path.open("rb") as file:
+        assert file.read(1) == b"u"
