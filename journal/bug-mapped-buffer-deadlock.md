@@ -14,3 +14,10 @@
   The first 4 KiB of a write are always copied instead.
 - **Tests.** `test_mapped_buffer_may_be_evicted_during_a_library_write`. `test_buffer_may_be_evicted_during_a_call` checks the bytes of appends and short reads; it did not deadlock before the fix.
 - **Remaining.** Kernels before 6.11 lack that `ioctl`. A call replaces at most 256 MiB, because a copy of a larger mapping could exhaust the memory. Both still only prefault.
+
+## A failed allocation of the temporary buffer
+
+- **Found by** an independent tester, a model, in the code. If `malloc` failed, the call used the mapping itself, and so could deadlock again.
+- **Fix.** The call returns `ENOMEM` and has no effect.
+- **Test.** `test_failed_allocation_returns_enomem`. Without the fix, its read used the mapping, and its writes aborted the process in `BufferPool`.
+- **Remaining.** A failed `mmap` in `BufferPool` still aborts the process, whatever the caller's buffer maps.
