@@ -1,4 +1,4 @@
-# A merge from an unreachable mirror blocked commits; after a failover it still does (open)
+# A merge from an unreachable mirror blocked commits
 
 **Found by** an independent tester, a model (`merge_unreachable_mirror` in `reproducers/outages/scenarios.py`). Both mirrors of a written stripe
 stopped. One restarted and got a new peer, and the other then returned with a closed port. `close` gave `ETIMEDOUT`, and the uncommitted writes were lost.
@@ -8,13 +8,15 @@ that it can copy from its peers. They could not copy from it, and the last repli
 
 **Fix.** `MergeMonitor` records which replicas were in sync before a merge. If none has finished and one has copied nothing for 5 s, those that have stayed
 writable without a restart are in sync again, and the source is syncing and unmerged. The file's next merge follows after 20 s, doubling up to a minute.
+The first fix kept this record in memory, so commits still timed out after a failover within those 5 s. It is now journaled with the placement
+(`set_replica_merge`), and a new term restarts the 5 s.
 
 **Cost.** Each attempt delays the stripe's commits by 5 s. If the source was only slow, the stripe stays degraded until the next attempt.
+Metadata format 4 gains a mutation, written at the start and the end of each stripe's merge. A new term resets the retry delay.
 
-**Open.** The record is not journaled. After a failover within those 5 s, commits wait until the unreachable server is stopped or reachable. From reading,
-so they do if all other mirrors restart or are retired in that time. No fix for these cases was tried.
+**Not tried.** From reading: if all other mirrors restart or are retired within those 5 s, commits wait until the unreachable server is stopped or reachable.
 
-**Test.** `test_mirror_that_returns_with_a_closed_port_blocks_no_commit`; with `has_new_term` it is an expected failure.
+**Test.** `test_mirror_that_returns_with_a_closed_port_blocks_no_commit`, with and without `has_new_term`; `StalledMergeIsRolledBackAfterFailoversAndASnapshot`.
 
 ## A merge superseded the last replica in sync
 

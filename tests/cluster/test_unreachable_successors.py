@@ -9,7 +9,6 @@ import pytest
 
 from cluster.test_isolated_metadata_server import count_handovers
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster
 from support.network import apply_nftables_rules
 from support.processes import wait_until
@@ -22,8 +21,7 @@ def list_in_sync_servers(cluster: Cluster) -> list[str]:
     return [node for node, state in zip(stripe["servers"], stripe["states"]) if state == "in_sync"]
 
 
-@pytest.mark.parametrize("has_new_term", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=ClientError, reason="a new term cannot roll back a stalled merge"))])
+@pytest.mark.parametrize("has_new_term", [False, True])
 def test_mirror_that_returns_with_a_closed_port_blocks_no_commit(
         start_cluster: Callable[..., Cluster], has_new_term: bool) -> None:
     cluster = start_cluster(is_partitionable=True, metadata_servers=1)

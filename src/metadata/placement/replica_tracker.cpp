@@ -53,17 +53,32 @@ class MergeMonitor {
  public:
   using RollbackCallback = absl::FunctionRef<void(FileId, uint32_t stripe, ServerId source_id)>;
 
-  MergeMonitor(Term& term, const DataServers& servers) : term_(term), servers_(servers) {}
+  MergeMonitor(Term& term, const DataServers& servers) : term_(term), servers_(servers) {
+    const LocalTime now = term.runtime.get_time();
+    for (const auto& [key, message] : term.state.replica_merges) {
+      Merge& merge = merges_[key];
+      merge.source_ids.insert(message.source_ids().begin(), message.source_ids().end());
+      for (const stored::ReplicaMerge::Target& target : message.targets()) {
+        merge.targets[target.server_id()] = {target.incarnation(), now};
+      }
+      merge.next_check_time = now + kMergeStallTimeout;
+    }
+  }
 
   [[nodiscard]] bool is_merge_postponed(FileId file_id) const {
     const Backoff* backoff = find_value(backoffs_, file_id);
     return backoff != nullptr && term_.runtime.get_time() < backoff->end_time;
   }
 
-  // `previous` is the placement of `file` immediately before the merges.
-  void record_merges(const File& file, const Placement& previous) {
-    if (file.placement.epoch == previous.epoch) return;
-    for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
+  // Journals `placement` and the merges that it starts in one record.
+  void start_merges(const File& file, const Placement& placement) {
+    const Placement& previous = file.placement;
+    stored::Record record;
+    stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+    change.set_file_id(file.id);
+    *change.mutable_placement() = term_.state.encode_stored_placement(placement);
+    term_.add_epoch_fence(record, file);
+    for (const auto& [index, stripe] : placement.stripes.get_explicit_stripes()) {
       if (stripe.changed_epoch <= previous.epoch) continue;
       const StripePlacement previous_stripe = previous.stripes[index];
       Merge& merge = merges_[{file.id, index}];
@@ -76,7 +91,9 @@ class MergeMonitor {
           merge.targets[id] = {term_.state.get_server(id).incarnation(), term_.runtime.get_time()};
         }
       }
+      add_merge_change(record, file.id, index, merge);
     }
+    term_.write_record(std::move(record));
   }
 
   void roll_back_stalled_merges(RollbackCallback on_rollback) {
@@ -90,10 +107,12 @@ class MergeMonitor {
       const File* file = term_.state.find_file(file_id);
       const StripePlacement stripe =
           file != nullptr ? file->placement.stripes[index] : StripePlacement();
+      const size_t target_count = merge.targets.size();
       update_targets(stripe, merge);
-      if (now < merge.next_check_time) continue;
-      if (has_finished(stripe, merge)) merge.targets.clear();
-      if (!has_stalled(merge)) continue;
+      const bool is_check_due = now >= merge.next_check_time;
+      if (is_check_due && has_finished(stripe, merge)) merge.targets.clear();
+      if (merge.targets.size() < target_count) add_merge_change(record, file_id, index, merge);
+      if (!is_check_due || !has_stalled(merge)) continue;
       for (const auto& [id, state] : stripe.replicas) {
         if (merge.targets.contains(id)) {
           add_state_change(record, file_id, index, id, pb::REPLICA_IN_SYNC);
@@ -124,6 +143,19 @@ class MergeMonitor {
     Duration delay{};
     LocalTime end_time;
   };
+
+  static void add_merge_change(stored::Record& record, FileId file_id, uint32_t stripe,
+                               const Merge& merge) {
+    stored::ReplicaMerge& message = *record.add_mutations()->mutable_set_replica_merge();
+    message.set_file_id(file_id);
+    message.set_stripe(stripe);
+    message.mutable_source_ids()->Add(merge.source_ids.begin(), merge.source_ids.end());
+    for (const auto& [server_id, target] : merge.targets) {
+      stored::ReplicaMerge::Target& stored_target = *message.add_targets();
+      stored_target.set_server_id(server_id);
+      stored_target.set_incarnation(target.incarnation);
+    }
+  }
 
   // The other targets can copy from the first one that is in sync.
   static bool has_finished(const StripePlacement& stripe, const Merge& merge) {
@@ -374,9 +406,9 @@ void ReplicaTracker::mark_unmerged_replicas(const File& file, uint32_t stripe,
   }
 }
 
-void ReplicaTracker::merge_replicas(const File& file) {
+std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
   auto* recoveries = find_value(recoveries_, file.id);
-  if (recoveries == nullptr) return;
+  if (recoveries == nullptr) return std::nullopt;
   std::optional<Placement> placement;
   const uint64_t epoch = file.placement.epoch + 1;
   for (auto& [index, recovery] : *recoveries) {
@@ -413,14 +445,8 @@ void ReplicaTracker::merge_replicas(const File& file) {
     if (!placement) placement = file.placement;
     placement->stripes.set_stripe(index, stripe);
   }
-  if (!placement) return;
-  placement->epoch = epoch;
-  stored::Record record;
-  stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
-  change.set_file_id(file.id);
-  *change.mutable_placement() = term_.state.encode_stored_placement(*placement);
-  term_.add_epoch_fence(record, file);
-  term_.write_record(std::move(record));
+  if (placement) placement->epoch = epoch;
+  return placement;
 }
 
 void ReplicaTracker::handle_effects(const Effects& effects) {
@@ -501,9 +527,7 @@ Task<> ReplicaTracker::trim_records() {
         continue;
       }
       const File& file = term_.state.files.at(file_id);
-      const Placement previous = file.placement;
-      merge_replicas(file);
-      merge_monitor.record_merges(file, previous);
+      if (const auto placement = plan_merges(file)) merge_monitor.start_merges(file, *placement);
     }
     completing_file_ids_.clear();
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {

@@ -65,7 +65,8 @@ class ReplicaTracker {
   // For the replica on `server_id`, which is about to come into sync.
   void record_sync(const File& file, uint32_t stripe, ServerId server_id);
   // Marks a complete unmerged replica of each stripe as in sync, and makes the others copy from it.
-  void merge_replicas(const File& file);
+  // Returns the placement to journal, if it changes.
+  std::optional<Placement> plan_merges(const File& file);
   // Journals unmerged replicas that are in sync as syncing, which identifies them in a later term.
   void mark_unmerged_replicas(const File& file, uint32_t stripe, stored::Record& record) const;
   void handle_effects(const Effects& effects);

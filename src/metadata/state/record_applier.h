@@ -85,6 +85,7 @@ class RecordApplier {
   Status advance_epoch(FileId file_id);
   Status set_placement(const stored::SetPlacement& change);
   Status set_replica_state(const stored::SetReplicaState& change);
+  void set_replica_merge(const stored::ReplicaMerge& merge);
   Status trim_records(const stored::TrimRecords& change);
 
   // restoration.cpp: files after a restore from a backup.

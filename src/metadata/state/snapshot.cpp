@@ -191,6 +191,12 @@ void write_policies(const State& state, SnapshotWriter& writer) {
   }
 }
 
+void write_replica_merges(const State& state, SnapshotWriter& writer) {
+  for (const auto& [key, merge] : state.replica_merges) {
+    *writer.add_mutation().mutable_set_replica_merge() = merge;
+  }
+}
+
 void write_retentions(const State& state, SnapshotWriter& writer) {
   for (const FileId file_id : state.retained_file_ids) {
     stored::RetainFile& message = *writer.add_mutation().mutable_retain_file();
@@ -217,6 +223,7 @@ std::string serialize_snapshot(const State& state) {
   write_clients(state, writer);
   write_locks(state, writer);
   write_retentions(state, writer);
+  write_replica_merges(state, writer);
   for (const auto& [key, reply] : state.command_replies) {
     *writer.add_mutation().mutable_add_command_reply() = reply;
   }

@@ -201,6 +201,9 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return set_placement(mutation.set_placement());
     case Kind::kSetReplicaState:
       return set_replica_state(mutation.set_replica_state());
+    case Kind::kSetReplicaMerge:
+      set_replica_merge(mutation.set_replica_merge());
+      return {};
     case Kind::kTrimRecords:
       return trim_records(mutation.trim_records());
     case Kind::kAdoptReplica:

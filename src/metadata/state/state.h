@@ -209,6 +209,8 @@ struct State {
   FileIdSet file_ids_with_records;            // Of any stripe.
   FileIdSet file_ids_with_aborts;             // Files whose aborted_layout_ids is not empty.
   ReplicaIndex replicas;
+  // By file and stripe.
+  std::map<std::pair<FileId, uint32_t>, stored::ReplicaMerge> replica_merges;
   absl::node_hash_map<LayoutId, Layout> layouts;
   absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;

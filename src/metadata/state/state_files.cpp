@@ -336,6 +336,15 @@ Status RecordApplier::set_replica_state(const stored::SetReplicaState& change) {
   return {};
 }
 
+void RecordApplier::set_replica_merge(const stored::ReplicaMerge& merge) {
+  const std::pair key(merge.file_id(), merge.stripe());
+  if (merge.targets().empty()) {
+    state_.replica_merges.erase(key);
+  } else {
+    state_.replica_merges[key] = merge;
+  }
+}
+
 Status RecordApplier::trim_records(const stored::TrimRecords& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   if (change.stripes_size() != change.versions_size()) {

@@ -21,6 +21,28 @@ class DeferredResyncTest : public ClusterFixture {
     }
   }
 
+  // The second server returns during the sync of the first, which then copies nothing from it.
+  void start_stalled_merge() {
+    open_files(1, 1);
+    FakeDataServer& target = data_servers_[0];
+    FakeDataServer& last_mirror = data_servers_[1];
+    for (FakeDataServer& server : data_servers_) {
+      server.finishes_copies = false;
+      server.kill_process();
+    }
+    for (FakeDataServer& server : data_servers_) {
+      simulator_.run_for(1s);
+      server.start_process();
+    }
+    wait_for_data_servers();
+    target.finishes_copies = true;
+    simulator_.run_for(2s);
+    ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
+    target.finishes_copies = false;
+    last_mirror.finishes_copies = true;
+    simulator_.run_for(3s);
+  }
+
   // Lets the copies of `server` finish. Returns how many files it has been told to sync by the time
   // that no stripe is degraded.
   size_t count_synced_files(FakeDataServer& server) {
@@ -68,25 +90,24 @@ TEST_F(DeferredResyncTest, LastReplicaInSyncSyncsAfterItsPeer) {
 }
 
 TEST_F(DeferredResyncTest, MirrorThatReturnsBeforeTheReportOfItsPeerIsMerged) {
-  open_files(1, 1);
-  FakeDataServer& target = data_servers_[0];
-  FakeDataServer& last_mirror = data_servers_[1];
-  for (FakeDataServer& server : data_servers_) {
-    server.finishes_copies = false;
-    server.kill_process();
+  start_stalled_merge();
+  EXPECT_EQ(count_synced_files(data_servers_[0]), 1);
+}
+
+TEST_F(DeferredResyncTest, StalledMergeIsRolledBackAfterFailoversAndASnapshot) {
+  start_stalled_merge();
+  for (int index = 0; index < 20; ++index) add_client();  // Their records cause a snapshot.
+  ASSERT_EQ(count_replicas("/0", data_servers_[0], pb::REPLICA_SYNCING), 1);
+  fail_over();
+  fail_over();
+  // The fake server sends each report one heartbeat late, which marks the replica as syncing again.
+  int in_sync_count = 0;
+  for (int attempt = 0; attempt < 800 && in_sync_count == 0; ++attempt) {
+    simulator_.run_for(10ms);
+    in_sync_count = count_replicas("/0", data_servers_[0], pb::REPLICA_IN_SYNC);
   }
-  for (FakeDataServer& server : data_servers_) {
-    simulator_.run_for(1s);
-    server.start_process();
-  }
-  wait_for_data_servers();
-  target.finishes_copies = true;
-  simulator_.run_for(2s);
-  ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
-  target.finishes_copies = false;
-  last_mirror.finishes_copies = true;
-  simulator_.run_for(3s);
-  EXPECT_EQ(count_synced_files(target), 1);
+  EXPECT_EQ(in_sync_count, 1);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 1);
 }
 
 TEST_F(DeferredResyncTest, DeferredReplicaDoesNotSupersedeAnAbsentMirror) {
