@@ -24,12 +24,6 @@ for statement in sys.stdin:
 """
 
 
-def expect_restored_loss(value: str) -> object:
-    return pytest.param(value, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="each rename compares the rewrite with the current size"))
-
-
 @pytest.fixture
 def machines(start_cluster: Callable[..., Cluster]) -> Machines:
     machines = Machines(start_cluster(data_servers=2, lease="4s"), 2)
@@ -118,7 +112,7 @@ def test_job_that_restarts_within_the_lease_replaces_its_file(machines: Machines
     assert rename_and_read(machines) == b"restarted"
 
 
-@pytest.mark.parametrize("mode", ["wb", expect_restored_loss("r+b")])
+@pytest.mark.parametrize("mode", ["wb", "r+b"])
 def test_growth_after_a_rewrite_does_not_restore_the_loss(machines: Machines, mode: str) -> None:
     start_writer(machines)("os.write(descriptor, b'LOST')")
     crash_writer_mount(machines)
@@ -217,8 +211,7 @@ def test_rewrite_must_exceed_a_header_of_several_commits(machines: Machines, fla
     assert rename_and_read(machines) == header + b"body"
 
 
-@pytest.mark.parametrize("growth", [
-    expect_restored_loss("append"), expect_restored_loss("allocate"), "sparse write"])
+@pytest.mark.parametrize("growth", ["append", "allocate", "sparse write"])
 def test_only_a_write_that_leaves_a_hole_restores_the_loss(machines: Machines, growth: str) -> None:
     start_writer(machines)("os.write(descriptor, b'LOST')")
     crash_writer_mount(machines)
@@ -232,6 +225,26 @@ def test_only_a_write_that_leaves_a_hole_restores_the_loss(machines: Machines, g
             os.pwrite(file.fileno(), b"tail", 100)
     write_in_place(machines, b"R")
     assert rename_and_read(machines)[:9] == (b"old" if growth == "sparse write" else b"Rewritten")
+
+
+@pytest.mark.parametrize("size", [9, 100])
+@pytest.mark.parametrize("offset, is_opened_before_abort", [(9, False), (13, False), (9, True)])
+def test_write_after_a_rewrite_must_continue_it(machines: Machines, size: int, offset: int,
+                                                is_opened_before_abort: bool) -> None:
+    client = machines.cluster.start_client()
+    start_writer(machines)("os.write(descriptor, b'LOST')")
+    file = client.open_file("/new", "w")
+    crash_writer_mount(machines)
+    wait_until(lambda: client.get_attributes("/new")["may_be_incomplete"], "the abort is recorded")
+    if not is_opened_before_abort:
+        file.close()
+        file = client.open_file("/new", "w")
+    write_in_place(machines, b"rewritten")
+    with open(machines.paths[1] / "new", "r+b") as allocated_file:
+        os.posix_fallocate(allocated_file.fileno(), 0, size)
+    file.write_pieces([(0, b"Rewritten"), (offset, b"tail")])  # More bytes than the size gains.
+    file.close()
+    assert try_rename(machines.cluster) == (offset == 9 and not is_opened_before_abort)
 
 
 @pytest.mark.skipif(not io_uring.is_available(), reason="io_uring is disabled")

@@ -202,8 +202,9 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
     allocation = file.allocation;
     allocation.record_change(file.size, size, commit.written_bytes(), commit.compressed_bytes());
   }
+  const uint64_t previous_size = file.size;
   state_.replicas.resize_file(file, size, allocation);
-  record_rewrite(file, commit);
+  record_rewrite(file, commit, previous_size);
   queue_loss_status(file);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/lost_writes.h"
 
@@ -24,9 +25,30 @@ bool is_replaced(const stored::UnreportedLoss& loss, uint64_t end) {
          loss.replaced_ranges(0).end() >= end;
 }
 
+bool is_file_replaced(const stored::UnreportedLoss& loss, const File& file) {
+  return is_replaced(loss, std::max(file.size, loss.announced_end()));
+}
+
+// For a `commit` that ends beyond `loss.rewritten_end`. False if it leaves a hole or its layout
+// predates the abort: the aborted writer's bytes may then belong after `loss.rewritten_end`.
+bool continues_rewrite(const stored::UnreportedLoss& loss, const stored::Commit& commit,
+                       uint64_t previous_size) {
+  if (commit.layout_id() < loss.first_later_layout_id()) return false;
+  uint64_t end = loss.rewritten_end();
+  for (const pb::Range& range : commit.rewritten_ranges()) {
+    if (range.offset() > end && range.offset() != previous_size) return false;
+    end = std::max(end, range.end());
+  }
+  if (commit.end_offset() <= end) return true;
+  // `rewritten_ranges` omits appends, and at its limit also other writes.
+  return std::cmp_less(commit.rewritten_ranges_size(), kMaxLostRangeCount) &&
+         commit.end_offset() > previous_size &&
+         commit.end_offset() - previous_size <= commit.written_bytes();
+}
+
 // True if the whole file has been replaced, or every byte that is known to be lost.
 bool is_repaired(const stored::UnreportedLoss& loss, const File& file) {
-  if (is_replaced(loss, std::max(file.size, loss.announced_end()))) return true;
+  if (loss.rewritten_end() > 0 || is_file_replaced(loss, file)) return true;
   if (loss.lost_ranges().empty()) return false;
   RangeSet ranges = RangeSet::decode_ranges(loss.lost_ranges());
   for (const pb::Range& range : loss.replaced_ranges()) ranges.remove_range(decode_range(range));
@@ -143,7 +165,12 @@ void record_last_close(File& file) {
   for (stored::UnreportedLoss& loss : file.unreported_losses) loss.clear_run_checksum();
 }
 
-void record_rewrite(File& file, const stored::Commit& commit) {
+void record_rewrite(File& file, const stored::Commit& commit, uint64_t previous_size) {
+  for (stored::UnreportedLoss& loss : file.unreported_losses) {
+    const uint64_t end = commit.end_offset();
+    if (loss.rewritten_end() == 0 || end <= loss.rewritten_end()) continue;
+    loss.set_rewritten_end(continues_rewrite(loss, commit, previous_size) ? end : 0);
+  }
   const RangeSet rewritten = RangeSet::decode_ranges(commit.rewritten_ranges());
   if (rewritten.is_empty()) return;
   const ByteRange content{0, file.size};
@@ -157,6 +184,7 @@ void record_rewrite(File& file, const stored::Commit& commit) {
       ranges.add_range(content);
     }
     add_replaced_ranges(loss, ranges);
+    if (is_file_replaced(loss, file)) loss.set_rewritten_end(file.size);
   }
 }
 

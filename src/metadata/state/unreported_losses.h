@@ -27,7 +27,7 @@ void record_loss_report(File& file, const stored::LossReport& report);
 // Call it when the last writable handle of the file has ended.
 void record_last_close(File& file);
 // Call it after the size has changed.
-void record_rewrite(File& file, const stored::Commit& commit);
+void record_rewrite(File& file, const stored::Commit& commit, uint64_t previous_size);
 void record_truncated_tail(File& file, uint64_t size);
 
 }  // namespace leasefs::metadata
