@@ -9,8 +9,7 @@
 
 **Fix.** It saves each changed page whole if, after reserving its stamps, the file has one writable layout and the mount
 has no running `write` to it. Any write that the comparison misses then outranks the stamps. A new epoch repeats the
-comparison, so no truncated byte returns. With an unreported loss the unit is 8 bytes, so that one store per page does
-not count as a rewrite.
+comparison, so no truncated byte returns.
 
 **Not chosen.** The only-writer status ignores a layout whose call a recall has split. Saving single bytes after the
 eighth comparison, instead of checking the epoch, still reached `index_memory`.
@@ -18,6 +17,6 @@ eighth comparison, instead of checking the epoch, still reached `index_memory`.
 **Cost.** One STAT per write-back. A store of one byte writes and charges a page, and a lost write-back can mark that page.
 
 **Open.** Beside another writable descriptor, and in a marked file, the unit is still one byte: unchanged bytes could
-overwrite a running write with an earlier stamp. A rewrite that leaves an aligned 8-byte word unchanged ends no loss.
+overwrite a running write with an earlier stamp. [So it is with an unreported loss](bug-partial-store-counted-as-rewrite.md), and a rewrite that leaves a byte unchanged ends no loss.
 
-**Test.** tests/applications/test_allocated_bytes.py. `test_completely_stored_file_is_charged_in_full[True]` is expected to fail.
+**Test.** tests/applications/test_allocated_bytes.py. `test_completely_stored_file_is_charged_in_full[True]` and `test_complete_rewrite_ends_an_unreported_loss[True]` are expected to fail.

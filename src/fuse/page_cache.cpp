@@ -137,7 +137,7 @@ Result<size_t> choose_store_unit(const Request& request, const FuseHandle& handl
   // is_only_writer() would miss a call that a recall has split, whose layout has no segment.
   if (attributes.open_transaction_count() != 1 || attributes.is_incomplete()) return 1;
   // A store into a part of a page must not count as a rewrite of the lost bytes in the rest.
-  return attributes.may_be_incomplete() ? sizeof(uint64_t) : get_page_size();
+  return attributes.may_be_incomplete() ? 1 : get_page_size();
 }
 
 // Narrows `changes` to the bytes whose stores may be unsaved, once it knows them. `content` has

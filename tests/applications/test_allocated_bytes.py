@@ -122,7 +122,7 @@ def test_array_of_small_integers_fits_an_index_of_its_own_size(
     assert is_intact
 
 
-@pytest.mark.parametrize("is_mapped", [False, True])
+@parametrize_trigger("is_mapped", "a store that changes no byte is invisible", OSError)
 def test_complete_rewrite_ends_an_unreported_loss(
         start_cluster: StartCluster, is_mapped: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="3s")
