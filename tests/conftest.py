@@ -27,9 +27,14 @@ def is_soak(request):
 
 
 @pytest.fixture
-def work_directory(request):
-    """A directory under TMPDIR. After a failure its logs stay, and the data servers' disks go."""
-    directory = Path(tempfile.mkdtemp(prefix="leasefs-test-"))
+def work_directory_parent() -> str:
+    return tempfile.gettempdir()
+
+
+@pytest.fixture
+def work_directory(request, work_directory_parent):
+    """A new directory. After a failure its logs stay, and the data servers' disks go."""
+    directory = Path(tempfile.mkdtemp(prefix="leasefs-test-", dir=work_directory_parent))
     directory.chmod(0o755)
     yield directory
     if not request.node.has_failed:

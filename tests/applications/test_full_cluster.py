@@ -117,7 +117,9 @@ def test_write_waits_for_the_release_of_a_removed_file(start_small_cluster, size
     assert_same_bytes((reader / "after").read_bytes(), data, "after")
 
 
-def test_programs_that_ignore_close_see_the_error(start_small_cluster, work_directory):
+@pytest.mark.parametrize("is_exhausted", [False, True])
+def test_programs_that_ignore_close_see_the_error(start_small_cluster, work_directory,
+                                                  is_exhausted):
     cluster = start_small_cluster()
     directory = cluster.mount().path
     (work_directory / "writer.f90").write_text(FORTRAN_WRITER)
@@ -127,14 +129,24 @@ def test_programs_that_ignore_close_see_the_error(start_small_cluster, work_dire
     original = (work_directory / "in.nc").read_bytes()
     shutil.copyfile(work_directory / "in.nc", directory / "in.nc")
     fill_cluster(directory, 3 * MIB)
-    exhaust_space_for_file(directory, len(original))
-    for command in (["ncks", "-O", "in.nc", "in.nc"], ["nccopy", "in.nc", "out.nc"],
-                    ["ncap2", "-O", "-s", "v=v+1", "in.nc", "in.nc"], [work_directory / "writer"]):
+    if is_exhausted:
+        exhaust_space_for_file(directory, len(original))
+    for command in (["ncks", "-h", "-O", "in.nc", "in.nc"], ["nccopy", "in.nc", "out.nc"],
+                    ["ncap2", "-h", "-O", "-s", "v=v+1", "in.nc", "in.nc"],
+                    [work_directory / "writer"]):
         names = set(os.listdir(directory))
         result = run_program(directory, *command)
-        assert result.returncode != 0, command
-        assert "No space left" in result.stdout + result.stderr, result
-        for name in set(os.listdir(directory)) - names:
+        new_names = set(os.listdir(directory)) - names
+        if result.returncode == 0 and not is_exhausted:  # The output must equal a local run's.
+            run_program(work_directory, *command).check_returncode()
+            original = (work_directory / "in.nc").read_bytes()
+            for name in new_names | {"in.nc"}:
+                assert_same_bytes((cluster.mount().path / name).read_bytes(),
+                                  (work_directory / name).read_bytes(), name)
+        else:
+            assert result.returncode != 0, command
+            assert "No space left" in result.stdout + result.stderr, result
+        for name in new_names:
             (directory / name).unlink()
     assert_same_bytes((cluster.mount().path / "in.nc").read_bytes(), original, "in.nc")
 

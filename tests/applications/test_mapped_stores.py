@@ -33,16 +33,22 @@ def store_past_length(mapping: mmap.mmap, offset: int, data: bytes) -> None:
     ctypes.memmove(ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + offset, data, len(data))
 
 
+PROCESS_VM_READV = ctypes.CDLL(None, use_errno=True).process_vm_readv
+
+
+class UnreadablePageError(OSError):
+    pass
+
+
 def store_or_fail(mapping: mmap.mmap, offset: int, data: bytes) -> None:
     """As store_past_length(), but a page with a reported loss raises EIO instead of SIGBUS."""
     address = ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + offset
-    with open(os.memfd_create("store"), "r+b", buffering=0) as source:
-        source.write(data)
-        try:
-            os.preadv(source.fileno(), [(ctypes.c_char * len(data)).from_address(address)], 0)
-        except OSError as error:
-            assert error.errno == errno.EFAULT
-            raise OSError(errno.EIO, f"the page at offset {offset} is unreadable") from error
+    target, source = [(ctypes.c_void_p * 2)(ctypes.cast(base, ctypes.c_void_p), len(data))
+                      for base in (address, data)]
+    count, flags = ctypes.c_ulong(1), ctypes.c_ulong(0)
+    if PROCESS_VM_READV(os.getpid(), target, count, source, count, flags) != len(data):
+        assert ctypes.get_errno() == errno.EFAULT
+        raise UnreadablePageError(errno.EIO, f"the page at offset {offset} is unreadable")
 
 
 @pytest.mark.parametrize("offset,size", [(64, 16 << 20), (0, (16 << 20) + 100)])

@@ -18,13 +18,14 @@ from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor, start_script
 from applications.test_lost_checkpoints import write_bytes_at
-from applications.test_mapped_stores import map_and_append, store_or_fail
+from applications.test_mapped_stores import UnreadablePageError, map_and_append, store_or_fail
 from applications.test_mount_shutdown import FILE_COUNT, MNT_FORCE
 from applications.test_signals import EXIT_TIMEOUT, pause_servers
 from applications.test_unchecked_writes import lose_write
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
 from support.cluster import Cluster
 from support.kernel import HAS_MAPPING_QUERY
+from support.processes import wait_until
 from support.releases import FIRST_RELEASE, get_release_binary
 from support.users import needs_root
 
@@ -149,10 +150,18 @@ def test_zero_over_saved_bytes_after_a_write_back_beside_an_extension(cluster: C
                 run_concurrently(
                     (0.001, lambda: os.pwrite(descriptor, b"x", 2 * mmap.PAGESIZE)),
                     (0.0001 * (index % 40), lambda: os.pread(descriptor, 1, 0)))
-                store_or_fail(mapping, 150, b"\0")
+                try:
+                    store_or_fail(mapping, 150, b"\0")
+                except UnreadablePageError:
+                    wait_until(
+                        lambda: cluster.run_json_command("stat", f"/{index}")["is_incomplete"],
+                        "the file is marked incomplete")
+                    raise
                 mapping.flush()
         except OSError as error:
-            if error.errno != errno.EIO:  # A reported loss is permitted.
+            # A reported loss is permitted, unless close() has replaced a failed check with it.
+            if error.errno != errno.EIO or isinstance(error.__context__,
+                                                      (AssertionError, TimeoutError)):
                 raise
         else:
             assert paths[1].read_bytes()[150] == 0
@@ -182,7 +191,8 @@ def test_local_growth_keeps_a_concurrent_commit_of_another_machine(cluster: Clus
 
 @needs_shared_mappings
 @pytest.mark.parametrize("mapped_name", ["other", pytest.param("file", marks=pytest.mark.xfail(
-    not HAS_MAPPING_QUERY, reason="the page fault waits for a commit that waits for the call"))])
+    not HAS_MAPPING_QUERY, raises=AssertionError,
+    reason="the page fault waits for a commit that waits for the call"))])
 def test_mapped_buffer_may_be_evicted_during_a_library_write(cluster: Cluster,
                                                              mapped_name: str) -> None:
     root = cluster.mount().path

@@ -14,6 +14,12 @@ OFFER_INTERVAL = 3
 STALL_THRESHOLD = 0.18
 
 
+@pytest.fixture
+def work_directory_parent() -> str:
+    """On a disk, the flushes of other tests can exceed STALL_THRESHOLD."""
+    return "/dev/shm"
+
+
 @pytest.mark.parametrize("is_handover", [False, True])
 def test_commits_do_not_stall_after_a_handover(
         start_cluster: StartCluster, is_handover: bool) -> None:
