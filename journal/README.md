@@ -143,37 +143,38 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
-- [`df` miscounts the replacement reserve for the files of its own mount (open)](bug-df-subtracts-the-reserve-of-a-closed-file.md)
+- [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
+- [`df` shows more than fits beside another client's open file (open)](bug-df-beside-another-writer.md)
+- [The space that `df` shows does not fit into one file (open)](bug-df-has-no-margin.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
-- [A drain fills one disk of its target, and `--wait` hangs (open)](bug-drain-to-fragmented-disks-hangs.md)
-- [A write to an empty file sometimes times out if both its mirrors are down (open)](bug-empty-file-keeps-down-mirrors.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
+- [Failed write-backs delay an unlock on a full cluster (open)](bug-failed-write-backs-delay-unlock.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
+- [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
 - [A late copy of a drain request undid the undrain (open)](bug-late-operator-request.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
-- [After `umount -f -l`, a file with lost stores replaces another (open)](bug-mapping-holder-is-unknown.md)
-- [A merge from an unreachable mirror blocked commits; after a failover it still does (open)](bug-merge-from-unreachable-mirror.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [A rebalance never ends if the emptiest server takes no replica (open)](bug-rebalance-to-full-target-never-ends.md)
-- [The room for a replacement was too small (open)](bug-replacement-room-is-too-small.md)
-- [A restore marked a file that was rewritten after an upgrade (open)](bug-restore-marks-file-rewritten-after-upgrade.md)
-- [A restore undoes a `chmod` and keeps the later bytes (open)](bug-restore-undoes-chmod.md)
-- [A disk that is too small for a replica counts as its reserve (open)](bug-small-disk-counts-as-reserve.md)
+- [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
+- [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
+- [After a restore, a partly deleted file read as zeros (open)](bug-restore-of-partly-deleted-file.md)
+- [A restore undoes the `chmod` of a directory and keeps the later bytes of its files (open)](bug-restore-undoes-directory-chmod.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
-- [A rename stays refused after two handles repeat the lost writes (open)](bug-two-handles-repeat-writes.md)
+- [A truncate directly after a writer's power loss does not end its loss (open)](bug-truncate-before-missed-renewal.md)
 - [A write stalls if two data servers have slow links (open)](bug-two-slow-servers.md)
+- [A rewrite may end before the unannounced writes of a crashed client (open)](bug-unannounced-growth.md)
 - [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bug-undelete-of-old-shared-tree.md)
-- [A crashed writer without a write segment leaves no unreported loss (partly fixed)](bug-writers-without-segments.md)
+- [A write-back saves one extent per run of changed bytes (open)](bug-write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:
 
 - [An abandoned copy blocked writes for a minute](bug-abandoned-copy-session.md)
 - [`RWF_APPEND` overwrote a record or left a gap](bug-append-at-cached-size.md)
+- [An unrelated append cleared the mark of a lost tail](bug-append-counted-as-rewrite.md)
 - [A damaged etcd member gave old backups](bug-backup-from-stale-etcd-member.md)
 - [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
 - [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
@@ -191,17 +192,20 @@ Fixed; an entry names any part that remains:
 - [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
 - [`df` showed the space of a drain's queued copies as available](bug-df-ignores-queued-copies.md)
 - [`df` showed more than fits into a file if the servers' free space differs](bug-df-ignores-unequal-free-space.md)
+- [`df` miscounts the replacement reserve for the files of its own mount](bug-df-subtracts-the-reserve-of-a-closed-file.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
 - [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
 - [`drain --wait` failed for a problem that did not block the drain](bug-drain-fails-for-unrelated-problem.md)
 - [A drain filled one disk of its target](bug-drain-fills-disk.md)
 - [A drain deleted a source that it could not read](bug-drain-of-unreadable-source.md)
 - [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
+- [A drain fills one disk of its target, and `--wait` hangs](bug-drain-to-fragmented-disks-hangs.md)
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
 - [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
 - [A drain waited silently for a stripe without a source](bug-drain-without-source.md)
 - [A mirror with an empty disk superseded the absent, intact one](bug-emptied-mirror-replaces-absent-one.md)
 - [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
+- [A write to an empty file timed out if both its mirrors had just stopped](bug-empty-file-keeps-down-mirrors.md)
 - [An empty path named the root](bug-empty-path-names-root.md)
 - [A crash after an earlier expiry left no unreported loss](bug-empty-report-preceded-reopen.md)
 - [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
@@ -216,6 +220,7 @@ Fixed; an entry names any part that remains:
 - [A moved etcd member and its old machine displaced each other](bug-etcd-moved-member.md)
 - [A data server acknowledged the batches of the previous owner of its address](bug-exchanged-addresses.md)
 - [A process exited with 0 before its commit](bug-exit-before-commit.md)
+- [The expiry of an idle mount discarded the lost ranges of an abort](bug-expiry-discarded-lost-ranges.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
 - [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
 - [Three tests that failed intermittently](bug-flaky-tests.md)
@@ -232,8 +237,11 @@ Fixed; an entry names any part that remains:
 - [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
 - [A restore set aside the replicas of a file that grew during a rolling upgrade](bug-growth-in-upgrade-rejects-replicas.md)
 - [The record of a growth misled the inventory after a restore](bug-growth-record-misleads-inventory.md)
+- [Growth restored a loss that a rewrite had ended](bug-growth-restored-loss.md)
 - [A handover for one client locked out all others](bug-handover-locks-out-clients.md)
+- [Handover offers delay commits](bug-handover-offers-stall-commits.md)
 - [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
+- [The update of a committed header counted as a rewrite](bug-header-update-counted-as-rewrite.md)
 - [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
 - [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
 - [Without free inodes, `write` succeeded and `close` failed](bug-inode-exhaustion.md)
@@ -246,7 +254,6 @@ Fixed; an entry names any part that remains:
 - [A sole writer without any data server outlasted its timeout](bug-isolated-writer-never-times-out.md)
 - [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
-- [The last mapped page: stores vanished, and zeros replaced saved bytes](bug-last-mapped-page.md)
 - [A late mark damaged what was saved after the loss](bug-late-mark.md)
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
@@ -264,16 +271,23 @@ Fixed; an entry names any part that remains:
 - [A waiting `flock` returned errno 512](bug-lock-wait-errno-512.md)
 - [A lost lock failed readers that had never locked (open on mounts)](bug-lost-lock-fails-other-readers.md)
 - [A lost overwrite read as the older bytes](bug-lost-overwrite.md)
+- [Strided patterns evicted lost writes with exact stamps](bug-lost-pattern-stamps.md)
 - [Stores that were lost with a lock marked nothing](bug-lost-stores-under-lock.md)
 - [A file with a lost tail was copied without an error](bug-lost-tail.md)
 - [`quota set` returned before the writers knew a lower limit](bug-lowered-limit-not-awaited.md)
 - [A buffer that mapped the same file deadlocked the library](bug-mapped-buffer-deadlock.md)
+- [After `umount -f -l`, a file with lost stores replaced another](bug-mapping-holder-is-unknown.md)
+- [A merge from an unreachable mirror blocked commits](bug-merge-from-unreachable-mirror.md)
+- [A mirror that returned during a copy round counted as its source](bug-mirror-returns-during-copy.md)
 - [Two replicas in one failure domain counted as two mirrors](bug-mirrors-in-one-domain.md)
 - [Some arguments meant something else than they said](bug-misleading-command-arguments.md)
 - [`munmap` ended a later record lock](bug-munmap-ends-later-lock.md)
 - [`mv` replaced a link to a directory](bug-mv-replaces-link-to-directory.md)
 - [A directory listed as empty, and calls failed after they had taken effect](bug-name-races.md)
+- [A sequential write after a truncate sent no notice](bug-no-notice-after-truncate.md)
 - [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
+- [A delayed notice outlived a truncate](bug-notice-after-truncate.md)
+- [A tail that was lost in a metadata outage needed no rewrite](bug-notice-lost-in-outage.md)
 - [An old disk of the last mirror was trusted, and `status` showed no degraded stripe](bug-old-disk-of-last-mirror.md)
 - [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
@@ -283,12 +297,15 @@ Fixed; an entry names any part that remains:
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
 - [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
 - [A library client's own rename committed nothing](bug-own-rename-committed-nothing.md)
+- [A store of one byte in eight counted as a rewrite](bug-partial-store-counted-as-rewrite.md)
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
+- [Steps that plan wide files were far longer than intended](bug-planning-steps-are-too-long.md)
 - [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
 - [`put` copied the holes of a crashed writer as zeros](bug-put-ignores-seek-error.md)
 - [`put` left its temporary file](bug-put-leaves-temporary-file.md)
 - [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
+- [Under a byte quota, saved data counted as a hole](bug-quota-counts-data-as-hole.md)
 - [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
 - [A data server reported read errors after they had ended](bug-read-error-outlives-repair.md)
 - [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
@@ -296,6 +313,7 @@ Fixed; an entry names any part that remains:
 - [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
 - [A rebalance moved one replica back and forth without end](bug-rebalance-oscillates.md)
 - [A rebalance left overwritten sparse files in place](bug-rebalance-skips-sparse-files.md)
+- [A rebalance never ends if the emptiest server takes no replica](bug-rebalance-to-full-target-never-ends.md)
 - [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
 - [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)
 - [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
@@ -309,6 +327,7 @@ Fixed; an entry names any part that remains:
 - [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
 - [Repeated writes between lost ranges kept a rename refused](bug-repeated-writes-in-gaps.md)
 - [The library's documented recovery ended in a refused rename](bug-repeated-writes-refused-rename.md)
+- [The room for a replacement was too small](bug-replacement-room-is-too-small.md)
 - [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
 - [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
 - [One unlink was executed twice](bug-request-of-forgotten-client.md)
@@ -318,6 +337,7 @@ Fixed; an entry names any part that remains:
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
 - [After a restore, a stripe on a removed disk read as zeros](bug-restore-after-disk-removal.md)
 - [After a restore, a stripe on a replaced disk read as zeros](bug-restore-after-disk-replacement.md)
+- [A restore served old bytes after a change of a failure domain](bug-restore-after-domain-change.md)
 - [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
 - [A restore changed the modification time of an unwritten file](bug-restore-changes-time-of-unwritten-file.md)
 - [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
@@ -326,10 +346,14 @@ Fixed; an entry names any part that remains:
 - [A restore dropped the mark of a failed write-back](bug-restore-drops-mark-of-lost-stores.md)
 - [A restore dropped the mark of a lost tail or overwrite](bug-restore-drops-mark-without-holes.md)
 - [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
+- [A restore kept the set-group-ID bit of a written file](bug-restore-keeps-set-group-id.md)
 - [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
 - [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
 - [A restore's mark ended at the size in the backup](bug-restore-mark-ends-at-backup-size.md)
+- [A restore marked a file that was rewritten after an upgrade](bug-restore-marks-file-rewritten-after-upgrade.md)
+- [A restore marked intact files if data servers had joined during an upgrade](bug-restore-marks-files-after-early-join.md)
 - [A restore marked an intact file whose writer was killed](bug-restore-marks-intact-file.md)
+- [Disks that were replaced before the backup marked intact files](bug-restore-misdates-disk-replacement.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
@@ -340,6 +364,9 @@ Fixed; an entry names any part that remains:
 - [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
 - [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
 - [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
+- [A restore undid a `chmod` if one stripe was lost](bug-restore-undoes-chmod-after-stripe-loss.md)
+- [A restore undid a `chmod` from before or during an upgrade](bug-restore-undoes-chmod-during-upgrade.md)
+- [A restore undid a `chmod` and kept the later bytes](bug-restore-undoes-chmod.md)
 - [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
 - [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
 - [After a restore, a replica that failed to load counted as empty](bug-restore-unreadable-replica.md)
@@ -347,6 +374,7 @@ Fixed; an entry names any part that remains:
 - [A process that resumed counted as a mirror of files that it lacked](bug-resumed-server-skips-listing.md)
 - [Of two copies on one server, the intact one was deleted](bug-returning-disk.md)
 - [A daemon detached a successor with its device number](bug-reused-device-number.md)
+- [A rewrite counted although it ended before known lost ranges](bug-rewrite-ended-before-lost-ranges.md)
 - [`rm -r` followed a new link out of its tree](bug-rm-follows-new-symlink.md)
 - [`rm -rf` stopped at a file that had vanished](bug-rm-force-stops-at-vanished-file.md)
 - [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
@@ -362,6 +390,7 @@ Fixed; an entry names any part that remains:
 - [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
 - [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
+- [A disk that is too small for a replica counts as its reserve](bug-small-disk-counts-as-reserve.md)
 - [A create gave `ENOSPC` just after a snapshot](bug-snapshot-peak-refuses-creates.md)
 - [A snapshot of a running data server took its name during a failover](bug-snapshot-takes-server-name.md)
 - [Spares kept too much room](bug-spare-room-is-miscounted.md)
@@ -381,6 +410,8 @@ Fixed; an entry names any part that remains:
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
 - [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
 - [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
+- [A job that restarted within the lease could not rename its new file](bug-truncate-preceded-abort.md)
+- [A rename stayed refused after two handles repeated the lost writes](bug-two-handles-repeat-writes.md)
 - [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
 - [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
 - [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
@@ -396,6 +427,7 @@ Fixed; an entry names any part that remains:
 - [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
 - [The first compressed write at a thread limit aborted the program](bug-worker-start-at-thread-limit.md)
 - [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
+- [A crashed writer without a write segment left no unreported loss](bug-writers-without-segments.md)
 - [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
 
 ## Superseded decisions

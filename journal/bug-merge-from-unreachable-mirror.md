@@ -16,6 +16,8 @@ Metadata format 4 gains a mutation, written at the start and the end of each str
 
 **Not tried.** From reading: if all other mirrors restart or are retired within those 5 s, commits wait until the unreachable server is stopped or reachable.
 
+A report from before a rollback undoes it for 5 s. With the unit test's fake server, whose reports are always late, that repeats without end; real servers have not shown it.
+
 **Test.** `test_mirror_that_returns_with_a_closed_port_blocks_no_commit`, with and without `has_new_term`; `StalledMergeIsRolledBackAfterFailoversAndASnapshot`.
 
 ## A merge superseded the last replica in sync
