@@ -10,7 +10,7 @@ import pytest
 from cluster import test_disk_capacities
 from cluster.test_disk_capacities import catch_error, create_file, get_available_mib, start_client
 from cluster.test_move_planning import StartCluster
-from cluster.test_spare_servers import SPACE_REPORT_SECONDS
+from cluster.test_spare_servers import SPACE_REPORT_SECONDS, write_blocks
 from cluster.workloads import MIB
 from support.users import needs_root
 
@@ -18,13 +18,9 @@ pytestmark = needs_root
 
 start_disk_cluster = test_disk_capacities.start_disk_cluster
 
-has_low_growth_limit = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="get_max_growth_bytes() is per replica, but limits the grants of the whole server")
-
 
 @pytest.mark.parametrize("sizes_mib, stripe_count", [
-    ([256], 256), ([128, 128], 16), pytest.param([128, 128], 256, marks=has_low_growth_limit)])
+    ([256], 256), ([128, 128], 16), ([128, 128], 256), ([64] * 4, 256)])
 def test_wide_file_gets_the_available_space(
         start_disk_cluster: StartCluster, sizes_mib: list[int], stripe_count: int) -> None:
     cluster = start_disk_cluster(4, sizes_mib)
@@ -33,7 +29,7 @@ def test_wide_file_gets_the_available_space(
                        striping={"stripe_count": stripe_count}) is None
 
 
-@pytest.mark.parametrize("stripe_count", [4, pytest.param(128, marks=has_low_growth_limit)])
+@pytest.mark.parametrize("stripe_count", [4, 128, 256])
 def test_stopped_client_does_not_block_a_wide_file_in_an_empty_cluster(
         start_disk_cluster: StartCluster, stripe_count: int) -> None:
     cluster = start_disk_cluster(4, [4096, 4096])
@@ -49,3 +45,15 @@ def test_stopped_client_does_not_block_a_wide_file_in_an_empty_cluster(
         start_time = time.monotonic()
         client.write_file("/file", b"x", offset=len(data))
         assert time.monotonic() - start_time < 3
+
+
+@pytest.mark.parametrize("sizes_mib, stripe_count", [
+    ([64, 64], 64), ([28, 92], 32), ([20, 27, 73], 128)])
+def test_wide_file_that_fills_the_disks_survives_a_server_failure(
+        start_disk_cluster: StartCluster, sizes_mib: list[int], stripe_count: int) -> None:
+    cluster = start_disk_cluster(4, sizes_mib)
+    time.sleep(SPACE_REPORT_SECONDS)
+    file = start_client(cluster).open_file("/file", "w", striping={"stripe_count": stripe_count})
+    assert catch_error(errno.ENOSPC, write_blocks, file, 256) is not None
+    cluster.kill_nodes("ds1")
+    assert catch_error(errno.ETIMEDOUT, file.close) is None, cluster.run_command("status").stdout

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <vector>
 
+#include "common/arithmetic.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -77,6 +79,18 @@ uint64_t compute_max_replica_bytes(std::span<const uint64_t> disk_sizes, uint32_
   const auto size = sizes.end() - replica_count;
   std::ranges::nth_element(sizes, size);
   return *size;
+}
+
+uint64_t compute_max_growth_bytes(std::span<const uint64_t> disk_sizes, uint32_t replica_count,
+                                  uint64_t replica_bytes) {
+  const uint64_t replica_growth_bytes =
+      subtract_saturating(compute_max_replica_bytes(disk_sizes, replica_count), replica_bytes);
+  // Replicas also fit if the total space exceeds their sum by the largest one for each disk but
+  // one. A byte of growth raises that requirement by at most one byte per disk.
+  const uint64_t surplus_bytes =
+      subtract_saturating(std::reduce(disk_sizes.begin(), disk_sizes.end()),
+                          (replica_count + disk_sizes.size() - 1) * replica_bytes);
+  return std::max(replica_growth_bytes, surplus_bytes / disk_sizes.size());
 }
 
 // A server has at least two replicas of a file with the default striping, so with several targets,

@@ -23,6 +23,11 @@ std::map<ServerId, double> count_incoming_replicas(
 // Returns the largest size of which `replica_count` replicas, at least 1, fit into `disk_sizes`.
 uint64_t compute_max_replica_bytes(std::span<const uint64_t> disk_sizes, uint32_t replica_count);
 
+// Returns a total by which `replica_count` replicas of at most `replica_bytes` can grow and still
+// fit into `disk_sizes`, however the growth is distributed among them.
+uint64_t compute_max_growth_bytes(std::span<const uint64_t> disk_sizes, uint32_t replica_count,
+                                  uint64_t replica_bytes);
+
 // Returns the part of `free_bytes` that a file with `target_count` may fill.
 uint64_t get_usable_bytes(uint64_t free_bytes, double target_count);
 

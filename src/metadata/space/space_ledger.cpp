@@ -629,8 +629,8 @@ uint64_t SpaceLedger::get_max_growth_bytes(ServerId id, FileId file_id) const {
   std::vector<uint64_t> disk_sizes;
   disk_sizes.reserve(servers_[id].disks.size());
   for (const pb::DiskFreeSpace& disk : servers_[id].disks) disk_sizes.push_back(disk.free_bytes());
-  return subtract_saturating(compute_max_replica_bytes(disk_sizes, incoming_count),
-                             largest_bytes + largest_bytes / kReplacementBytesPerMarginByte);
+  return compute_max_growth_bytes(disk_sizes, incoming_count,
+                                  largest_bytes + largest_bytes / kReplacementBytesPerMarginByte);
 }
 
 pb::ReplacementReserve SpaceLedger::get_replacement_reserve(ServerId id) const {

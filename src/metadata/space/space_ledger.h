@@ -144,8 +144,8 @@ class SpaceLedger {
                                        uint64_t planned_bytes) const;
   // The size of the largest replacement that a disk of `id` can take; UINT64_MAX with one disk.
   [[nodiscard]] uint64_t get_max_disk_bytes(ServerId id) const;
-  // By how much the file's replicas can grow before those that `id` gets at a failure no longer
-  // fit its disks.
+  // By how much the file's replicas can grow in total before those that `id` gets at a failure may
+  // no longer fit its disks.
   [[nodiscard]] uint64_t get_max_growth_bytes(ServerId id, FileId file_id) const;
   [[nodiscard]] pb::ReplacementReserve get_replacement_reserve(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
