@@ -9,10 +9,7 @@ from cluster.test_move_planning import StartCluster
 
 
 @pytest.mark.parametrize("mode, delay_seconds", [
-    ("r+b", 0.05), ("ab", 1),
-    pytest.param("ab", 0.05, marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError,
-        reason="an OPEN within 0.3 s grants no only writer, so the append waits for a fence"))])
+    ("r+b", 0.05), ("ab", 1), ("ab", 0), ("ab", 0.05), ("a+b", 0.05)])
 def test_first_append_does_not_wait_for_stopped_mirrors_of_another_stripe(
         start_cluster: StartCluster, mode: str, delay_seconds: float) -> None:
     cluster = start_cluster(data_servers=6, metadata_servers=1)

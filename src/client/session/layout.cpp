@@ -77,7 +77,7 @@ Task<Status> Layout::synchronize_view(ByteRange range) {
 }
 
 Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::Iomode iomode,
-                                     Backoff& backoff) {
+                                     Backoff& backoff, bool accepts_only_writer) {
   if (is_being_released(required, iomode)) {
     while (get_status() && is_being_released(required, iomode)) co_await wait_for_change();
     co_return get_status();
@@ -92,6 +92,7 @@ Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::
 
   pb::LayoutGet::Request request;
   request.set_iomode(iomode);
+  request.set_accepts_only_writer(accepts_only_writer);
   *request.mutable_required() = encode_range(required);
   *request.mutable_desired() = encode_range(desired);
   request.set_known_epoch(get_epoch());

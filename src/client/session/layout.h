@@ -41,8 +41,9 @@ class Layout : public LayoutState {
   Task<Status> synchronize_view(ByteRange range);
   // Sends one LAYOUTGET, or waits for a release that is in the way. The caller checks again, and
   // passes the same `backoff` if it must call again.
+  // See pb::LayoutGet for `accepts_only_writer`.
   Task<Status> request_segment(ByteRange required, ByteRange desired, pb::Iomode iomode,
-                               Backoff& backoff);
+                               Backoff& backoff, bool accepts_only_writer = false);
   // Returns once permits(required, iomode) is true.
   Task<Status> acquire_segment(ByteRange required, ByteRange desired, pb::Iomode iomode);
 

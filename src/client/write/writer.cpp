@@ -248,8 +248,8 @@ Task<Status> Writer::admit_call(WriteCall& call) {
     }
     const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
     CO_RETURN_IF_ERROR(co_await layout_.request_segment(
-        call.range, kWholeFile, needs_exclusive ? pb::IOMODE_EXCLUSIVE : pb::IOMODE_WRITE,
-        backoff));
+        call.range, kWholeFile, needs_exclusive ? pb::IOMODE_EXCLUSIVE : pb::IOMODE_WRITE, backoff,
+        /*accepts_only_writer=*/needs_exclusive));
   } while (!try_admit_call(call));
   co_return Status();
 }

@@ -286,7 +286,7 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
 
 Task<Status> LayoutService::grant_segment(const Caller& caller,
                                           const pb::LayoutGet::Request& request) {
-  const pb::Iomode iomode = request.iomode();
+  pb::Iomode iomode = request.iomode();
   CO_RETURN_IF_ERROR(check_iomode(iomode));
   const ByteRange required = decode_range(request.required());
   if (required.is_empty()) {
@@ -294,7 +294,15 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
                          required.offset, required.end);
   }
   const bool is_writable = iomode >= pb::IOMODE_WRITE;
-  CO_RETURN_IF_ERROR(sessions_.get_own_layout(caller, request.layout_id()));
+  CO_ASSIGN_OR_RETURN(const Layout* requester,
+                      sessions_.get_own_layout(caller, request.layout_id()));
+  if (iomode == pb::IOMODE_EXCLUSIVE && request.accepts_only_writer() && requester->may_write) {
+    // IOMODE_WRITE needs no fence of earlier writers, which a stopped data server would delay.
+    const File& file = term_.state.files.at(requester->file_id);
+    if (file.writer_ids.empty() && !conflict_queue_.has_exclusive_user(file)) {
+      iomode = pb::IOMODE_WRITE;
+    }
+  }
   journal_soft_layout(term_, request.layout_id());
   ConflictQueue::Claim claim(conflict_queue_);
   while (true) {
