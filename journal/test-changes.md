@@ -198,3 +198,17 @@ These edits are proposed, and have not been applied or run.
 | The case `has_failover` uses `restart_metadata_server` (`0c60382`) | Outdated: it awaited full redundancy, which now needs the last report | As strict. It kills the server in place of a clean stop, and has the same assertion |
 | `test_restore_waits_for_a_server_with_a_new_failure_domain` gains `is_change_listed` (`0c60382`) | Not wrong | Both old cases are unchanged |
 | `test_truncate_ends_the_loss_of_an_unresponsive_writer` no longer suppresses the rename's error (`faaf023`) | Not wrong | Stricter |
+
+## Changes in `f83f9ff`, `324081e`, `0ba358a` and `8c56d36`
+
+An independent tester, a model, read these changes and wrote none of them. It did not run the changed tests.
+
+| Change | Verdict |
+| --- | --- |
+| The case `is_mapped` of `test_complete_rewrite_ends_an_unreported_loss` is an expected failure (`0ba358a`) | **Loosened.** The old test was not wrong. The strict mark records a regression: a complete rewrite through a mapping no longer permits the rename. It also accepts any `OSError` of the set-up |
+| `test_programs_that_ignore_close_see_the_error` gains `is_exhausted` (`8c56d36`) | Stricter. The old case keeps its assertions, and a success in the new one needs the exact output. It does not check that a successful program created its output file |
+| `store_or_fail` uses `process_vm_readv`, and `EFAULT` requires `is_incomplete` (`8c56d36`) | Stricter |
+| `test_mapped_buffer_may_be_evicted_during_a_library_write` has `raises=AssertionError` (`8c56d36`) | Stricter |
+| `test_commits_do_not_stall_after_a_handover` runs on tmpfs (`8c56d36`) | The same threshold, so as strict for timer stalls. It no longer detects a stall from additional disk flushes |
+| `test_stripe_whose_mirrors_are_on_absent_disks_is_no_hole` starts maintenance (`324081e`) | The same assertions. The backup precedes the maintenance, so the restored state is the same |
+| The case `has_new_term` must pass, and `start_stalled_merge` is extracted (`f83f9ff`) | Stricter, and the same steps and assertions |
