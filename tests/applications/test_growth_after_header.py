@@ -11,14 +11,9 @@ from applications.test_rewrite_recognition import (
 from support.cluster import Cluster
 
 BODY_SIZE = 8192
-HIDDEN_HOLE = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="continues_rewrite() accepts a write at previous_size above rewritten_end")
 
 
-@pytest.mark.parametrize("growth_call", [
-    "pwrite", pytest.param("ftruncate", marks=HIDDEN_HOLE),
-    pytest.param("fallocate", marks=HIDDEN_HOLE)])
+@pytest.mark.parametrize("growth_call", ["pwrite", "ftruncate", "fallocate"])
 def test_header_and_trailer_do_not_replace_a_lost_body(
         start_cluster: Callable[..., Cluster], growth_call: str) -> None:
     machines = Machines(start_cluster(data_servers=2, metadata_servers=1, lease="3s"), 2)

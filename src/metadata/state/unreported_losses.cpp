@@ -36,14 +36,13 @@ bool continues_rewrite(const stored::UnreportedLoss& loss, const stored::Commit&
   if (commit.layout_id() < loss.first_later_layout_id()) return false;
   uint64_t end = loss.rewritten_end();
   for (const pb::Range& range : commit.rewritten_ranges()) {
-    if (range.offset() > end && range.offset() != previous_size) return false;
+    if (range.offset() > end) return false;
     end = std::max(end, range.end());
   }
   if (commit.end_offset() <= end) return true;
   // `rewritten_ranges` omits appends, and at its limit also other writes.
   return std::cmp_less(commit.rewritten_ranges_size(), kMaxLostRangeCount) &&
-         commit.end_offset() > previous_size &&
-         commit.end_offset() - previous_size <= commit.written_bytes();
+         previous_size <= end && commit.end_offset() - previous_size <= commit.written_bytes();
 }
 
 // True if the whole file has been replaced, or every byte that is known to be lost.
