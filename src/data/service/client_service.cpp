@@ -325,7 +325,8 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const StorePointer store,
                       co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
   if (store->get_version() < request.min_version()) {
-    if (replica->is_next_version_lost(ticket.epoch())) {
+    // A disk that hangs may return with that version.
+    if (replica->is_next_version_lost(ticket.epoch()) && server_.hung_disk_count == 0) {
       co_return make_error(ErrorCode::kCorrupt, "stripe {} cannot obtain version {} from a peer",
                            request.stripe(), store->get_version() + 1);
     }

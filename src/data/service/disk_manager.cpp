@@ -205,6 +205,7 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   }
   slot.disk = disk;
   slot.failure = {};
+  if (std::exchange(slot.is_hung, false)) --shared_.hung_disk_count;
   probe.start_probes(identity_);
   if (!is_started_) co_return Status();
   const size_t replica_count = disk->get_replicas().get_replica_count();
@@ -292,6 +293,8 @@ Task<Status> DiskManager::monitor_disk(Slot& slot) {
     };
     if (std::max(stall_duration, probe_duration) >= shared_.options.disk_timeout &&
         std::ranges::any_of(router_.list_disks(), is_other_responsive)) {
+      slot.is_hung = true;
+      ++shared_.hung_disk_count;
       co_return make_error(ErrorCode::kIo, "no operation has completed for {} s",
                            convert_to_seconds(shared_.options.disk_timeout));
     }

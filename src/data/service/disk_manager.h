@@ -46,6 +46,7 @@ class DiskManager {
     Status open_status = make_error(ErrorCode::kIo, "it is being opened");
     bool is_identity_read = false;  // The first attempt knows the identity, or that there is none.
     bool is_attempted = false;
+    bool is_hung = false;    // It counts in `hung_disk_count`.
     Duration reuse_delay{};  // Doubles with each failure, until the disk is replaced.
     LocalTime failure_time;
     Duration probe_duration{};  // Of the running probe, without pauses of the process.

@@ -1,0 +1,7 @@
+# A read failed as corrupt while the only intact mirror's disk hung
+
+- **Found by** the simulator, with seed 609. One mirror had a new, empty disk. The other's disk hung for longer than `disk_timeout`, and returned intact later. A read between those events failed at once.
+- **Cause.** The server had taken the disk out of use. Its empty replica on another disk found no source, and reported the data as lost.
+- **Fix.** Until such a disk is in use again, its server answers `kNotReady`, so the read waits as for a server that is down.
+- **Cost.** Meanwhile, a read of data that really is lost ends at `operation_timeout` instead of at once.
+- **Test.** That seed of `simulated_cluster`, which fails without the fix. Later changes can shift the seed. It has not been shown on real processes.
