@@ -150,6 +150,7 @@ Open:
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [Failed write-backs delay an unlock on a full cluster (open)](bug-failed-write-backs-delay-unlock.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
+- [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bug-idle-handle-blocks-rename.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
@@ -158,10 +159,13 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [After a `chmod` and a restore, a write sets the late replica of another stripe aside (open)](bug-permission-records-set-late-replica-aside.md)
+- [A restart of all targets of a stalled merge blocks commits (open)](bug-restart-during-stalled-merge.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
 - [After a restore, a partly deleted file read as zeros (open)](bug-restore-of-partly-deleted-file.md)
 - [A restore undoes the `chmod` of a directory and keeps the later bytes of its files (open)](bug-restore-undoes-directory-chmod.md)
+- [After a restore, a stripe with only unreadable mirrors reads as zeros (open)](bug-restore-with-unreadable-mirrors.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bug-truncate-before-missed-renewal.md)
@@ -223,6 +227,7 @@ Fixed; an entry names any part that remains:
 - [The expiry of an idle mount discarded the lost ranges of an abort](bug-expiry-discarded-lost-ranges.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
 - [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
+- [The first append waited for a lease after a refused grant](bug-first-append-waits-for-a-fence.md)
 - [Three tests that failed intermittently](bug-flaky-tests.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
@@ -244,6 +249,7 @@ Fixed; an entry names any part that remains:
 - [The update of a committed header counted as a rewrite](bug-header-update-counted-as-rewrite.md)
 - [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
 - [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
+- [A read failed as corrupt while the only intact mirror's disk hung](bug-hung-disk-reads-as-corrupt.md)
 - [Without free inodes, `write` succeeded and `close` failed](bug-inode-exhaustion.md)
 - [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
 - [An invalid compressed block was committed](bug-invalid-compressed-block.md)
@@ -330,6 +336,7 @@ Fixed; an entry names any part that remains:
 - [The room for a replacement was too small](bug-replacement-room-is-too-small.md)
 - [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
 - [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
+- [The growth limit of one replica bounded the grants of a whole server](bug-replica-growth-limits-all-grants.md)
 - [One unlink was executed twice](bug-request-of-forgotten-client.md)
 - [A resize of a mapped file stalled the whole mount](bug-resize-probe-stall.md)
 - [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
