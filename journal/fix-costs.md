@@ -4,17 +4,18 @@ Measured on one idle virtual machine with 32 AMD EPYC cores: 8 data servers on o
 three times each after a warm-up. Every checkpoint was verified. `leasefs bench checkpoint --mount ... --clients 32` and
 `leasefs bench metadata --mount ... --clients 8 --files-per-client 300` gave:
 
-| | 8280f62 | 932f1fa |
+| | 8280f62 | eaed11e |
 | --- | --- | --- |
-| Stall, segmented, 4 GiB | 2.79, 2.83, 3.08 s | 2.74, 3.09, 3.06 s |
-| Stall, strided, 2 GiB | 1.98, 2.22, 2.36 s | 2.36, 1.37, 2.43 s |
-| Stall, grid, 1 GiB | 1.76, 1.78, 2.37 s | 1.78, 0.96, 1.67 s |
-| Creates per second | 573, 545, 610 | 610, 641, 661 |
-| `stat` calls per second | 11,367, 11,071, 10,837 | 9,789, 10,919, 10,723 |
-| Reads of small files per second | 3,937, 4,077, 3,957 | 3,715, 4,112, 4,201 |
-| Removals per second | 987, 928, 738 | 965, 562, 1,870 |
-| Processor time of a whole run | 145, 145, 161 s | 149, 145, 137 s |
+| Stall, segmented, 4 GiB | 3.08, 3.29, 4.88 s | 3.11, 3.13, 3.76 s |
+| Stall, strided, 2 GiB | 1.32, 2.40, 2.47 s | 2.25, 1.37, 2.96 s |
+| Stall, grid, 1 GiB | 1.17, 1.59, 1.60 s | 1.94, 1.04, 1.77 s |
+| Creates per second | 532, 552, 599 | 576, 601, 524 |
+| `stat` calls per second | 10,668, 10,993, 10,960 | 9,764, 10,563, 10,215 |
+| Reads of small files per second | 3,962, 3,962, 3,773 | 2,826, 2,969, 1,161 |
+| Removals per second | 643, 713, 970 | 1,020, 1,555, 1,411 |
+| Processor time of a whole run | 159, 151, 146 s | 154, 148, 155 s |
 
-No difference exceeds the noise, except perhaps 3% for `stat`. Loopback hides round trips, so this does not show the cost of the added requests:
+By the medians, reads of small files are 29% slower and `stat` 7%, probably through the [clock probe](bug-stopped-clocks.md). The stalls' ranges overlap.
+Loopback hides round trips, so this does not show the cost of the added requests:
 three in place of one for a size that another machine has changed ([kernel-size](bug-kernel-size.md)), and two to four more for a lock on such a file.
 Each entry names its own cost. Nothing was measured behind a delay or on separate machines.
