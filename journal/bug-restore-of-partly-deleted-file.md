@@ -14,7 +14,8 @@ record, because a repeated restore finds full sets of replicas after the repair.
 the backup waits for all its mirrors to report or be drained. It is marked although intact if a damaged replica had been removed and not yet replaced.
 
 **Open.** The reports equal those of an intact sparse file if a server is lost or lacks a disk, or if all mirrors of each remaining stripe were down during
-the deletion. From reading, they also do if a restore is repeated after a repair, but before the mark. A record of the written stripes on each replica would
+the deletion. A restore that is repeated before the last report sometimes returns zeros too, probably after a repair. A record of the written stripes on each replica would
 cover these. It changes the data servers' format, and was not tried.
 
-**Tests.** `tests/cluster/test_restore_of_deleted_files.py`; those with `UNDETECTED_DELETION` are expected failures.
+**Tests.** `tests/cluster/test_restore_of_deleted_files.py`; those with `UNDETECTED_DELETION` are expected failures. So is the repeated case of
+`test_partly_deleted_file_reads_no_zeros_after_an_interrupted_restore`, which passed for its author and then failed twice.

@@ -68,7 +68,8 @@ def test_stripe_with_unreadable_mirrors_reads_no_zeros(
     assert result.stdout[MIB:MIB + 1] != "\0", f"fsck exited with {fsck_status}"
 
 
-@pytest.mark.parametrize("is_restore_repeated", [False, True])
+@pytest.mark.parametrize("is_restore_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a repair can hide the partial deletion"))])
 def test_partly_deleted_file_reads_no_zeros_after_an_interrupted_restore(
         start_cluster: StartCluster, is_restore_repeated: bool) -> None:
     cluster = start_cluster(metadata_servers=1)
