@@ -75,7 +75,7 @@ class RunningDataServer final : public DataServer {
   std::unique_ptr<rpc::Dispatcher> dispatcher_ = std::make_unique<rpc::Dispatcher>();
   std::optional<rpc::Server> rpc_server_{std::in_place, context_.runtime, *dispatcher_};
   ClientService client_service_{context_, router_, *dispatcher_};
-  NoticeRelay notice_relay_{context_, *dispatcher_};
+  NoticeRelay notice_relay_{context_, router_, disk_manager_, *dispatcher_};
   CopySource copy_source_{context_, router_, *dispatcher_};
   std::optional<ControlLoop> control_loop_;
   TaskScope scope_;

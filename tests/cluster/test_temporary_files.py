@@ -5,7 +5,8 @@ from support.cluster import Cluster
 
 def test_restart_removes_temporary_message_files(cluster: Cluster) -> None:
     cluster.kill_nodes("ds0")
-    paths = [cluster.get_disk_path("ds0") / name for name in ("servers.tmp", "key-policies.tmp")]
+    paths = [cluster.get_disk_path("ds0") / name
+             for name in ("servers.tmp", "key-policies.tmp", "write-notices.tmp")]
     for path in paths:
         path.write_bytes(bytes(4096))
     cluster.start_all_nodes()

@@ -1,5 +1,6 @@
 """What the metadata server knows of uncommitted writes decides which rewrite allows a rename."""
 
+import time
 from collections.abc import Callable
 
 import pytest
@@ -114,9 +115,7 @@ def test_another_client_may_repeat_the_writes_of_an_evicted_one(cluster: Cluster
     assert try_rename(cluster)
 
 
-@pytest.mark.parametrize("restarted_names", [[], ["ds0"], ["ds1"], pytest.param(
-    ["ds0", "ds1"], marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                            reason="data servers keep notices only in memory"))])
+@pytest.mark.parametrize("restarted_names", [[], ["ds0"], ["ds1"], ["ds0", "ds1"]])
 def test_relayed_notice_survives_data_server_restarts(start_cluster: Callable[..., Cluster],
                                                       restarted_names: list[str]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="8s")
@@ -134,6 +133,53 @@ def test_relayed_notice_survives_data_server_restarts(start_cluster: Callable[..
     assert not try_rename(cluster)
     client.write_file("/new", b"tail", 4)
     assert try_rename(cluster)
+
+
+def test_relayed_notices_of_several_files_survive_repeated_restarts(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, lease="8s")
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    paths = ["/first", "/second", "/new"]
+    files = [writer.open_file(path, "w") for path in paths]
+    cluster.kill_nodes("mds0")
+    for file in files:
+        file.write(4, b"LOST")
+    writer.process.kill()
+    data_servers = cluster.list_nodes("ds")
+    cluster.kill_nodes(*data_servers)
+    cluster.start_nodes(data_servers)
+    time.sleep(1)  # The servers load their notices, and cannot forward them.
+    cluster.kill_nodes(*data_servers)
+    cluster.start_nodes(["mds0", *data_servers])
+    wait_for_abort(cluster)
+    client = cluster.start_client()
+    for path in paths:
+        client.write_file(path, b"head")
+        assert cluster.run_command("mv", path, "/state", check=False).returncode != 0
+        client.write_file(path, b"tail", 4)
+        cluster.run_command("mv", path, "/state")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no server has the notice when the writer's lease expires")
+@pytest.mark.parametrize("is_notice_relayed", [False, True])
+def test_lost_tail_needs_a_rewrite_after_a_long_outage_of_all_mirrors(
+        start_cluster: Callable[..., Cluster], is_notice_relayed: bool) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="5s")
+    writer = cluster.start_client("writer")
+    writer.write_file("/state", b"old")
+    file = writer.open_file("/new", "w")
+    cluster.kill_nodes("mds0", "ds0", *([] if is_notice_relayed else ["ds1"]))
+    file.write(4, b"LOST")
+    writer.process.kill()
+    cluster.kill_nodes(*(["ds1"] if is_notice_relayed else []))
+    cluster.start_nodes(["mds0"])
+    wait_for_abort(cluster)
+    cluster.start_nodes(["ds0", "ds1"])
+    cluster.wait_until_healthy()
+    cluster.start_client().write_file("/new", b"head")
+    assert not try_rename(cluster)
 
 
 @pytest.mark.parametrize("paused_name", ["ds0", "ds1"])  # At least one of them is a mirror.

@@ -184,6 +184,7 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
 
 Task<> ControlLoop::run_heartbeats() {
   while (true) {
+    notice_relay_.start_disk_updates();
     if (rpc::ChannelPointer channel = link_->get_channel()) {
       link_->request_probe(kMaxProbeAge);
       notice_relay_.start_forwarding(channel);

@@ -1,14 +1,31 @@
 #include "data/service/notice_relay.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "data/disk/directory.h"
+#include "data/service/message_file.h"
+
 namespace leasefs::data {
 namespace {
 
 constexpr size_t kMaxNoticeCount = 32'768;
 constexpr Duration kCallTimeout = 5s;
 
+template <typename Notices, typename Message>
+void encode_notices(const Notices& notices, Message& message) {
+  for (const auto& [key, announced_end] : notices) {
+    pb::ForwardNotices::Notice& notice = *message.add_notices();
+    notice.set_layout_id(key.first);
+    notice.set_announced_transaction(key.second);
+    notice.set_announced_end(announced_end);
+  }
+}
+
 }  // namespace
 
-NoticeRelay::NoticeRelay(SharedContext& server, rpc::Dispatcher& dispatcher) : server_(server) {
+NoticeRelay::NoticeRelay(SharedContext& server, DiskRouter& router, const DiskManager& disks,
+                         rpc::Dispatcher& dispatcher)
+    : server_(server), router_(router), disks_(disks) {
   dispatcher.add_handler(rpc::Role::kClient, this, &NoticeRelay::handle_notice);
 }
 
@@ -24,6 +41,7 @@ Task<Result<rpc::Response<pb::RelayNotice>>> NoticeRelay::handle_notice(
   }
   uint64_t& announced_end = notices_[key];
   announced_end = std::max(announced_end, call.request.announced_end());
+  start_disk_updates();
   co_return pb::RelayNotice::Reply();
 }
 
@@ -33,18 +51,70 @@ void NoticeRelay::start_forwarding(const rpc::ChannelPointer& channel) {
 
 Task<> NoticeRelay::forward_notices(rpc::ChannelPointer channel) {
   pb::ForwardNotices::Request request;
-  for (const auto& [key, announced_end] : notices_) {
-    pb::ForwardNotices::Notice& notice = *request.add_notices();
-    notice.set_layout_id(key.first);
-    notice.set_announced_transaction(key.second);
-    notice.set_announced_end(announced_end);
-  }
+  encode_notices(notices_, request);
   const auto response = co_await channel->call<pb::ForwardNotices>(request, kCallTimeout);
   if (!response && !has_error(response, ErrorCode::kNotSupported)) co_return;
   for (const pb::ForwardNotices::Notice& notice : request.notices()) {
     const Notices::key_type key{notice.layout_id(), notice.announced_transaction()};
     if (notices_.at(key) == notice.announced_end()) notices_.erase(key);
   }
+}
+
+void NoticeRelay::start_disk_updates() {
+  if (disks_.get_identity().cluster_id() == 0) return;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    DiskState& state = disk_states_[disk->get_path()];
+    if (!state.is_updating && !disk->is_stalled()) disk_scope_.spawn(update_disk(disk, state));
+  }
+}
+
+// The notices that arrive during one save share the next one.
+Task<> NoticeRelay::update_disk(DiskPointer disk, DiskState& state) {
+  state.is_updating = true;
+  const absl::Cleanup on_exit = [&] { state.is_updating = false; };
+  if (state.loaded_disk.lock() != disk) {
+    Result<Notices> loaded = co_await load_notices(disk);
+    if (!loaded) co_return;
+    for (const auto& [key, loaded_end] : *loaded) {
+      uint64_t& announced_end = notices_[key];
+      announced_end = std::max(announced_end, loaded_end);
+    }
+    state.loaded_disk = disk;
+    state.saved_notices = std::move(*loaded);
+    // The file is corrupt, or of another cluster.
+    if (disk->has_notice_file() && state.saved_notices->empty()) state.saved_notices.reset();
+  }
+  while (state.saved_notices != notices_) {
+    state.saved_notices.reset();
+    Notices notices = notices_;
+    if (!co_await save_notices(disk, notices)) co_return;
+    state.saved_notices = std::move(notices);
+  }
+}
+
+Task<Result<NoticeRelay::Notices>> NoticeRelay::load_notices(DiskPointer disk) {
+  Notices notices;
+  if (!disk->has_notice_file()) co_return notices;
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await load_message_file(disk, kWriteNoticesName));
+  pb::StoredNotices stored;
+  if (stored.ParseFromString(body) && stored.cluster_id() == disks_.get_identity().cluster_id()) {
+    for (const pb::ForwardNotices::Notice& notice : stored.notices()) {
+      notices[{notice.layout_id(), notice.announced_transaction()}] = notice.announced_end();
+    }
+  }
+  co_return notices;
+}
+
+Task<Status> NoticeRelay::save_notices(DiskPointer disk, const Notices& notices) {
+  if (notices.empty()) {
+    // A crash may undo the removal. The metadata server ignores repeated notices.
+    const Status status = co_await disk->get_storage().get_disk().remove_file(kWriteNoticesName);
+    co_return has_error(status, ErrorCode::kNotFound) ? Status() : status;
+  }
+  pb::StoredNotices stored;
+  stored.set_cluster_id(disks_.get_identity().cluster_id());
+  encode_notices(notices, stored);
+  co_return co_await save_message_file(disk, kWriteNoticesName, stored.SerializeAsString());
 }
 
 }  // namespace leasefs::data

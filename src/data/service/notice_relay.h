@@ -4,15 +4,19 @@
 
 #include <absl/container/btree_map.h>
 
-#include "data/server_context.h"
+#include "data/service/disk_manager.h"
 #include "protocol/write_notices.pb.h"
 
 namespace leasefs::data {
 
 class NoticeRelay {
  public:
-  NoticeRelay(SharedContext& server, rpc::Dispatcher& dispatcher);
+  NoticeRelay(SharedContext& server, DiskRouter& router, const DiskManager& disks,
+              rpc::Dispatcher& dispatcher);
 
+  // In the background, loads the notices of each new disk, and saves all notices on each disk that
+  // has others. A failed update is repeated by the next call.
+  void start_disk_updates();
   // Sends all notices in the background, unless such a call is running.
   void start_forwarding(const rpc::ChannelPointer& channel);
 
@@ -20,11 +24,24 @@ class NoticeRelay {
   // The highest announced_end, by layout and announced_transaction.
   using Notices = absl::btree_map<std::pair<LayoutId, uint64_t>, uint64_t>;
 
+  struct DiskState {
+    std::weak_ptr<DiskStore> loaded_disk;
+    std::optional<Notices> saved_notices;  // In the file on `loaded_disk`; unset if unknown.
+    bool is_updating = false;
+  };
+
   Task<Result<rpc::Response<pb::RelayNotice>>> handle_notice(rpc::Call<pb::RelayNotice> call);
   Task<> forward_notices(rpc::ChannelPointer channel);
+  Task<> update_disk(DiskPointer disk, DiskState& state);
+  Task<Result<Notices>> load_notices(DiskPointer disk);
+  Task<Status> save_notices(DiskPointer disk, const Notices& notices);
 
   SharedContext& server_;
+  DiskRouter& router_;
+  const DiskManager& disks_;
   Notices notices_;
+  std::map<std::string, DiskState> disk_states_;  // By path; never erased.
+  TaskScope disk_scope_;
   TaskScope scope_;
 };
 
