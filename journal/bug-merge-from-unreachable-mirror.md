@@ -14,9 +14,7 @@ The first fix kept this record in memory, so commits still timed out after a fai
 **Cost.** Each attempt delays the stripe's commits by 5 s. If the source was only slow, the stripe stays degraded until the next attempt.
 Metadata format 4 gains a mutation, written at the start and the end of each stripe's merge. A new term resets the retry delay.
 
-**Not tried.** From reading: if all other mirrors restart or are retired within those 5 s, commits wait until the unreachable server is stopped or reachable.
-
-A report from before a rollback undoes it for 5 s. With the unit test's fake server, whose reports are always late, that repeats without end; real servers have not shown it.
+[A later fix](bug-restart-during-stalled-merge.md) covers mirrors that restart or are retired within those 5 s, and reports from before a rollback.
 
 **Test.** `test_mirror_that_returns_with_a_closed_port_blocks_no_commit`, with and without `has_new_term`; `StalledMergeIsRolledBackAfterFailoversAndASnapshot`.
 

@@ -8,7 +8,6 @@ import pytest
 
 from cluster.test_unreachable_successors import list_in_sync_servers
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster
 from support.network import apply_nftables_rules
 from support.processes import wait_until
@@ -16,14 +15,17 @@ from support.processes import wait_until
 
 @pytest.mark.parametrize("fault", [
     "failovers", "source", "one_target", "both_targets_with_open_port",
-    pytest.param("both_targets", marks=pytest.mark.xfail(
-        strict=False, raises=ClientError,  # The restarts must precede the rollback after 5 s.
-        reason="a restarted target is excluded from the rollback"))])
+    "both_targets", "retired_targets", "old_disk", "empty_disk", "both_targets_and_failover"])
 def test_restart_during_a_stalled_merge_blocks_no_commit(
         start_cluster: Callable[..., Cluster], fault: str) -> None:
     cluster = start_cluster(is_partitionable=True, metadata_servers=2, snapshot_entries=5)
-    client = cluster.start_client("writer", cluster.write_client_config(operation_timeout="40s"))
+    timeout = "80s" if fault in ("empty_disk", "both_targets_and_failover") else "40s"
+    client = cluster.start_client("writer", cluster.write_client_config(operation_timeout=timeout))
     file, data = client.open_file("/file", "w", striping={"stripe_count": 1}), os.urandom(2 * MIB)
+    if fault == "old_disk":
+        for node in set(cluster.list_nodes("ds")) - set(list_in_sync_servers(cluster)):
+            cluster.copy_disk(node)
+            cluster.start_node(node)
     file.write(0, data)
     restarted, source = mirrors = list_in_sync_servers(cluster)
     wait_until(lambda: all(cluster.has_bytes_on_disk(node, data[:64]) for node in mirrors),
@@ -51,6 +53,16 @@ def test_restart_during_a_stalled_merge_blocks_no_commit(
         cluster.kill_nodes(*nodes)
         if fault == "both_targets_with_open_port":
             apply_nftables_rules("flush chain inet partitions closed_port")
+        elif fault == "retired_targets":
+            time.sleep(6)
+        elif fault in ("old_disk", "empty_disk"):
+            replace_disk = cluster.restore_disk if fault == "old_disk" else cluster.wipe_disk
+            replace_disk(next(node for node in targets if node != restarted))
         cluster.start_nodes(nodes)
+        if fault == "both_targets_and_failover":
+            cluster.kill_nodes(cluster.get_active_metadata_server())
     file.close()
     assert client.read_file("/file") == data
+    if fault != "both_targets_with_open_port":
+        cluster.kill_nodes(restarted)
+        assert cluster.start_client().read_file("/file") == data

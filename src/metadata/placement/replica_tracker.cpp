@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace leasefs::metadata {
 namespace {
@@ -48,12 +49,21 @@ void restart_copies(StripePlacement& stripe, ServerId source_id, uint64_t epoch)
 }
 
 // The source of a merge has only shown that it reaches its peers. If they cannot reach it, they
-// return to REPLICA_IN_SYNC. That is safe because they have stayed writable in one incarnation.
+// return to REPLICA_IN_SYNC. That is safe for a target that has stayed writable in one incarnation.
+// Any other one is *interrupted*, and is treated like a last replica in sync that has restarted.
 class MergeMonitor {
  public:
-  using RollbackCallback = absl::FunctionRef<void(FileId, uint32_t stripe, ServerId source_id)>;
+  struct Rollback {
+    FileId file_id = 0;
+    uint32_t stripe = 0;
+    absl::btree_set<ServerId> source_ids;
+    std::vector<ServerId> interrupted_ids;  // Of the targets that return to REPLICA_IN_SYNC.
+  };
+  // Runs before the record of the rollback, which advances the file's epoch by 1.
+  using RollbackCallback = absl::FunctionRef<void(const Rollback&)>;
 
-  MergeMonitor(Term& term, const DataServers& servers) : term_(term), servers_(servers) {
+  MergeMonitor(Term& term, const DataServers& servers, ReplicaTracker& tracker)
+      : term_(term), servers_(servers), tracker_(tracker) {
     const LocalTime now = term.runtime.get_time();
     for (const auto& [key, message] : term.state.replica_merges) {
       Merge& merge = merges_[key];
@@ -101,28 +111,40 @@ class MergeMonitor {
       return !term_.state.written_file_ids.contains(entry.first);
     });
     stored::Record record;
+    absl::btree_set<FileId> rolled_back_ids;
     const LocalTime now = term_.runtime.get_time();
     for (auto& [key, merge] : merges_) {
       const auto [file_id, index] = key;
       const File* file = term_.state.find_file(file_id);
       const StripePlacement stripe =
           file != nullptr ? file->placement.stripes[index] : StripePlacement();
-      const size_t target_count = merge.targets.size();
-      update_targets(stripe, merge);
       const bool is_check_due = now >= merge.next_check_time;
-      if (is_check_due && has_finished(stripe, merge)) merge.targets.clear();
-      if (merge.targets.size() < target_count) add_merge_change(record, file_id, index, merge);
-      if (!is_check_due || !has_stalled(merge)) continue;
+      const bool is_finished = is_check_due && has_finished(stripe, merge);
+      if (is_finished) merge.targets.clear();
+      if (update_targets(stripe, merge) || is_finished) {
+        add_merge_change(record, file_id, index, merge);
+      }
+      if (!is_check_due || merge.targets.empty()) continue;
+      const std::vector<ServerId> target_ids = select_rollback_targets(*file, index, merge);
+      if (!has_stalled(merge, target_ids)) continue;
+      Rollback rollback{.file_id = file_id, .stripe = index, .source_ids = merge.source_ids};
       for (const auto& [id, state] : stripe.replicas) {
-        if (merge.targets.contains(id)) {
+        if (std::ranges::count(target_ids, id) > 0) {
           add_state_change(record, file_id, index, id, pb::REPLICA_IN_SYNC);
+          if (is_interrupted(merge, id)) rollback.interrupted_ids.push_back(id);
         } else if (state == pb::REPLICA_IN_SYNC) {
           add_state_change(record, file_id, index, id, pb::REPLICA_SYNCING);
         }
       }
-      for (const ServerId id : merge.source_ids) on_rollback(file_id, index, id);
+      on_rollback(rollback);
+      rolled_back_ids.insert(file_id);
       merge.next_check_time = now + kMergeStallTimeout;
       postpone_merges(file_id);
+    }
+    // The new epoch identifies the reports from before the rollback.
+    for (const FileId file_id : rolled_back_ids) {
+      record.add_mutations()->set_advance_epoch(file_id);
+      term_.add_epoch_fence(record, term_.state.files.at(file_id));
     }
     std::erase_if(merges_, [](const auto& entry) { return entry.second.targets.empty(); });
     if (!record.mutations().empty()) term_.write_record(std::move(record));
@@ -130,13 +152,13 @@ class MergeMonitor {
 
  private:
   struct Target {
-    uint64_t incarnation = 0;
+    uint64_t incarnation = 0;  // At the start of the merge, or 0 once it has been retired.
     LocalTime progress_time;
   };
   struct Merge {
     absl::btree_set<ServerId> source_ids;  // Several if a merge has superseded an unfinished one.
     std::map<ServerId, Target> targets;    // The replicas that were in sync before.
-    // A report from before a rollback can mark a target as syncing again, which needs another one.
+    // After a failover, a report from before a rollback can undo it, which needs another one.
     LocalTime next_check_time;
   };
   struct Backoff {
@@ -164,24 +186,55 @@ class MergeMonitor {
     });
   }
 
-  // Keeps the targets that a rollback may mark as in sync.
-  void update_targets(const StripePlacement& stripe, Merge& merge) const {
-    std::erase_if(merge.targets, [&](const auto& entry) {
-      const ReplicaPlacement* replica = find_replica(stripe, entry.first);
-      return replica == nullptr || !replica->is_writable() ||
-             term_.state.get_server(entry.first).incarnation() != entry.second.incarnation;
-    });
+  // Returns true if the stored form of `merge` has changed.
+  bool update_targets(const StripePlacement& stripe, Merge& merge) const {
+    bool has_changed = std::erase_if(merge.targets, [&](const auto& entry) {
+                         return find_replica(stripe, entry.first) == nullptr;
+                       }) > 0;
     for (auto& [id, target] : merge.targets) {
+      const bool is_writable = find_replica(stripe, id)->is_writable();
+      if (!is_writable) has_changed |= std::exchange(target.incarnation, 0) != 0;
       // A copy may be queued behind others of its server.
       const RegisteredServer& server = servers_.get_server(id);
-      target.progress_time = server.is_up() ? std::max(target.progress_time, server.last_copy_time)
-                                            : term_.runtime.get_time();
+      target.progress_time = is_writable && server.is_up()
+                                 ? std::max(target.progress_time, server.last_copy_time)
+                                 : term_.runtime.get_time();
     }
+    return has_changed;
   }
 
-  [[nodiscard]] bool has_stalled(const Merge& merge) const {
-    return std::ranges::any_of(merge.targets, [this](const auto& entry) {
-      return term_.runtime.get_time() - entry.second.progress_time >= kMergeStallTimeout;
+  [[nodiscard]] bool is_interrupted(const Merge& merge, ServerId id) const {
+    return merge.targets.at(id).incarnation != term_.state.get_server(id).incarnation();
+  }
+
+  // Includes interrupted targets only if no other one is up. Those need every committed byte, and a
+  // disk that was not empty at their start.
+  [[nodiscard]] std::vector<ServerId> select_rollback_targets(const File& file, uint32_t index,
+                                                              const Merge& merge) const {
+    std::vector<ServerId> target_ids;
+    for (const ServerId id : std::views::keys(merge.targets)) {
+      if (!is_interrupted(merge, id)) target_ids.push_back(id);
+    }
+    const auto is_up = [this](ServerId id) { return servers_.get_server(id).is_up(); };
+    if (std::ranges::any_of(target_ids, is_up)) return target_ids;
+    const StripePlacement stripe = file.placement.stripes[index];
+    for (const ServerId id : std::views::keys(merge.targets)) {
+      const bool is_emptied = servers_.get_server(id).has_empty_disk &&
+                              has_restarted_under_writer(term_.state, file, id);
+      if (!is_up(id) || is_emptied || find_replica(stripe, id)->state != pb::REPLICA_SYNCING) {
+        continue;
+      }
+      const ReplicaProgress& progress = tracker_.get_progress(file.id, index, id);
+      if (!progress.has_failed && progress.durable_version >= file.stripes[index].version) {
+        target_ids.push_back(id);
+      }
+    }
+    return target_ids;
+  }
+
+  [[nodiscard]] bool has_stalled(const Merge& merge, std::span<const ServerId> target_ids) const {
+    return std::ranges::any_of(target_ids, [&](ServerId id) {
+      return term_.runtime.get_time() - merge.targets.at(id).progress_time >= kMergeStallTimeout;
     });
   }
 
@@ -195,6 +248,7 @@ class MergeMonitor {
 
   Term& term_;
   const DataServers& servers_;
+  ReplicaTracker& tracker_;
   std::map<std::pair<FileId, uint32_t>, Merge> merges_;
   std::map<FileId, Backoff> backoffs_;
 };
@@ -296,7 +350,11 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_i
   progress.has_failed = report.has_failed();
   const bool was_complete = std::exchange(progress.complete_epoch, 0) != 0;
   if (replica->state == pb::REPLICA_IN_SYNC) {
-    if (!is_complete) return pb::REPLICA_SYNCING;
+    // A target of a merge is incomplete until it learns of the rollback, and then reports again.
+    const bool is_outdated =
+        !report.has_failed() &&
+        report.epoch() < get_recovery(file->id, report.stripe()).rollback_epoch;
+    if (!is_complete && !is_outdated) return pb::REPLICA_SYNCING;
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
     if (!was_complete) completing_file_ids_.insert(file->id);
@@ -510,16 +568,21 @@ void ReplicaTracker::trim_file(const File& file) {
 }
 
 Task<> ReplicaTracker::trim_records() {
-  MergeMonitor merge_monitor(term_, servers_);
+  MergeMonitor merge_monitor(term_, servers_, *this);
   while (true) {
     co_await sleep_for(term_.runtime, kTrimInterval);
     std::erase_if(recoveries_, [this](const auto& entry) {
       return !term_.state.written_file_ids.contains(entry.first);
     });
-    merge_monitor.roll_back_stalled_merges([this](FileId file_id, uint32_t stripe, ServerId id) {
-      if (auto* stripes = find_value(recoveries_, file_id)) {
-        (*stripes)[stripe].unmerged_server_ids.insert(id);
-      }
+    merge_monitor.roll_back_stalled_merges([this](const MergeMonitor::Rollback& rollback) {
+      const File& file = term_.state.files.at(rollback.file_id);
+      if (file.writer_ids.empty()) return;
+      for (const ServerId id : rollback.interrupted_ids) request_resync_(id, file.id);
+      StripeRecovery& recovery = recoveries_[file.id][rollback.stripe];
+      recovery.unmerged_server_ids.insert(rollback.source_ids.begin(), rollback.source_ids.end());
+      recovery.rollback_epoch = file.placement.epoch + 1;
+      // The sources may have accepted batches that an interrupted target has missed.
+      if (!rollback.interrupted_ids.empty()) recovery.last_writer_id = *file.writer_ids.rbegin();
     });
     // A new epoch restarts every copy of the file, so its stripes are merged together.
     for (const auto& [file_id, stripes] : recoveries_) {

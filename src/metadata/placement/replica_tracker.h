@@ -29,8 +29,13 @@ class ReplicaTracker {
  public:
   // By stripe and server.
   using FileProgress = absl::flat_hash_map<std::pair<uint32_t, ServerId>, ReplicaProgress>;
+  using ResyncCallback = std::function<void(ServerId, FileId)>;
 
   ReplicaTracker(Term& term, const DataServers& servers);
+
+  // `callback` runs before a replica that may lack uncommitted batches is marked as in sync. Its
+  // server is up.
+  void set_resync_callback(ResyncCallback callback) { request_resync_ = std::move(callback); }
 
   // Journals the changes of replica states in one record, since a record costs a pass over the
   // stripes of each file that it changes.
@@ -55,6 +60,7 @@ class ReplicaTracker {
     LayoutId last_writer_id = 0;  // Of those whose batches the unmerged replicas may hold.
     absl::btree_set<ServerId> unmerged_server_ids;
     absl::btree_set<uint64_t> synced_incarnations;
+    uint64_t rollback_epoch = 0;  // The epoch that the last rollback of a merge has started.
   };
 
   [[nodiscard]] const StripeRecovery& get_recovery(FileId file_id, uint32_t stripe) const;
@@ -85,6 +91,7 @@ class ReplicaTracker {
   absl::btree_set<FileId> progressed_file_ids_;  // Since the last trim.
   absl::btree_set<FileId> completing_file_ids_;  // A replica became complete since the last trim.
   std::map<FileId, std::map<uint32_t, StripeRecovery>> recoveries_;
+  ResyncCallback request_resync_;
   TaskScope scope_;
 };
 

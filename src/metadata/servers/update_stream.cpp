@@ -105,6 +105,11 @@ UpdateStream::UpdateStream(Term& term, const DataServers& servers, ReplicaTracke
       distribution_requested_(term.runtime),
       listing_mutex_(term.runtime, 1) {
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
+  tracker.set_resync_callback([this](ServerId server_id, FileId file_id) {
+    std::deque<FileId>& file_ids = streams_[server_id - 1].deferred_file_ids;
+    if (file_ids.empty() || file_ids.back() != file_id) file_ids.push_back(file_id);
+    set_may_lack_batches(server_id, true);
+  });
   scope_.spawn(distribute_changes());
   scope_.spawn(poll_replicas());
   scope_.spawn(run_deferred_resyncs());

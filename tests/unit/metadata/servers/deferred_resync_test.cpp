@@ -100,7 +100,6 @@ TEST_F(DeferredResyncTest, StalledMergeIsRolledBackAfterFailoversAndASnapshot) {
   ASSERT_EQ(count_replicas("/0", data_servers_[0], pb::REPLICA_SYNCING), 1);
   fail_over();
   fail_over();
-  // The fake server sends each report one heartbeat late, which marks the replica as syncing again.
   int in_sync_count = 0;
   for (int attempt = 0; attempt < 800 && in_sync_count == 0; ++attempt) {
     simulator_.run_for(10ms);
@@ -108,6 +107,49 @@ TEST_F(DeferredResyncTest, StalledMergeIsRolledBackAfterFailoversAndASnapshot) {
   }
   EXPECT_EQ(in_sync_count, 1);
   EXPECT_EQ(get_status().degraded_stripe_count(), 1);
+}
+
+// The fake server sends each report one heartbeat late.
+TEST_F(DeferredResyncTest, ReportFromBeforeARollbackDoesNotUndoIt) {
+  start_stalled_merge();
+  FakeDataServer& target = data_servers_[0];
+  pb::ReplicaReport report;
+  report.set_file_id(target.files.begin()->first);
+  report.set_epoch(1);
+  report.set_is_incomplete(true);
+  simulator_.run_for(5s);
+  ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
+  target.queue_report(report);
+  simulator_.run_for(300ms);
+  EXPECT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
+  report.set_epoch(UINT32_MAX);
+  target.queue_report(report);
+  simulator_.run_for(300ms);
+  EXPECT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 0);
+}
+
+TEST_F(DeferredResyncTest, RestartedTargetOfAStalledMergeSyncsAfterTheRollback) {
+  start_stalled_merge();
+  FakeDataServer& target = data_servers_[0];
+  target.kill_process();
+  target.start_process();
+  simulator_.run_for(8s);
+  ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 1);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 1);
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_synced_files(target), 1);
+}
+
+TEST_F(DeferredResyncTest, RollbackDoesNotMarkAnEmptyDiskAsInSync) {
+  start_stalled_merge();
+  FakeDataServer& target = data_servers_[0];
+  target.kill_process();
+  target.has_lost_data = true;
+  target.start_process();
+  for (int step = 0; step < 200; ++step) {
+    simulator_.run_for(100ms);
+    ASSERT_EQ(count_replicas("/0", target, pb::REPLICA_IN_SYNC), 0);
+  }
 }
 
 TEST_F(DeferredResyncTest, DeferredReplicaDoesNotSupersedeAnAbsentMirror) {
