@@ -2,7 +2,7 @@
 
 By an independent tester, a model. The scripts take the build from `LEASEFS_BUILD`.
 
-## 1. An Open MPI job without space replaces its checkpoint with a corrupt one
+## 1. An Open MPI job ignores failed writes and replaces its checkpoint with a corrupt one
 
 - **Promise.** "Every setting gives right results" (docs/posix.md, MPI-IO). "Programs that ignore errors" does not list this case. The mount does return the error.
 - **Symptom.** A quota or a full cluster refuses some writes of `mpi_checkpoint`, which checks every result and syncs. The job exits with 0, and its rename replaces the good
@@ -10,6 +10,8 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
 - **Cause.** Open MPI 4's default `ompio` drops the result of `pwritev`. A refused write has no effect, so `fsync`, `close` and `rename` succeed, although the mount
   identifies MPI ranks and protects them from other ignored errors.
 - **Test.** `test_mpi_job_without_space_keeps_the_previous_checkpoint`; `mpi_quota.py` runs all 12 combinations. Controls: `romio321` and HDF5 abort.
+- **Variant.** The same holds for the `ETIMEDOUT` of a write or read in a metadata outage that exceeds `operation_timeout`. The write is lost, or the buffer stays unchanged, and the job
+  succeeds: `test_mpi_call_during_an_outage_succeeds_or_fails_the_job`. These programs pass `MPI_STATUS_IGNORE`.
 
 ## 2. A deletion during grace gives its space to no write
 
@@ -26,3 +28,28 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
   a mount keeps a read-only layout for a second.
 - **Cause.** `PendingDeletions` of a new term is empty, although the state has files without names.
 - **Test.** `test_write_after_a_failover_waits_for_an_earlier_deletion`. Its control has no failover.
+
+## 4. Stores into one byte of a sparse file exhaust a quota (regression from `8280f62`)
+
+- **Promise.** None is clearly broken: docs/sharing.md says that each write to a file with holes is presumed to fill one.
+- **Symptom.** A program updates one mapped byte and syncs. Each write-back adds 4 KiB to the usage, until `EDQUOT` loses a store and marks the file as incomplete.
+- **Cause.** `choose_store_unit` saves whole pages, and `Allocation::record_change` counts them each time.
+- **Test.** `test_updates_of_one_byte_of_a_sparse_file_fit_a_quota`. Controls: `pwrite`, and `8280f62`.
+
+## What held
+
+| Check | Result |
+| --- | --- |
+| pjdfstest; fsx; IOR with POSIX and MPI-IO on four mounts | 8,798 cases; 4 runs of 5,000 operations; 4 verified runs |
+| `application_stress.py`: logs, SQLite, netCDF, mapped counters, MPI, `cp`, `rsync`, `tar` | 520 s with over 50 faults; only the rotation under a quota failed (finds 2 and 3) |
+| `loss_model_fuzzer.py` | Up to 660 files of a paused mount had no wrong byte. Up to 360 of a killed one showed only the documented short rewrites. |
+| `quota_model_fuzzer.py` | 184 rounds without wrong content or an exceeded limit |
+| `requeue_stress.py` | 38 requeued jobs were verified; 3 more had their rename refused |
+| `mpi_calls.py` | Shared file pointers, appends, atomic mode and preallocation, with both libraries |
+
+## Leads
+
+- `quota_model_fuzzer.py 1068 1` gets `EDQUOT` for a dense append that fits with 14 KB to spare, in 3 of 13 runs. Its last calls alone passed 160 times. `sum_uncommitted_bytes` may count a commit twice.
+- The three refused renames resemble the known issue of a crashed mount's idle descriptor. Two were HDF5 jobs, which probably do not truncate an empty file.
+- Open MPI should also ignore `EINTR`, and the `EIO` of a corrupt chunk.
+- `069db5a`, `32f96f8`, `4cdffc0`, `5356b83`, `4e1505d`, `43efbb0` and the C library's interface were only read.

@@ -149,10 +149,19 @@ def run_worker(workload: Workload, machines: Machines, worker: int, deadline: fl
 def inject_fault(cluster: Cluster, generator: random.Random) -> None:
     node = generator.choice([cluster.get_active_metadata_server(),
                              generator.choice(cluster.list_nodes("ds"))])
-    fault = generator.choice(["kill", "kill", "pause"])
+    fault = generator.choice(["kill", "kill", "pause", "stop", "drain", "kill with a mount"])
     print(time.strftime("%X"), fault, node, flush=True)
-    if fault == "kill":
-        cluster.kill_nodes(node)
+    if fault == "drain":
+        node = generator.choice(cluster.list_nodes("ds"))
+        cluster.run_command("drain", node)
+        time.sleep(5)
+        cluster.run_command("undrain", node)
+    elif fault != "pause":
+        if fault == "kill with a mount":
+            mount = cluster.mount()
+            (mount.path / "log").read_bytes()
+            mount.process.kill()
+        (cluster.stop_node if fault == "stop" else cluster.kill_nodes)(node)
         time.sleep(generator.uniform(0, 5))
         cluster.start_node(node)
     else:
