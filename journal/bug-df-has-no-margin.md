@@ -1,15 +1,20 @@
-# The space that `df` shows does not fit into one file (open)
+# The space that `df` showed did not fit into one file
 
 **Found by.** An independent tester, a model.
 
-**Symptom.** On an empty cluster of equal servers, `ENOSPC` comes about 2% early.
+**Symptom.** On an empty cluster of equal servers, `ENOSPC` came 1 to 3% early.
 
-**Cause.** `df` shows exactly two thirds of the free space. It ignores the margin of the replacement reserve, and probably
-the framing of records and the last grant matter too.
+**Cause.** `df` showed exactly two thirds of the free space, and so omitted three overheads.
 
-**Tried.** Subtracting 1/32 from `available_bytes` in `stat_file_system`, if `target_count` is above 0, passed with three and
-four servers. It was withdrawn because it hides another open bug: the case `1-recalled` of
-`test_available_space_fits_beside_an_open_file_of_another_client` then passes, although `df` still omits that reserve.
+| Overhead | Size |
+| --- | --- |
+| Batch headers and records | 1/128, as in the estimate for a drain |
+| The margin of the replacement reserve | 1/32. That is exact for a disk that holds only the reserve, and an upper bound otherwise |
+| The first stripe is ahead of the others | Each replica is rounded down to whole stripe units |
 
-**Test.** `test_available_space_of_equal_servers_fits_into_one_file` in tests/applications/test_allocated_bytes.py is
-expected to fail.
+**Fix.** `limit_file_size` subtracts them. On seven clusters of 2 to 8 servers, `df` then showed 95 to 100% of what fitted.
+
+**Cost.** `df` shows up to 4% less, and up to one stripe unit less for each stripe. Small or scattered writes have more overhead than it presumes.
+
+**Tests.** `test_available_space_of_equal_servers_fits_into_one_file` and `test_available_space_of_an_empty_cluster_fits`.
+`test_wide_file_gets_the_available_space` had required `df` to show over 240 MiB where 237 MiB fit. It now requires over 230 MiB, and still writes 240 MiB to its wide file.

@@ -143,7 +143,7 @@ def test_complete_rewrite_ends_an_unreported_loss(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
-@parametrize_trigger("uses_all_space", "df leaves no margin for framing and grants", OSError)
+@pytest.mark.parametrize("uses_all_space", [False, True])
 def test_available_space_of_equal_servers_fits_into_one_file(
         start_cluster: StartCluster, request: pytest.FixtureRequest,
         uses_all_space: bool) -> None:

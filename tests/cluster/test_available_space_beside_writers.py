@@ -15,8 +15,7 @@ MIN_WRITABLE_FRACTION = 0.85
     (1, "open"),
     (3, "closed"),
     (1, "recalled"),
-    pytest.param(3, "open", marks=pytest.mark.xfail(
-        strict=True, raises=OSError, reason="df shows too much on several disks"))])
+    (3, "open")])
 def test_available_space_fits_beside_an_open_file_of_another_client(
         start_cluster: StartCluster, disk_count: int, handle_state: str) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)

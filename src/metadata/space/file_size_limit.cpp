@@ -9,6 +9,9 @@
 namespace leasefs::metadata {
 namespace {
 
+// For the batch headers and records in a replica that is written sequentially.
+constexpr double kDataBytesPerOverheadByte = 128;
+
 // One server of the file.
 struct Member {
   uint32_t domain_index = 0;
@@ -40,9 +43,10 @@ absl::flat_hash_map<ServerId, uint64_t> sum_written_replica_bytes(const Term& te
 }
 
 // Returns the space that `replica_count` replicas of equal size can fill on the disks, if those
-// keep at most `max_reserved_bytes` of their reserve.
+// keep at most `max_reserved_bytes` of their reserve. `other_replica_bytes` is the largest replica
+// of another file in that reserve.
 uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_count,
-                                uint64_t max_reserved_bytes) {
+                                uint64_t max_reserved_bytes, uint64_t other_replica_bytes) {
   if (report.disks().empty()) return UINT64_MAX;
   const double reserved_fraction =
       max_reserved_bytes < report.reserved_bytes()
@@ -54,7 +58,18 @@ uint64_t compute_fillable_bytes(const pb::SpaceReport& report, uint32_t replica_
     disk_sizes.push_back(subtract_saturating(
         disk.free_bytes(), static_cast<uint64_t>(reserved_bytes * reserved_fraction)));
   }
-  return compute_max_replica_bytes(disk_sizes, replica_count) * replica_count;
+  // A reserve for replicas of two sizes grows by the smaller size for each disk but one; see
+  // estimate_fragmented_bytes(). It is divided into parts of the larger size, which can fill one
+  // disk while the others keep a remainder. Either size bounds that loss, so the better one counts.
+  const size_t remainder_count = disk_sizes.size() - 1;
+  const uint64_t replica_bytes =
+      compute_max_replica_bytes(disk_sizes, replica_count + 2 * remainder_count);
+  if (other_replica_bytes > 0) {
+    const uint64_t part_bytes = max_reserved_bytes + remainder_count * other_replica_bytes;
+    for (uint64_t& size : disk_sizes) size = subtract_saturating(size, part_bytes);
+  }
+  return std::max(replica_bytes, compute_max_replica_bytes(disk_sizes, replica_count)) *
+         replica_count;
 }
 
 std::vector<Member> list_members(const Term& term, const DataServers& servers,
@@ -76,11 +91,14 @@ std::vector<Member> list_members(const Term& term, const DataServers& servers,
     const SpaceLedger::ServerSpace share = term.space_ledger.get_share(candidate.server_id);
     const uint64_t reserved_bytes =
         share.spare_bytes + std::min(share.replacement_bytes, written_bytes[candidate.server_id]);
+    const uint64_t other_replica_bytes = std::min(
+        target_count > 0 ? reserved_bytes : 0,
+        term.space_ledger.get_replacement_reserve(candidate.server_id).max_replica_bytes());
     const uint64_t free_bytes =
         std::min(subtract_saturating(share.free_bytes, share.copy_bytes + reserved_bytes),
                  compute_fillable_bytes(servers.get_server(candidate.server_id).report.space(),
                                         static_cast<uint32_t>(std::ceil(count + incoming_count)),
-                                        reserved_bytes));
+                                        reserved_bytes, other_replica_bytes));
     members.push_back(
         {candidate.domain_index, count, incoming_count, static_cast<double>(free_bytes)});
   }
@@ -123,6 +141,17 @@ bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t 
   return true;
 }
 
+// Returns the size of a file whose `stripe_count` stripes have `space_bytes` together.
+uint64_t subtract_overhead(double space_bytes, double stripe_count, uint64_t stripe_unit,
+                           bool has_reserve) {
+  double replica_bytes = space_bytes / stripe_count / (1 + 1 / kDataBytesPerOverheadByte);
+  // A disk that holds only the reserve needs the margin for all of its bytes.
+  if (has_reserve) replica_bytes /= 1 + 1.0 / kReplacementBytesPerMarginByte;
+  // The first stripe is ahead of the others by up to one stripe unit.
+  const double remainder_bytes = std::fmod(replica_bytes, stripe_unit);
+  return static_cast<uint64_t>((replica_bytes - remainder_bytes) * stripe_count + remainder_bytes);
+}
+
 }  // namespace
 
 uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t max_bytes) {
@@ -132,15 +161,17 @@ uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t 
   std::vector<Member> members = list_members(term, servers, std::move(candidates));
   double stripe_count = 0;
   for (const Member& member : members) stripe_count += member.replica_count / mirror_count;
+  const bool has_reserve = members.front().incoming_count > 0;
   double file_bytes = 0;
   while (true) {
     const auto fullest = std::ranges::min_element(members, {}, &Member::get_max_replica_bytes);
     const Member source = *fullest;
     members.erase(fullest);
     file_bytes = std::max(file_bytes, stripe_count * source.get_max_replica_bytes());
-    if (file_bytes >= max_bytes) return max_bytes;
-    if (members.empty() || !move_replicas(source, members, mirror_count)) {
-      return static_cast<uint64_t>(file_bytes);
+    if (file_bytes >= max_bytes || members.empty() ||
+        !move_replicas(source, members, mirror_count)) {
+      return subtract_overhead(std::min<double>(file_bytes, max_bytes), stripe_count,
+                               term.options.stripe_unit, has_reserve);
     }
   }
 }

@@ -5,8 +5,8 @@
 
 namespace leasefs::metadata {
 
-// Returns `max_bytes`, or less if one of the file's servers becomes full earlier and the others
-// have too little space to take its replicas.
+// Returns what fits into `max_bytes` beside its overhead, or less if one of the file's servers
+// becomes full earlier and the others have too little space to take its replicas.
 uint64_t limit_file_size(const Term& term, const DataServers& servers, uint64_t max_bytes);
 
 }  // namespace leasefs::metadata

@@ -10,6 +10,9 @@
 
 namespace leasefs::metadata {
 
+// For the records and the file system's own blocks that a copy adds.
+constexpr uint64_t kReplacementBytesPerMarginByte = 32;
+
 // Returns the least number of servers among which the replicas of a failed one are spread, or 0 if
 // no server can be replaced. `domain_indexes` has the failure domain of each server of the file.
 size_t count_replacement_targets(std::span<const uint32_t> domain_indexes, uint32_t mirror_count);

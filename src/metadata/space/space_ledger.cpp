@@ -13,8 +13,6 @@ namespace {
 constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 // About this many replicas are asked for their sizes in one heartbeat.
 constexpr size_t kMaxRequestedSizeCount = 4096;
-// For the records and the file system's own blocks that a copy adds.
-constexpr uint64_t kReplacementBytesPerMarginByte = 32;
 // The targets of a file with more stripes or servers are not counted one by one. Its replicas are
 // presumed to spread evenly.
 constexpr size_t kMaxCountedStripeCount = 64;
