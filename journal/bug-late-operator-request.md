@@ -1,4 +1,4 @@
-# A late copy of a drain request undid the undrain (open)
+# A late copy of a drain request undid the undrain
 
 Found in the simulator by its author, a model, with a duplicated frame. On a real network, a command that is killed or changes its connection leaves such a copy.
 
@@ -11,7 +11,11 @@ the replies to the last 4,096 successful requests, and answers a copy from them.
 
 Those replies were lost in a failover. They are now journaled (`add_command_reply`) and part of snapshots.
 
-Still open, from reading and without a test: the reply has its own record, which is written when the request ends. A request is therefore executed again if its first execution
-is still running, as the removal of a server or a revocation can be, or if the term ends between the two records.
+The reply has its own record, which is written when the request ends. So a request ran again if it was repeated while its first execution waited, or after a failover in that time.
+A model found this by reading, and reproduced it on a cluster: the copy revoked a key that had been restored, reset a newer quota, and removed a server that had joined again.
 
-Cost: one more round trip after a failover or beside another command, and one more record for each command. Tests: `tests/cluster/test_late_commands.py` and `ResendTest.CommandGetsANewSendTimeOnlyAfterRetryLater`.
+The record of the change now contains a placeholder for the reply. A copy that finds it skips the change and only waits. The other commands write both records in one step; if a full journal
+entry separates them and the term ends, the copy fails with a timeout. That case has no test. The placeholder is a byte that encodes no message, so the format stays as it is: an older
+server finds no reply, and behaves as before. The lookup now also precedes the overload check, whose `kRetryLater` gave the copy a new time.
+
+Cost: one more round trip after a failover or beside another command, and one more record for each command. Tests: `tests/cluster/test_late_commands.py`, `tests/cluster/test_unanswered_commands.py` and `ResendTest.CommandGetsANewSendTimeOnlyAfterRetryLater`.

@@ -14,6 +14,12 @@ constexpr bool kMayInvalidateQuotaGrants =
     std::is_same_v<M, pb::SetAttributes> || std::is_same_v<M, pb::SetQuota> ||
     std::is_same_v<M, pb::Undelete> || std::is_same_v<M, pb::SetExtendedAttribute>;
 
+// The commands that wait after their change. With Caller::outcome, their handlers only wait.
+template <typename M>
+constexpr bool kIsResumableCommand =
+    std::is_same_v<M, pb::SetKeyPolicy> || std::is_same_v<M, pb::RemoveServer> ||
+    std::is_same_v<M, pb::SetQuota>;
+
 template <typename Request>
 const pb::RequestContext& get_context(const Request& request) {
   if constexpr (requires { request.context(); }) {
@@ -70,13 +76,22 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   if (status) status = keys_.apply_policy(*caller, call.request, policy.needs_lease);
   if (status && is_confined)
     status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
-  if (status) status = admit_request(*caller, context, policy);
+  // This precedes the overload check, after whose kRetryLater a command sends a new request.
   if constexpr (requires { call.request.has_send_time(); }) {
     if (auto earlier_reply = command_order_.find_reply<M>(call.request); status && earlier_reply) {
-      sessions_.finish_request(*caller, nullptr);
       co_return rpc::Response<M>(std::move(*earlier_reply));
     }
-    if (status) status = command_order_.admit_request(call.request);
+    if (status && command_order_.is_reply_pending(call.request)) {
+      caller->outcome = 0;
+      if (!kIsResumableCommand<M>) {
+        status = make_error(ErrorCode::kTimeout,
+                            "the request has taken effect, but a failover has lost its reply");
+      }
+    }
+  }
+  if (status) status = admit_request(*caller, context, policy);
+  if constexpr (requires { call.request.has_send_time(); }) {
+    if (status && !caller->outcome) status = command_order_.admit_request(call.request);
   }
   const bool is_admitted = status.has_value();
   if (is_admitted && is_confined && !caller->outcome) {
@@ -94,6 +109,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
     }
     [[maybe_unused]] const uint64_t invalidation_count = quota_grants_.get_invalidation_count();
+    if constexpr (requires { call.request.has_send_time(); }) {
+      if (!caller->outcome) command_order_.start_execution(call.request);
+    }
     for (bool is_repetition = false;; is_repetition = true) {
       auto result = (service.*function)(*caller, call.request);
       if constexpr (std::is_same_v<decltype(result), decltype(reply)>) {
@@ -108,6 +126,7 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       reply = tl::unexpected(status.error());
       break;
     }
+    if constexpr (requires { call.request.has_send_time(); }) command_order_.finish_execution();
     if constexpr (kMayInvalidateQuotaGrants<M>) {
       co_await quota_grants_.wait_for_recalls(invalidation_count);
     }

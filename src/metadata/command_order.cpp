@@ -21,12 +21,18 @@ ClusterTime& CommandOrder::get_slot(std::string_view subject) {
   return change_times_[compute_crc32c(subject) % kSlotCount];
 }
 
-void CommandOrder::write_reply(RequestKey key, std::string reply) {
-  stored::Record record;
-  stored::CommandReply& message = *record.add_mutations()->mutable_add_command_reply();
+stored::Mutation CommandOrder::make_reply_mutation(RequestKey key, std::string_view reply) {
+  stored::Mutation mutation;
+  stored::CommandReply& message = *mutation.mutable_add_command_reply();
   message.set_send_time(key.first);
   message.set_request_checksum(key.second);
-  message.set_reply(std::move(reply));
+  message.set_reply(std::string(reply));
+  return mutation;
+}
+
+void CommandOrder::write_reply(RequestKey key, std::string_view reply) {
+  stored::Record record;
+  *record.add_mutations() = make_reply_mutation(key, reply);
   term_.write_record(std::move(record));
 }
 

@@ -38,9 +38,22 @@ class CommandOrder {
     }
     return reply;
   }
+  // True if an earlier copy of `request` has made its change, and has no journaled reply.
+  template <typename Request>
+  [[nodiscard]] bool is_reply_pending(const Request& request) const {
+    const auto* entry = find_value(term_.state.command_replies, get_request_key(request));
+    return entry != nullptr && entry->reply() == kPendingReply;
+  }
+  // Call them around the handler, which must write its change before it first waits.
+  template <typename Request>
+  void start_execution(const Request& request) {
+    if (!has_valid_send_time(request)) return;
+    term_.attach_mutation(make_reply_mutation(get_request_key(request), kPendingReply));
+  }
+  void finish_execution() { term_.attach_mutation(std::nullopt); }
   template <typename M>
   void record_reply(const typename M::Request& request, const typename M::Reply& reply) {
-    if (!request.has_send_time() || request.send_time() > term_.get_time()) return;
+    if (!has_valid_send_time(request)) return;
     write_reply(get_request_key(request), reply.SerializeAsString());
   }
 
@@ -49,7 +62,13 @@ class CommandOrder {
 
   // Subjects share slots, so the times are upper bounds.
   static constexpr size_t kSlotCount = 256;
+  // No message has this encoding, so every release parses it as no reply.
+  static constexpr std::string_view kPendingReply = "\xff";
 
+  template <typename Request>
+  [[nodiscard]] bool has_valid_send_time(const Request& request) const {
+    return request.has_send_time() && request.send_time() <= term_.get_time();
+  }
   template <typename Request>
   static RequestKey get_request_key(const Request& request) {
     return {request.send_time(),
@@ -68,7 +87,8 @@ class CommandOrder {
     }
   }
   ClusterTime& get_slot(std::string_view subject);
-  void write_reply(RequestKey key, std::string reply);
+  static stored::Mutation make_reply_mutation(RequestKey key, std::string_view reply);
+  void write_reply(RequestKey key, std::string_view reply);
 
   Term& term_;
   ClusterTime loss_time_;  // Of the last mark or abort in any file.

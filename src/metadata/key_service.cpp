@@ -146,23 +146,28 @@ Task<Result<pb::SetKeyPolicy::Reply>> KeyService::set_policy(
   const pb::KeyPolicy* previous = find_value(term_.state.key_policies, name);
   pb::KeyPolicy policy = previous != nullptr ? *previous : pb::KeyPolicy();
   policy.set_name(name);
-  if (request.is_revoked() && !policy.is_revoked()) {
-    policy.set_revoke_time_ns(term_.runtime.get_wall_time_ns());
+  if (!caller.outcome) {
+    if (request.is_revoked() && !policy.is_revoked()) {
+      policy.set_revoke_time_ns(term_.runtime.get_wall_time_ns());
+    }
+    stored::Record record;
+    if (request.has_is_revoked()) {
+      policy.set_is_revoked(request.is_revoked());
+      policy.set_revocation_change_id(term_.allocate_id(record));
+    }
+    if (request.has_squashes_root()) {
+      policy.set_squashes_root(request.squashes_root());
+      policy.set_squash_change_id(term_.allocate_id(record));
+    }
+    write_policy(std::move(record), policy);
   }
-  stored::Record record;
-  if (request.has_is_revoked()) {
-    policy.set_is_revoked(request.is_revoked());
-    policy.set_revocation_change_id(term_.allocate_id(record));
-  }
-  if (request.has_squashes_root()) {
-    policy.set_squashes_root(request.squashes_root());
-    policy.set_squash_change_id(term_.allocate_id(record));
-  }
-  write_policy(std::move(record), policy);
 
   pb::SetKeyPolicy::Reply reply;
   encode_policy(policy, *reply.mutable_key());
-  if (request.is_revoked()) reply.set_evicted_count(co_await evict_clients(name));
+  // A later command may have undone the change of an earlier copy of `request`.
+  if (request.is_revoked() && policy.is_revoked()) {
+    reply.set_evicted_count(co_await evict_clients(name));
+  }
   // The evicted clients rely on their caches until their view leases end.
   if (reply.evicted_count() > 0) co_await sleep_for(term_.runtime, ViewLeases::kDuration);
   if (request.squashes_root()) co_await directory_leases_.end_all_leases();

@@ -117,17 +117,17 @@ Result<pb::SetDraining::Reply> OperatorService::set_draining(
 
 // Succeeds for a removed server too, because a failover makes the operator's command retry.
 Task<Result<pb::RemoveServer::Reply>> OperatorService::remove_server(
-    const Caller& /*caller*/, const pb::RemoveServer::Request& request) {
+    const Caller& caller, const pb::RemoveServer::Request& request) {
   const State& state = term_.state;
   const std::string& name = request.server_name();
   const std::optional<ServerId> server_id = servers_.find_server_id(name);
   if (!server_id) co_return tl::unexpected(get_server_id(name).error());
-  if (!state.is_drained(*server_id)) {
+  if (!caller.outcome && !state.is_drained(*server_id)) {
     co_return make_error(ErrorCode::kNotEmpty,
                          "data server {0} is not drained; run `leasefs drain {0} --wait` first",
                          name);
   }
-  if (!state.get_server(*server_id).is_removed()) {
+  if (!caller.outcome && !state.get_server(*server_id).is_removed()) {
     spdlog::info("removing data server {}", name);
     servers_.remove_server(*server_id);
   }

@@ -47,6 +47,9 @@ Term::Term(Runtime& runtime, journal::Journal& journal, State& state,
 }
 
 void Term::write_record(stored::Record record) {
+  if (auto mutation = std::exchange(attached_mutation_, std::nullopt)) {
+    *record.add_mutations() = std::move(*mutation);
+  }
   for (const auto& preparer : preparers_) preparer(record);
   record.set_format_version(kFormatVersion);
   record.set_wall_time_ns(runtime.get_wall_time_ns());

@@ -24,6 +24,11 @@ class Term {
   // Applies `record`, appends it to the journal and calls the observers. Nothing that depends on it
   // may leave the process before wait_until_durable() completes.
   void write_record(stored::Record record);
+  // Makes `mutation` a part of the next record, so that both take effect together. It replaces an
+  // earlier one that is still unwritten.
+  void attach_mutation(std::optional<stored::Mutation> mutation) {
+    attached_mutation_ = std::move(mutation);
+  }
   void write_settings(const stored::Settings& settings);
   Task<> wait_until_durable() { return journal_.wait_until_durable(); }
   void run_when_durable(Callback callback) { journal_.run_when_durable(std::move(callback)); }
@@ -85,6 +90,7 @@ class Term {
   const LocalTime start_time_;
   const ClusterTime first_time_;
   const ClusterTime inherited_expiry_;
+  std::optional<stored::Mutation> attached_mutation_;
   std::vector<std::function<void(const stored::Record&)>> preparers_;
   std::vector<std::function<void(const Effects&)>> observers_;
 };

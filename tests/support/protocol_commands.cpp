@@ -1,7 +1,9 @@
 #include "common/checksum.h"
 #include "protocol/admin.pb.h"
 #include "protocol/batch.h"
+#include "protocol/key_policy.pb.h"
 #include "protocol/link.pb.h"
+#include "protocol/quota.pb.h"
 #include "support/commands.h"
 
 namespace leasefs::testing {
@@ -120,6 +122,8 @@ Result<Message> exchange_frames(client::Context& context, RawChannel& channel,
 void add_protocol_commands(client::Context& context, CommandTable& table) {
   // The linker keeps only those generated files of a static library that are referenced.
   google::protobuf::LinkMessageReflection<pb::GetStatus>();
+  google::protobuf::LinkMessageReflection<pb::SetKeyPolicy>();
+  google::protobuf::LinkMessageReflection<pb::SetQuota>();
 
   table["encode"] = encode_message;
   table["decode"] = decode_message;

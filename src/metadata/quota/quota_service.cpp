@@ -87,22 +87,25 @@ pb::GetQuotas::Reply report_own_quotas(const State& state, const pb::Credentials
   return reply;
 }
 
-Result<pb::SetQuota::Reply> QuotaService::set_quota(const Caller& /*caller*/,
+Result<pb::SetQuota::Reply> QuotaService::set_quota(const Caller& caller,
                                                     const pb::SetQuota::Request& request) {
   const State& state = term_.state;
   ASSIGN_OR_RETURN(const QuotaKey key, resolve_subject(state, {}, request.subject()));
-  const QuotaLimits* found = find_value(state.usage.get_limits(), key);
-  if (found == nullptr && state.usage.get_limits().size() >= kMaxQuotaCount) {
-    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} quotas", kMaxQuotaCount);
+  if (!caller.outcome) {
+    const QuotaLimits* found = find_value(state.usage.get_limits(), key);
+    if (found == nullptr && state.usage.get_limits().size() >= kMaxQuotaCount) {
+      return make_error(ErrorCode::kLimitExceeded, "the cluster has {} quotas", kMaxQuotaCount);
+    }
+    QuotaLimits limits = found != nullptr ? *found : QuotaLimits();
+    if (request.has_max_bytes()) limits.max_bytes = request.max_bytes();
+    if (request.has_max_file_count()) limits.max_file_count = request.max_file_count();
+    stored::Record record;
+    *record.add_mutations()->mutable_set_quota() = encode_quota(key, limits);
+    spdlog::info("the quota of {} is {} bytes and {} files (0: no limit)",
+                 absl::CEscape(describe_quota(state, key)), limits.max_bytes,
+                 limits.max_file_count);
+    term_.write_record(std::move(record));
   }
-  QuotaLimits limits = found != nullptr ? *found : QuotaLimits();
-  if (request.has_max_bytes()) limits.max_bytes = request.max_bytes();
-  if (request.has_max_file_count()) limits.max_file_count = request.max_file_count();
-  stored::Record record;
-  *record.add_mutations()->mutable_set_quota() = encode_quota(key, limits);
-  spdlog::info("the quota of {} is {} bytes and {} files (0: no limit)",
-               absl::CEscape(describe_quota(state, key)), limits.max_bytes, limits.max_file_count);
-  term_.write_record(std::move(record));
   grants_.invalidate_excess_grants(key);
   grants_.recall_invalid_grants();
   pb::SetQuota::Reply reply;
