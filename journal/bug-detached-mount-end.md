@@ -63,6 +63,9 @@ For that reason the inspection only adds suspicion, and a file that is closed mi
 (`test_files_that_are_closed_just_before_a_forced_unmount_replace_others`, an expected failure). Its requests (WRITE, FLUSH, abort) and its state in `/proc` equal those of a program
 that has sent the descriptor to a writer which then dies. Accepting the first would let the second's half-written file replace a good one, so that was not built.
 
+`test_receiver_of_a_descriptor_that_dies_of_a_detaching_unmount_replaces_no_file` shows the remaining case with a socket, and is expected to fail without a delay before the unmount.
+Counting each writer as a holder would not cover it, because the receiver need not have sent a request yet. Refusing every file without a RELEASE would refuse those of a finished job.
+
 Tests: `test_script_that_dies_of_a_detaching_unmount_replaces_no_file`, `test_child_that_dies_of_a_detaching_unmount_replaces_no_file` and
 `test_script_that_dies_with_an_unprivileged_mount_replaces_no_file`.
 

@@ -1,9 +1,14 @@
-# Failed write-backs delay an unlock on a full cluster (open)
+# An unlock writes back each dirty page separately (open)
 
 **Found by.** An independent tester, a model.
 
 **Symptom.** An unlock after 2.6 MB of stores took 68 s, on a full cluster with injected faults.
 
-**Likely cause.** After one write-back has failed with `ENOSPC`, each further page fails and is marked separately.
+**Cause.** Not `ENOSPC`: only the first write-back waits for space, and the others fail at once. An unlock invalidates the file's pages, and the kernel then writes back one page
+at a time. Each takes a journal write, for its commit or for its mark. For 650 pages on a loaded machine, the unlock took 7 to 10 s on a full cluster and 13 to 15 s on an empty one.
+The result is right in both cases.
 
-**Fix.** None was tried, and no test reproduces it.
+**Fix.** None was tried. A write-back of the whole file before the invalidation would combine adjacent pages. It needs another call of the daemon into its own mount, and a conflict
+in one page would then fail its neighbors too. One mark for several failed pages would let the kernel drop pages before their loss is recorded.
+
+**Test.** `test_unlock_needs_no_journal_record_for_each_page` in tests/applications/test_failed_write_backs.py is expected to fail.

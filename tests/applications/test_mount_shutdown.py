@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -181,6 +182,32 @@ def test_child_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster, 
         assert writer.wait() == 0
         time.sleep(idle_seconds)
         detach_mount(machines, MNT_FORCE)
+    machines.mounts[0].process.wait(60)
+    assert not try_rename(machines)
+
+
+@needs_root
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, pytest.param(0, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError,
+    reason="a race: the holder is unknown, and the opener has exited within kReleaseTimeout"))])
+def test_receiver_of_a_descriptor_that_dies_of_a_detaching_unmount_replaces_no_file(
+        start_cluster, idle_seconds: int) -> None:
+    machines = start_machines_with_long_lease(start_cluster)
+    sender, receiver = socket.socketpair()
+    script = ("import os, socket, sys; "
+              "descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); "
+              "os.write(descriptor, b'head'); "
+              "socket.send_fds(socket.socket(fileno=0), [b'x'], [descriptor]); os._exit(0)")
+    with sender, receiver:
+        subprocess.run([sys.executable, "-c", script, machines.paths[0] / "new"], stdin=sender,
+                       check=True)
+        [descriptor] = socket.recv_fds(receiver, 1, 1)[1]
+    time.sleep(idle_seconds)
+    detach_mount(machines, MNT_FORCE)
+    with expect_error(errno.ENOTCONN):
+        os.write(descriptor, b"tail")
+    with expect_error(errno.ENOTCONN):
+        os.close(descriptor)
     machines.mounts[0].process.wait(60)
     assert not try_rename(machines)
 
