@@ -76,7 +76,7 @@ MUTATIONS = {
     ),
     # A write outside a stamp lease does not wait for the margin.
     "stamp_margin_wait": Mutation(
-        [Edit("src/client/write/writer.cpp", "is_leased ? last_stamp :", "true ? last_stamp :")],
+        [Edit("src/client/write/writer.cpp", "call.has_stamp_lease ? last", "true ? last")],
         "MARGIN_WAIT",
     ),
     # Stamp leases are granted before the other writers know the margin.
