@@ -1,11 +1,12 @@
 # The operator's tools at commit 4a339d2, by an independent tester, a model
 
 No find loses saved data or returns wrong bytes. Each test is in `tests/cluster`, and its passing parameter is the control.
+Find 4 is a regression: 8280f62 passed its test in three runs. That release fails the other tests too.
 
 ## 1. Copies without a source stop all repairs (CO36; "Repairs have their own budget" in docs/protocol.md)
 
 - After a restore, the operator drains a lost server, as step 4 says. If large files were deleted after the backup, the intact files with higher ids
-  keep one copy. Their repair finishes within 3 s once the deleted files are removed.
+  keep one copy, in one run for the whole 11 minutes of observation. Their repair finishes within 3 s once the deleted files are removed.
 - A drain of a server whose disk had files with `--mirrors 1` and was replaced has the same effect on the next server failure.
 - Cause: `Repair::plan_background_file` starts copies of stripes that no replica has. They fill `urgent_copies_` until `kCopyAccountingTimeout`, 10 minutes,
   and then the next such files do.
@@ -63,6 +64,8 @@ No find loses saved data or returns wrong bytes. Each test is in `tests/cluster`
 - `test_fsck_after_failover.py`.
 
 ## What held
+
+The first fuzzer's checker detected a planted wrong byte; the second was not tested that way.
 
 - `hung_disk_fuzzer.py`, seeds 3 to 5: 70 rounds of drains, rebalances and scrubs under load, with 1 to 3 disks per server that hung, failed, were unmounted or
   were replaced, and with failovers. No failed call or wrong byte.
