@@ -11,10 +11,11 @@ restore, `fsck` kept printing `data is stored on`, for which the manual says to 
 A second tester showed that this was incomplete: a replica at that version can lack the batches of the later commits. `fsck` now sends those records in
 `InspectReplica`, and counts no replica if all together have fewer batches of a commit than it lists.
 
-**Cost.** Three protocol fields. Only about the last 4,096 records of a file are checked, and none on a data server of an earlier release.
+That still counted a batch once for each replica that stores it. A model found this by reading, and showed it with a server that is stopped in the middle of a transaction: the restore
+copies its part of the commit to two other servers. If no replica has a whole commit, `fsck` now asks for the counts of its prefixes, and bisects until one replica has a range or all
+together have too few batches of it. A failed inspection counts as stored, because the manual says to remove a file without data.
 
-**Limits.** From reading: a batch that two replicas store counts twice, so `fsck` prints `data is stored on` if both have the same incomplete half or more of a commit. It still lists the stripe and fails.
-The maximum would be worse than the sum: for replicas that complete each other, it would print the message for which the manual says to remove the file. An exact result needs the sequence numbers.
+**Cost.** Three protocol fields, and further inspections for an incomplete commit. Only about the last 4,096 records of a file are checked, and none on a data server of an earlier release.
 
 **Tests.** In `tests/cluster/test_restore_marks.py`: `test_fsck_ignores_a_stale_replica_of_a_deleted_file`. In `tests/cluster/test_restore_evidence.py`:
-`test_fsck_ignores_a_stale_replica_with_untrimmed_records`.
+`test_fsck_ignores_a_stale_replica_with_untrimmed_records`. In `tests/cluster/test_fsck_partial_commits.py`: `test_fsck_counts_a_batch_on_several_replicas_once`.

@@ -10,6 +10,7 @@
 #include "admin/trash_connection.h"
 #include "admin/tree_walk.h"
 #include "protocol/placement.h"
+#include "protocol/stripe_record.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::admin {
@@ -23,6 +24,7 @@ constexpr size_t kReplicasPerBatch = 2048;
 constexpr size_t kMaxNamedServerCount = 16;
 
 using Inspection = Result<rpc::Response<pb::InspectReplica>>;
+using InspectionCall = AdminClient::DataServerCall<pb::InspectReplica>;
 
 // Returns what is wrong with an in-sync replica, or an empty string.
 std::string find_replica_problem(const Inspection& inspection, uint64_t version, uint64_t size) {
@@ -40,6 +42,31 @@ std::string find_replica_problem(const Inspection& inspection, uint64_t version,
   return {};
 }
 
+// False if a batch of `commit` in [first_sequence, end_sequence) is on no replica of `calls`. A
+// replica reports only a count, and several may store the same batch, so the range is bisected
+// until the counts decide.
+bool may_store_batches(AdminClient& admin_client, std::vector<InspectionCall> calls,
+                       StripeRecord commit, uint32_t first_sequence, uint32_t end_sequence) {
+  pb::StripeRecords prefixes;
+  for (const uint32_t batch_count : {first_sequence, end_sequence}) {
+    commit.batch_count = batch_count;
+    append_stripe_record(commit, prefixes);
+  }
+  for (InspectionCall& call : calls) *call.request.mutable_records() = prefixes;
+  const uint32_t required_count = end_sequence - first_sequence;
+  uint64_t total_count = 0;
+  for (const Inspection& inspection : admin_client.call_data_servers<pb::InspectReplica>(calls)) {
+    if (!inspection || inspection->reply.batch_counts_size() != 2) return true;
+    const uint32_t count = inspection->reply.batch_counts(1) - inspection->reply.batch_counts(0);
+    if (count >= required_count) return true;
+    total_count += count;
+  }
+  if (total_count < required_count) return false;
+  const uint32_t middle_sequence = first_sequence + required_count / 2;
+  return may_store_batches(admin_client, calls, commit, middle_sequence, end_sequence) &&
+         may_store_batches(admin_client, calls, commit, first_sequence, middle_sequence);
+}
+
 // What is stored of a stripe of which no replica is in sync and up.
 struct ReplicaSearch {
   std::vector<std::string>* problems = nullptr;
@@ -47,32 +74,40 @@ struct ReplicaSearch {
   std::set<std::string> unavailable_names;  // Servers that may have a replica.
   uint64_t trimmed_version = 0;  // A replica below it lacks records that nobody can send again.
   pb::StripeRecords records;     // The last ones after `trimmed_version`.
-  std::map<int, uint64_t> stored_batch_counts;  // By index in `records`, on all replicas together.
+  std::map<int, uint32_t> max_batch_counts;  // By index in `records`, on any one replica.
+  std::vector<InspectionCall> calls;         // For the replicas that exist.
 
-  void add_result(const std::string& server_name, const Inspection& inspection) {
+  void add_result(const std::string& server_name, const InspectionCall& call,
+                  const Inspection& inspection) {
     if (!inspection) {
       unavailable_names.insert(server_name);
       return;
     }
     const pb::InspectReplica::Reply& replica = inspection->reply;
     if (!replica.exists()) return;
+    calls.push_back(call);
     if (replica.readable_version() >= trimmed_version) holder_names.insert(server_name);
     // An earlier release sends no counts, and may have every batch.
     const auto& counts =
         replica.batch_counts().empty() ? records.batch_counts() : replica.batch_counts();
-    for (int index = 0; index < counts.size(); ++index) stored_batch_counts[index] += counts[index];
+    for (int index = 0; index < counts.size(); ++index) {
+      max_batch_counts[index] = std::max(max_batch_counts[index], counts[index]);
+    }
   }
 
-  [[nodiscard]] bool lacks_committed_batches() const {
-    return std::ranges::any_of(stored_batch_counts, [&](const auto& entry) {
-      const auto [index, count] = entry;
-      return index < std::min(records.kinds_size(), records.batch_counts_size()) &&
-             records.kinds(index) == pb::RECORD_COMMIT && count < records.batch_counts(index);
-    });
+  [[nodiscard]] bool lacks_committed_batches(AdminClient& admin_client) const {
+    const auto decoded = decode_stripe_records(records);
+    return decoded && std::ranges::any_of(max_batch_counts, [&](const auto& entry) {
+             const auto [index, count] = entry;
+             if (index >= std::ssize(*decoded)) return false;
+             const StripeRecord& record = (*decoded)[index];
+             return record.kind == pb::RECORD_COMMIT && count < record.batch_count &&
+                    !may_store_batches(admin_client, calls, record, 0, record.batch_count);
+           });
   }
 
-  [[nodiscard]] std::string describe_result() const {
-    if (!holder_names.empty() && !lacks_committed_batches()) {
+  [[nodiscard]] std::string describe_result(AdminClient& admin_client) const {
+    if (!holder_names.empty() && !lacks_committed_batches(admin_client)) {
       return fmt::format("no replica is in sync and up, but data is stored on {}",
                          fmt::join(holder_names, ", "));
     }
@@ -146,14 +181,15 @@ class ReplicaComparison {
   }
 
   void finish_inspections() {
-    const auto inspections =
-        admin_client_.call_data_servers<pb::InspectReplica>(std::exchange(calls_, {}));
+    const std::vector<InspectionCall> calls = std::exchange(calls_, {});
+    const auto inspections = admin_client_.call_data_servers<pb::InspectReplica>(calls);
     std::map<std::pair<FileId, uint32_t>, uint32_t> digests;
     for (size_t index = 0; const auto& [layout, problems, stripe, server_id] : replicas_) {
+      const InspectionCall& call = calls[index];
       const Inspection& inspection = inspections[index++];
       const std::pair key(layout->attributes().file_id(), stripe);
       if (const auto search = searches_.find(key); search != searches_.end()) {
-        search->second.add_result(servers_[server_id].name(), inspection);
+        search->second.add_result(servers_[server_id].name(), call, inspection);
         continue;
       }
       const pb::FileView& view = layout->view();
@@ -170,7 +206,7 @@ class ReplicaComparison {
     replicas_.clear();
     for (const auto& [key, search] : std::exchange(searches_, {})) {
       search.problems->push_back(
-          fmt::format("stripe {}: {}", key.second, search.describe_result()));
+          fmt::format("stripe {}: {}", key.second, search.describe_result(admin_client_)));
     }
   }
 
@@ -195,7 +231,7 @@ class ReplicaComparison {
   std::map<ServerId, pb::ServerAddress>& servers_;
   const std::set<std::string>& unavailable_names_;
   std::map<std::pair<FileId, uint32_t>, ReplicaSearch> searches_;  // By file and stripe.
-  std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls_;
+  std::vector<InspectionCall> calls_;
   std::vector<InspectedReplica> replicas_;  // One for each of `calls_`.
 };
 
