@@ -66,15 +66,36 @@ servers, at a load of 40 to 75 on 32 cores:
 
 **Tests.** `test_client_reads_a_commit_from_during_its_pause`; the scenarios with `ClockStop` in `view_lease_test.cpp` and `directory_lease_test.cpp`.
 
+## A data server that is also cut off accepts an expired ticket (fixed)
+
+**Cause.** It compared the expiry only with its own clock. A time in the request cannot help: a request that was sent before the expiry and waited
+in the socket during the pause equals one that arrived in time. Only a round trip that starts after its arrival can.
+
+**Fix.** Each READ, WRITE and CONFIRM shares such a round trip, which runs beside its disk I/O (`ExpiryVerifier`). It goes to a data server on another host, and
+after a delay to three more and the metadata server. If a peer's clock is past the expiry, the metadata server can overrule it.
+
+| Attempt | Result |
+| --- | --- |
+| Only the metadata server | It joins the data path, and all I/O stops during each failover. |
+| The metadata server first, at 20,000 probes per second for all data servers | Not built: with 200 servers, a read would wait up to 10 ms. |
+| One query at a time | Behind a saturated link a request waits for two. Queries now overlap after 5 ms. |
+| Counting a WRITE's bytes after the check | A server behind a long queue looked idle, and a client's report moved its stripes in 8 of 16 seeds. They are now counted before it. |
+
+Later replies also made clients wait for their send windows instead of for RESERVEs. The metadata server then missed that links were the limit, and left a slightly
+slow disk in 8 of 12 seeds. A queue delay of 15 ms now shows that limit too; 0 of 16 seeds fail.
+
+**Cost.** A reply waits for one round trip between data servers, including the queues of both links. A data server that reaches neither a peer nor the metadata server
+refuses I/O at once, not after its lease. The slow-disk scenario takes 10.8 to 10.9 s, as before. On real processes the cost is not measured: the noise of a loaded machine hid it.
+
+**Limit.** Data servers whose clocks stop together confirm each other until their next probe. If all of them stop and are then cut off, their messages equal those of a failover,
+in which I/O must continue. Servers of earlier releases have no READCLOCKS; among only those, the local clock decides while the metadata server is silent.
+
+**Tests.** `test_data_server_refuses_a_ticket_that_expired_during_its_pause` and the two after it; `ClockPeerTest`.
+
 ## Open
 
-Each has an expected failure in `tests/cluster/test_stopped_clocks.py`. The times are from three alternating runs on loopback, on a loaded machine.
+It has an expected failure in `tests/cluster/test_stopped_clocks.py`.
 
 | Case | Attempt | Result |
 | --- | --- | --- |
 | The same write loses if every data server and the next metadata server have restarted too, so that none has the old term's clock | Fail the unverified writes | Without any clock fault, each restart of all servers then lost writes and left files incomplete: 21 of 757 simulated seeds failed. Undone; the client logs a warning. Not tried: the intervals of other clients. They would let a client with a per-user key fail other users' writes, and the other writer may have exited, after which no clock has run through the stop. |
-| A data server that is also cut off accepts an expired ticket. The write can never be committed, since its layout has ended. | Each READ and WRITE waits for a probe that starts after its arrival | The test passes. Random reads of 4 KiB took 1,042 to 1,183 us instead of 523 to 1,005 us. At least six scenarios fail, which were not analysed. Not adopted: the metadata server joins the data path, and all I/O stops during each failover. |
-
-A time in the request cannot close the data server's case: a request that was sent before the expiry and waited in the socket during the
-pause equals one that arrived in time. Only a round trip that starts after its arrival can. Its peer could be a majority of a few other data
-servers while the metadata server is silent, which would keep I/O running during a failover. That is not tested.

@@ -5,14 +5,14 @@ import contextlib
 import struct
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
 from support.build import REPOSITORY
-from support.client import ClientError
+from support.client import ClientError, ErrorCode
 from support.cluster import Cluster
 from support.processes import kill_processes, pause_process
 from support.protocol import ManualSession, Protocol
@@ -47,8 +47,6 @@ def expect_race(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a data server that is cut off cannot see that its clock has stopped")
 def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluster, work_directory):
     cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s")
     clock = StoppableClock(work_directory)
@@ -70,6 +68,55 @@ def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluste
         except ClientError:
             return
     raise AssertionError("the write was accepted")
+
+
+@pytest.mark.parametrize("fault", ["metadata_outage", "isolation", "failover"])
+def test_data_server_with_a_stopped_clock_refuses_reads_and_writes(
+        start_cluster: Callable[..., Cluster], work_directory: Path, fault: str) -> None:
+    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s")
+    clock = StoppableClock(work_directory)
+    cluster.kill_nodes("ds0")
+    with clock.apply_to_new_processes(cluster):
+        cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    protocol = Protocol(cluster.start_client())
+    session = ManualSession(protocol)
+    layout = session.open_file("/file")
+    session.write_transaction("/file", layout, b"in time")
+    address = cluster.read_node_config("ds0")["listen_address"]
+    protocol.send_read(address, layout["ticket"])
+    with contextlib.ExitStack() as partition:
+        with clock.pause_with_process(cluster.get_pid("ds0")):
+            if fault == "isolation":
+                partition.enter_context(cluster.partition_from_group("ds0", "mds"))
+                partition.enter_context(cluster.firewall.partition(["ds0"], ["ds1"]))
+            elif fault == "failover":
+                cluster.kill_nodes(cluster.get_active_metadata_server())
+            else:
+                cluster.kill_nodes(*cluster.list_nodes("mds"))
+            time.sleep(8)
+        for send_request in (protocol.send_read, protocol.send_write):
+            with pytest.raises(ClientError) as refusal:
+                send_request(address, layout["ticket"])
+            assert refusal.value.code in (ErrorCode.FENCED, ErrorCode.NOT_READY)
+
+
+@pytest.mark.parametrize("paused_name", ["ds1", "ds2"])
+def test_valid_ticket_is_accepted_without_metadata_servers_and_one_peer(
+        start_cluster: Callable[..., Cluster], paused_name: str) -> None:
+    cluster = start_cluster(data_servers=3, lease="30s")
+    protocol = Protocol(cluster.start_client())
+    session = ManualSession(protocol)
+    layout = session.open_file("/file")
+    session.write_transaction("/file", layout, b"in time")
+    address = cluster.read_node_config("ds0")["listen_address"]
+    stripe = next(index for index, servers in enumerate(protocol.describe_placement("/file"))
+                  if any(server["address"] == address for server in servers))
+    time.sleep(1)  # ds0 fetches the server map.
+    cluster.kill_nodes(*cluster.list_nodes("mds"))
+    with pause_process(cluster.get_pid(paused_name)):
+        protocol.send_write(address, layout["ticket"], stripe)
+        protocol.send_read(address, layout["ticket"], stripe)
 
 
 def read_commit_from_during_pause(cluster: Cluster, clock: StoppableClock, name: str) -> bytes:

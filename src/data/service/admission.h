@@ -35,6 +35,8 @@ class Admission {
   // Starts to admit tickets, by the clock of `link`.
   void start_serving(const rpc::MetadataLink& link, uint64_t incarnation);
   void stop_serving() { link_ = nullptr; }
+  // Null while the server admits nothing.
+  [[nodiscard]] const rpc::MetadataLink* get_link() const { return link_; }
   [[nodiscard]] uint64_t get_incarnation() const { return incarnation_; }
   // A later term replaces the limit; the same term can only extend it.
   void extend_service(uint64_t term, ClusterTime serve_until);

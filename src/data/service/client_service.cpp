@@ -165,9 +165,11 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
   });
 }
 
-ClientService::ClientService(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher)
+ClientService::ClientService(SharedContext& server, DiskRouter& router,
+                             ExpiryVerifier& expiry_verifier, rpc::Dispatcher& dispatcher)
     : server_(server),
       router_(router),
+      expiry_verifier_(expiry_verifier),
       read_budget_(server.runtime),
       reply_scheduler_(server.runtime, nullptr) {
   add_ticket_handler(dispatcher, &ClientService::handle_write);
@@ -221,6 +223,7 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
                         server_.admission.admit_write_ticket(call.request.ticket(), key.stripe));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
+  Future<ExpiryVerifier::TimeBound> time_bound = expiry_verifier_.request_time(ticket);
   // A later incarnation may lack the disk.
   const uint64_t incarnation = server_.admission.get_incarnation();
   CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
@@ -237,6 +240,8 @@ ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Writ
   server_.metrics.written_bytes.Increment(byte_count);
   server_.metrics.original_written_bytes.Increment(original_size);
   server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
+  // After a refusal, the batch is like one whose reply was lost: invisible without a commit.
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
   pb::Write::Reply reply;
   reply.set_incarnation(incarnation);
   reply.set_unreserved_bytes(scheduler.get_unreserved_bytes());
@@ -290,6 +295,7 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (replica->get_assignment().epoch < ticket.epoch()) {
     target.disk->get_replicas().request_update(ticket.file_id());
   }
+  Future<ExpiryVerifier::TimeBound> time_bound = expiry_verifier_.request_time(ticket);
   const double copied_bytes = server_.metrics.copied_bytes.Value();
   Status status =
       co_await replica->confirm_batches({ticket.layout_id(), request.transaction(), 0},
@@ -298,6 +304,7 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (has_error(status, ErrorCode::kNotReady)) {
     status.error().is_progressing = server_.metrics.copied_bytes.Value() > copied_bytes;
   }
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
   // After a placement change, the peers that were asked prove nothing.
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   CO_RETURN_IF_ERROR(status);
@@ -314,6 +321,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(request.ticket(), request.stripe()));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
+  Future<ExpiryVerifier::TimeBound> time_bound = expiry_verifier_.request_time(ticket);
   server_.write_scheduler.record_read(byte_count);
   CO_ASSIGN_OR_RETURN(const RoutedReplica target,
                       router_.find_or_add_replica({ticket.file_id(), request.stripe()}));
@@ -358,6 +366,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                            request.accepts_blocks() ? OutputForm::kBlocks : OutputForm::kOriginal));
   const uint64_t payload_size = get_total_size(data.buffers);
   if (payload_size < byte_count) *reply.mutable_pieces() = std::move(data.pieces.value());
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   server_.metrics.read_bytes.Increment(payload_size);
   server_.metrics.original_read_bytes.Increment(byte_count);

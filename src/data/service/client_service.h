@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/service/disk_router.h"
+#include "data/service/expiry_verifier.h"
 #include "data/service/read_budget.h"
 #include "data/service/write_coalescer.h"
 #include "protocol/admin.pb.h"
@@ -11,7 +12,8 @@ namespace leasefs::data {
 
 class ClientService {
  public:
-  ClientService(SharedContext& server, DiskRouter& router, rpc::Dispatcher& dispatcher);
+  ClientService(SharedContext& server, DiskRouter& router, ExpiryVerifier& expiry_verifier,
+                rpc::Dispatcher& dispatcher);
 
  private:
   template <typename M>
@@ -41,6 +43,7 @@ class ClientService {
 
   SharedContext& server_;
   DiskRouter& router_;
+  ExpiryVerifier& expiry_verifier_;
   ReadBudget read_budget_;
   TransferScheduler reply_scheduler_;
   WriteCoalescer write_coalescer_{server_.runtime};

@@ -29,12 +29,13 @@ constexpr Duration kScrubPollInterval = 50ms;
 }  // namespace
 
 ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
-                         NoticeRelay& notice_relay, std::string address,
-                         std::function<void(Status)> on_startup)
+                         NoticeRelay& notice_relay, ExpiryVerifier& expiry_verifier,
+                         std::string address, std::function<void(Status)> on_startup)
     : server_(server),
       router_(router),
       disks_(disks),
       notice_relay_(notice_relay),
+      expiry_verifier_(expiry_verifier),
       address_(std::move(address)),
       on_startup_(std::move(on_startup)),
       boot_id_(server.runtime.generate_random()),
@@ -188,6 +189,7 @@ Task<> ControlLoop::run_heartbeats() {
     if (rpc::ChannelPointer channel = link_->get_channel()) {
       link_->request_probe(kMaxProbeAge);
       notice_relay_.start_forwarding(channel);
+      expiry_verifier_.refresh_peers(channel);
       scope_.spawn(send_heartbeat(std::move(channel)));
     }
     update_gauges();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/service/disk_manager.h"
+#include "data/service/expiry_verifier.h"
 #include "data/service/key_policy_store.h"
 #include "data/service/notice_relay.h"
 #include "data/service/server_list_store.h"
@@ -13,7 +14,7 @@ class ControlLoop {
  public:
   // `on_startup` is invoked when the server starts to serve clients, or is refused for good.
   ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
-              NoticeRelay& notice_relay, std::string address,
+              NoticeRelay& notice_relay, ExpiryVerifier& expiry_verifier, std::string address,
               std::function<void(Status)> on_startup);
   ~ControlLoop() { stop_serving(); }
 
@@ -57,6 +58,7 @@ class ControlLoop {
   DiskRouter& router_;
   DiskManager& disks_;
   NoticeRelay& notice_relay_;
+  ExpiryVerifier& expiry_verifier_;
   std::string address_;
   std::function<void(Status)> on_startup_;
   uint64_t boot_id_;

@@ -17,6 +17,8 @@ constexpr double kComparableRateShare = 0.5;
 constexpr double kComparableBacklogShare = 0.125;
 // Below the delay that the receive window aims for, so that a saturated link always exceeds it.
 constexpr Duration kCongestedQueueDelay = 5ms;
+// The lowest delay that the receive window aims for.
+constexpr Duration kLinkLimitedQueueDelay = 15ms;
 constexpr Duration kSaturatedLinkDuration = 2s;
 constexpr Duration kLinkLimitMemory = 10s;
 constexpr Duration kPeakTimeConstant = 5min;
@@ -43,7 +45,11 @@ void WriteActivity::add_heartbeat(const pb::Heartbeat::Request& previous,
       queue_delay_ < kCongestedQueueDelay) {
     uncongested_time_ = now;
   } else {
-    congested_time_ = now;
+    congested_time_ = link_limited_time_ = now;
+  }
+  if (queue_delay_ >= kLinkLimitedQueueDelay &&
+      current.written_bytes() != previous.written_bytes()) {
+    link_limited_time_ = now;
   }
   // The counters start from 0 in each process, and the first heartbeat of a term has no base.
   if (!previous.is_ready() || !current.is_ready() ||
@@ -95,7 +101,7 @@ bool WriteActivity::is_saturated() const {
 
 double WriteActivity::get_attainable_rate() const {
   const double service_rate = min_service_rate_.get_bytes_per_second();
-  if (update_time_ >= congested_time_ + kLinkLimitMemory) return service_rate;
+  if (update_time_ >= link_limited_time_ + kLinkLimitMemory) return service_rate;
   return std::min(service_rate, peak_link_bytes_per_second_);
 }
 

@@ -58,6 +58,8 @@ class WriteActivity {
   LocalTime last_active_time_;
   LocalTime uncongested_time_;  // The last heartbeat without a queue in front of the link.
   LocalTime congested_time_ = LocalTime::min();  // The last one with such a queue.
+  // The same, or the last one with writes and a long queue, even if no RESERVE waited.
+  LocalTime link_limited_time_ = LocalTime::min();
   Duration queue_delay_{};
   uint64_t backlog_bytes_ = 0;
   bool has_high_latency_ = false;
