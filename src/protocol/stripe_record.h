@@ -25,6 +25,9 @@ struct StripeRecord {
   uint32_t batch_count = 0;
   uint64_t first_operand = 0;
   uint64_t second_operand = 0;
+  // The number of the file's stripes with a version above 0, from which a restore detects a missing
+  // stripe. It is 0 if an earlier release has made or stored the record.
+  uint32_t used_stripe_count = 0;
 
   bool operator==(const StripeRecord&) const = default;
 };
@@ -33,6 +36,7 @@ struct StripeRecord {
 // earlier releases apply them without effect.
 constexpr uint64_t kOwnerRecordId = 0;  // COMMIT of no batch; see pb::LastPermissions.
 constexpr uint64_t kModeRecordId = 1;   // Likewise, with the number above the mode.
+constexpr uint64_t kCountRecordId = 2;  // Likewise; it only carries used_stripe_count.
 constexpr int kModeBitCount = 9;
 
 constexpr StripeRecord make_owner_record(uint32_t user_id, uint32_t group_id) {

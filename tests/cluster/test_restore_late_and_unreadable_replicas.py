@@ -43,8 +43,7 @@ def test_late_replica_is_used_after_a_write_to_another_stripe(
 
 
 @needs_root
-@pytest.mark.parametrize("unreadable_count", [
-    1, mark_xfail(2, "a stripe with only unreadable replicas counts as a hole")])
+@pytest.mark.parametrize("unreadable_count", [1, 2])
 def test_stripe_with_unreadable_mirrors_reads_no_zeros(
         start_cluster: StartCluster, unreadable_count: int) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
@@ -68,8 +67,7 @@ def test_stripe_with_unreadable_mirrors_reads_no_zeros(
     assert result.stdout[MIB:MIB + 1] != "\0", f"fsck exited with {fsck_status}"
 
 
-@pytest.mark.parametrize("is_restore_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a repair can hide the partial deletion"))])
+@pytest.mark.parametrize("is_restore_repeated", [False, True])
 def test_partly_deleted_file_reads_no_zeros_after_an_interrupted_restore(
         start_cluster: StartCluster, is_restore_repeated: bool) -> None:
     cluster = start_cluster(metadata_servers=1)

@@ -12,8 +12,6 @@ from cluster.workloads import MIB
 from support.cluster import Cluster
 
 WRITE_OFFSETS = (0, 2 * MIB, 4 * MIB)  # In stripes 0 and 2, which share no server.
-UNDETECTED_DELETION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reports equal those of an intact sparse file")
 
 
 def restart_metadata_server(cluster: Cluster) -> None:
@@ -103,7 +101,7 @@ def count_returned_zeros(cluster: Cluster) -> int:
     return sum(result.stdout.count("\0", offset, offset + MIB) for offset in WRITE_OFFSETS)
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=UNDETECTED_DELETION)])
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_partly_deleted_file_reads_no_zeros_without_the_last_report(
         start_cluster: StartCluster, is_lost: bool) -> None:
     cluster = start_cluster(metadata_servers=1)
@@ -115,7 +113,6 @@ def test_partly_deleted_file_reads_no_zeros_without_the_last_report(
     assert count_returned_zeros(cluster) == 0
 
 
-@UNDETECTED_DELETION
 def test_file_that_was_deleted_without_both_mirrors_of_a_stripe_reads_no_zeros(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(metadata_servers=1)

@@ -71,7 +71,7 @@ def expect_zero_padding(cluster: Cluster, path: str, expected: dict[str, Any]) -
 
 
 @pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_stored_cluster_has_its_content_on_every_mirror(
         start_cluster, work_directory, version, load_metadata):
     cluster, expected = open_fixture(start_cluster, work_directory, version, load_metadata)

@@ -233,6 +233,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_growth_generation(summary.growth_generation);
   message.set_loss_status(summary.loss_status);
   message.set_numbered_mode(summary.numbered_mode);
+  message.set_used_stripe_count(summary.used_stripe_count);
   if (summary.owner) message.set_owner(*summary.owner);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
@@ -257,6 +258,7 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
                         .growth_size = message.growth_size(),
                         .growth_generation = message.growth_generation(),
                         .loss_status = message.loss_status(),
+                        .used_stripe_count = message.used_stripe_count(),
                         .numbered_mode = message.numbered_mode()};
   if (message.has_owner()) summary.owner = message.owner();
   for (int i = 0; i < message.layout_ids_size(); ++i) {

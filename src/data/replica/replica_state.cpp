@@ -105,7 +105,8 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
   } else if (is_empty_commit && record.first_operand == kModeRecordId) {
     summary_.numbered_mode = record.second_operand;
   } else if (record.kind == pb::RECORD_COMMIT) {
-    if (!commit_batches(record, changes)) return false;
+    const bool is_count_record = is_empty_commit && record.first_operand == kCountRecordId;
+    if (!is_count_record && !commit_batches(record, changes)) return false;
   } else if (record.kind == pb::RECORD_ABORT) {
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
     summary_.loss_status = record.batch_count;
@@ -121,6 +122,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
       summary_.growth_size = 0;
     }
   }
+  summary_.used_stripe_count = record.used_stripe_count;
   ++summary_.version;
   return true;
 }

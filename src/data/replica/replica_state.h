@@ -58,7 +58,8 @@ struct RecordSummary {
   // See pb::LastGrowth.
   uint64_t growth_size = 0;
   uint32_t growth_generation = 0;
-  uint32_t loss_status = 0;  // The pb::LossStatus of the last abort record.
+  uint32_t loss_status = 0;        // The pb::LossStatus of the last abort record.
+  uint32_t used_stripe_count = 0;  // Of the last record.
   // The second operands of the last mode record and owner record.
   uint64_t numbered_mode = 0;
   std::optional<uint64_t> owner;

@@ -25,6 +25,7 @@ void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
   entry.mutable_growth()->set_size(summary.growth_size);
   entry.mutable_growth()->set_generation(summary.growth_generation);
   entry.set_loss_status(static_cast<pb::LossStatus>(summary.loss_status));
+  entry.set_used_stripe_count(summary.used_stripe_count);
   entry.mutable_permissions()->set_number(summary.numbered_mode >> kModeBitCount);
   entry.mutable_permissions()->set_mode(summary.numbered_mode & ACCESSPERMS);
   if (summary.owner) entry.mutable_permissions()->set_owner(*summary.owner);
@@ -151,7 +152,8 @@ class InventoryReporter {
   }
 
  private:
-  // Keeps the replica from counting as deleted once the operator has moved it away.
+  // Keeps the replica from counting as deleted, or its stripe as empty, once the operator has moved
+  // it away.
   Task<Status> send_unreadable_key(ReplicaKey key) {
     pb::ReportInventory::Request request;
     request.set_is_partial(true);

@@ -116,7 +116,7 @@ Result<pb::ReportInventory::Reply> ControlService::process_inventory(
   ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
   pb::ReportInventory::Reply reply;
   for (const pb::InventoryEntry& entry : request.entries()) {
-    reply.add_actions(request.is_partial() ? pb::ReportInventory::KEEP
+    reply.add_actions(request.is_partial() ? process_unreadable_replica(term_, server_id, entry)
                                            : process_inventory_entry(term_, server_id, entry));
   }
   const bool is_missing = is_inventory_missing(term_.state.get_server(server_id));

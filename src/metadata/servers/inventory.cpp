@@ -69,13 +69,14 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
     restored.set_has_lossless_abort(!restored.has_abort());
   }
   restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
+  restored.set_used_stripe_count(entry.used_stripe_count());
   if (entry.has_visible_bytes()) restored.set_visible_bytes(entry.visible_bytes());
   add_uncommitted_ranges(restoration, stripe, entry, restored);
   return restored;
 }
 
 // For a file that is not forked. Returns nullopt if `entry` adds nothing.
-std::optional<stored::RestoredStripe> merge_entry(const File& file,
+std::optional<stored::RestoredStripe> merge_entry(const File& file, ServerId server_id,
                                                   const pb::InventoryEntry& entry) {
   const stored::Restoration& restoration = file.restorations.back();
   const Stripe& stripe = file.stripes[entry.stripe()];
@@ -84,6 +85,9 @@ std::optional<stored::RestoredStripe> merge_entry(const File& file,
   stored::RestoredStripe known = find_restored_stripe(restoration, entry.stripe());
   known.set_stripe(entry.stripe());
   stored::RestoredStripe merged = known;
+  auto& unreadable_ids = *merged.mutable_unreadable_server_ids();
+  unreadable_ids.erase(std::ranges::remove(unreadable_ids, server_id).begin(),
+                       unreadable_ids.end());
   add_uncommitted_ranges(restoration, stripe, entry, merged);
   if (merged.SerializeAsString() == known.SerializeAsString()) return std::nullopt;
   return merged;
@@ -175,7 +179,7 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   // A writer may have relied on the size and the bytes that it saw.
   const bool is_written = may_have_uncommitted_batches(*file);
   if (file->is_restored && restoration == &file->restorations.back()) {
-    if (!is_written) return keep(merge_entry(*file, entry));
+    if (!is_written) return keep(merge_entry(*file, server_id, entry));
     return entry.version() > stripe.version ? reject() : keep({});
   }
   if (entry.version() <= find_restored_stripe(*restoration, entry.stripe()).version()) {
@@ -184,6 +188,22 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
   const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
   return !is_written && are_histories_disjoint(*file, *restoration, newer) ? keep(newer) : reject();
+}
+
+pb::ReportInventory::Action process_unreadable_replica(Term& term, ServerId server_id,
+                                                       const pb::InventoryEntry& entry) {
+  const File* file = term.state.find_file(entry.file_id());
+  if (file == nullptr || !file->is_restored || entry.stripe() >= file->stripes.size() ||
+      file->stripes[entry.stripe()].version > 0) {
+    return pb::ReportInventory::KEEP;
+  }
+  stored::RestoredStripe known = find_restored_stripe(file->restorations.back(), entry.stripe());
+  if (std::ranges::count(known.unreadable_server_ids(), server_id) > 0) {
+    return pb::ReportInventory::KEEP;
+  }
+  known.set_stripe(entry.stripe());
+  known.add_unreadable_server_ids(server_id);
+  return keep_replica(term, *file, server_id, entry, known);
 }
 
 bool is_inventory_missing(const stored::Server& server) {

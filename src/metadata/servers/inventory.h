@@ -10,6 +10,10 @@ namespace leasefs::metadata {
 // Journals what `entry` adds to its file, and returns what the server must do with the replica.
 pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_id,
                                                     const pb::InventoryEntry& entry);
+// Likewise for a replica that the server cannot read. If its stripe has no version, the file is
+// incomplete until that replica, or one with a version, is reported.
+pb::ReportInventory::Action process_unreadable_replica(Term& term, ServerId server_id,
+                                                       const pb::InventoryEntry& entry);
 // True until the server has reported. Its versions may belong to other records until then.
 bool is_inventory_missing(const stored::Server& server);
 bool has_awaited_server(const State& state);

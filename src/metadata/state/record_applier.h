@@ -70,7 +70,8 @@ class RecordApplier {
   // state_files.cpp: sizes, stripe records and placements.
   Status create_file(FileId file_id, const stored::File& message);
   void delete_file(File& file);
-  void append_record(File& file, uint32_t stripe_index, const StripeRecord& record);
+  // Raises the used_stripe_count of `record` to at least the present count.
+  void append_record(File& file, uint32_t stripe_index, StripeRecord record);
   // Calls `change`, which may raise the stripe's version or alter the states of its replicas.
   void change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change);
   Result<Placement> decode_checked_placement(const pb::Placement& message) const;
@@ -95,6 +96,8 @@ class RecordApplier {
   void append_history_record(File& file, uint32_t stripe);
   // Call it before the commit record, so that no replica has the bytes without their permissions.
   void append_permissions(File& file, uint32_t stripe, const stored::Attributes& attributes);
+  // Call it after a commit to only new stripes, so that one older stripe has the new count too.
+  void append_count_record(File& file, const stored::Commit& commit);
   void adopt_permissions(File& file, const pb::LastPermissions& permissions);
   Status adopt_replica(const stored::AdoptReplica& change);
   Status count_replica(const stored::CountReplica& change);

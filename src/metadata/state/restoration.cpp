@@ -45,6 +45,20 @@ bool is_truncate_partial(const File& file, const pb::LastTruncate& truncate) {
   return applied_count < truncate.stripe_count();
 }
 
+// True if a stripe that had records in the lost history has no reported replica, and so would read
+// as zeros. A stripe whose first commit is in doubt is not missing, because its ranges are marked.
+bool has_missing_stripe(const File& file) {
+  size_t known_count = file.stripes.get_entries().size();
+  uint32_t expected_count = 0;
+  for (const stored::RestoredStripe& stripe : file.restorations.back().stripes()) {
+    expected_count = std::max(expected_count, stripe.used_stripe_count());
+    if (file.stripes[stripe.stripe()].version > 0) continue;
+    if (!stripe.unreadable_server_ids().empty()) return true;
+    if (!stripe.uncommitted_ranges().empty()) ++known_count;
+  }
+  return known_count < expected_count;
+}
+
 // Derives the end of the lost history from the newest replicas that have been reported so far.
 RestoredView compute_restored_view(const File& file) {
   const stored::Restoration& restoration = file.restorations.back();
@@ -87,7 +101,9 @@ RestoredView compute_restored_view(const File& file) {
   }
   for (const ByteRange range : reported.get_ranges()) view.lost_ranges.add_range(range);
   // The aborted writer may have marked any hole, overwrite or tail as lost.
-  if (view.has_abort) uncertain_ranges.push_back({0, std::max<uint64_t>(view.size, 1)});
+  if (view.has_abort || has_missing_stripe(file)) {
+    uncertain_ranges.push_back({0, std::max<uint64_t>(view.size, 1)});
+  }
   view.hides_lost_ranges |= !uncertain_ranges.empty();
   const RangeSet uncertain(std::move(uncertain_ranges));
   for (const ByteRange range : uncertain.get_ranges()) view.lost_ranges.add_range(range);
@@ -128,6 +144,8 @@ void record_accepted_loss(stored::Restoration& restoration) {
   for (stored::RestoredStripe& stripe : *restoration.mutable_stripes()) {
     restoration.set_accepted_truncate_epoch(
         std::max(restoration.accepted_truncate_epoch(), stripe.truncate().epoch()));
+    stripe.clear_used_stripe_count();
+    stripe.clear_unreadable_server_ids();
     if (!stripe.has_abort()) continue;
     stripe.clear_has_abort();
     restoration.set_accepted_layout_id(
@@ -223,6 +241,27 @@ void RecordApplier::append_permissions(File& file, uint32_t stripe,
   append_history_record(file, stripe);
   append_record(file, stripe, make_owner_record(attributes.user_id(), attributes.group_id()));
   append_record(file, stripe, make_mode_record(file.permissions_number, attributes.mode()));
+}
+
+// Any one stripe suffices: if it is missing in a restore, the count on the new stripes shows that.
+void RecordApplier::append_count_record(File& file, const stored::Commit& commit) {
+  if (record_.format_version() <= 4) return;
+  const bool may_get_late_replica =
+      !file.restorations.empty() && !state_.unreported_server_ids.empty();
+  for (const auto& [index, stripe] : file.stripes.get_entries()) {
+    if (std::ranges::binary_search(commit.stripes(), index)) continue;
+    // The record would keep a later report of an unchanged stripe from being adopted.
+    if (may_get_late_replica &&
+        stripe.version == find_restored_stripe(file.restorations.back(), index).version()) {
+      continue;
+    }
+    append_history_record(file, index);
+    append_record(file, index,
+                  {.kind = pb::RECORD_COMMIT,
+                   .first_operand = kCountRecordId,
+                   .second_operand = file.stripes.get_entries().size()});
+    return;
+  }
 }
 
 void RecordApplier::adopt_permissions(File& file, const pb::LastPermissions& permissions) {

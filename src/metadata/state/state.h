@@ -30,7 +30,7 @@ namespace leasefs::metadata {
 
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 

@@ -143,7 +143,7 @@ void RecordApplier::change_stripe(File& file, uint32_t stripe, absl::FunctionRef
   state_.namespace_bytes += estimate_stripe_bytes(file);
 }
 
-void RecordApplier::append_record(File& file, uint32_t stripe_index, const StripeRecord& record) {
+void RecordApplier::append_record(File& file, uint32_t stripe_index, StripeRecord record) {
   fork_file(file);
   if (file.stripes[stripe_index].version == 0) {
     change_stripe(file, stripe_index, [&] { file.stripes.edit_element(stripe_index).version = 1; });
@@ -152,6 +152,9 @@ void RecordApplier::append_record(File& file, uint32_t stripe_index, const Strip
   }
   std::vector<StripeRecord>& records = file.stripes.edit_element(stripe_index).records;
   if (records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
+  const auto used_stripe_count = static_cast<uint32_t>(file.stripes.get_entries().size());
+  record.used_stripe_count =
+      record_.format_version() > 4 ? std::max(record.used_stripe_count, used_stripe_count) : 0;
   records.push_back(record);
 }
 
@@ -174,6 +177,13 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   File& file = get_layout_file(*layout);
   Inode& inode = state_.inodes.at(file.id);
+  int new_stripe_count = 0;
+  for (const uint32_t stripe : commit.stripes()) {
+    RETURN_IF_ERROR(check_stripe(file, stripe));
+    if (file.stripes[stripe].version == 0) ++new_stripe_count;
+  }
+  const auto used_stripe_count =
+      static_cast<uint32_t>(file.stripes.get_entries().size() + new_stripe_count);
   const bool records_permissions = record_.format_version() > 3 && !commit.stripes().empty() &&
                                    std::exchange(file.has_new_permissions, false);
   // Each stripe with records has the last permissions, because it may be the only one to survive.
@@ -184,7 +194,6 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
     }
   }
   for (int index = 0; index < commit.stripes_size(); ++index) {
-    RETURN_IF_ERROR(check_stripe(file, commit.stripes(index)));
     if (file.permissions_number > 0 && file.stripes[commit.stripes(index)].version == 0) {
       append_permissions(file, commit.stripes(index), inode.attributes);
     }
@@ -192,7 +201,11 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
                    .first_operand = layout->id,
-                   .second_operand = commit.transaction()});
+                   .second_operand = commit.transaction(),
+                   .used_stripe_count = used_stripe_count});
+  }
+  if (new_stripe_count > 0 && new_stripe_count == commit.stripes_size()) {
+    append_count_record(file, commit);
   }
   layout->last_transaction = commit.transaction();
   const UsageUpdate update(state_, file.id);
@@ -239,7 +252,8 @@ Status RecordApplier::flush_aborts(FileId file_id) {
     const StripeRecord record{.kind = pb::RECORD_ABORT,
                               .batch_count = static_cast<uint32_t>(file->loss_status),
                               .first_operand = *first,
-                              .second_operand = *std::prev(end)};
+                              .second_operand = *std::prev(end),
+                              .used_stripe_count = static_cast<uint32_t>(file->stripes.size())};
     for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
       file->has_new_permissions |=
           file->permissions_number > 0 && file->stripes[stripe].version == 0;
