@@ -8,10 +8,13 @@ import pytest
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn, stop_data_servers,
                               take_backup, wait_until_fsck_passes)
 from cluster.test_restore_evidence import StartCluster
+from cluster.test_restore_lost_evidence import mark_xfail
 from cluster.test_restore_permission_records import run_with_unreadable_log
 from cluster.workloads import MIB
+from support.build import BINARY
 from support.cluster import Cluster
 from support.processes import wait_until
+from support.releases import get_release_binary
 from support.users import needs_root
 
 STRIPING = {"stripe_count": 4, "stripe_unit": MIB}
@@ -126,6 +129,38 @@ def test_last_report_withdraws_the_mark_of_a_sparse_file(start_cluster: StartClu
     start_in_turn(cluster, late_nodes)
     wait_until_fsck_passes(cluster)
     assert list_written_units(cluster) == [2, 4]
+
+
+@pytest.mark.parametrize("upgraded_kind", ["mds", "ds"])
+def test_sparse_file_from_a_rolling_upgrade_is_readable_after_a_restore(
+        start_cluster: StartCluster, upgraded_kind: str) -> None:
+    cluster = start_cluster(metadata_servers=1, binary=get_release_binary("8280f62"))
+    backup_path = create_backup(cluster, [4])
+    cluster.binary = BINARY
+    for node in cluster.list_nodes(upgraded_kind):
+        cluster.reconfigure_node(node)
+    write_units(cluster, [2, 1])
+    restore_in_turn(cluster, backup_path)
+    wait_until_fsck_passes(cluster)
+    assert list_written_units(cluster) == [1, 2, 4]
+
+
+@pytest.mark.parametrize("has_later_write", [
+    True, mark_xfail(False, "records of an earlier release have no stripe count")])
+def test_missing_stripe_of_an_earlier_release_marks_the_file(
+        start_cluster: StartCluster, has_later_write: bool) -> None:
+    cluster = start_cluster(metadata_servers=1, binary=get_release_binary("8280f62"))
+    backup_path = create_backup(cluster, [4])
+    write_units(cluster, [2])
+    cluster.binary = BINARY
+    for node in cluster.list_nodes("mds") + cluster.list_nodes("ds"):
+        cluster.reconfigure_node(node)
+    write_units(cluster, [0] if has_later_write else [])
+    nodes = list_stripe_servers(cluster, "/file")[2]
+    stop_data_servers(cluster)
+    move_replicas_away(cluster, nodes, 2)
+    restore_in_turn(cluster, backup_path)
+    assert_incomplete(cluster)
 
 
 @needs_root
