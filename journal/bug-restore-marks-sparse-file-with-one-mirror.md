@@ -12,7 +12,11 @@ the documented procedure marks no file.
 
 **Why it is open.** If the replica is gone before the server starts, the reports equal those of a file that was deleted while the other mirror was down.
 The backup's placement is no evidence: the empty stripe may have moved off the surviving server before it was written. Without the mark, that data would
-read as zeros. A record of the written stripes on each replica would distinguish the cases. It changes the data servers' format, and was not tried.
+read as zeros.
+
+Replicas now record the number of written stripes, but that cannot replace the inference. A mirror that went down before a second stripe was written and the
+file was deleted has the count 1, as here, and `test_restore_marks_a_sparse_file_only_if_it_was_deleted` requires the mark for it. Only the servers that
+deleted the file could distinguish the cases, with a durable tombstone for each deletion. That adds a sync to deletions and needs a bound, and was not built.
 
 **Test.** `test_sparse_file_with_one_intact_mirror_is_readable_after_a_restore` in `tests/cluster/test_restore_permission_records.py`. The parameters
 `moved_replica` and `older_disk` are expected failures.
