@@ -126,6 +126,12 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       reply = tl::unexpected(status.error());
       break;
     }
+    if constexpr (std::is_same_v<M, pb::Open> || std::is_same_v<M, pb::MakeNode>) {
+      if (has_error(reply, ErrorCode::kNoSpace) &&
+          pending_deletions_.has_deletion_delayed_by_failover()) {
+        reply.error().code = ErrorCode::kRetryLater;
+      }
+    }
     if constexpr (requires { call.request.has_send_time(); }) command_order_.finish_execution();
     if constexpr (kMayInvalidateQuotaGrants<M>) {
       co_await quota_grants_.wait_for_recalls(invalidation_count);

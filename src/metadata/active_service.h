@@ -98,7 +98,7 @@ class ActiveService {
   LayoutService layouts_{term_,           sessions_, servers_, grace_,
                          conflict_queue_, encoder_,  repair_,  directory_leases_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
-  PendingDeletions pending_deletions_{term_};
+  PendingDeletions pending_deletions_{term_, grace_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
   QuotaGrants quota_grants_{term_, sessions_, space_};
   QuotaService quotas_{term_, quota_grants_};

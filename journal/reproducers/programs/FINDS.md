@@ -52,4 +52,4 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
 - `quota_model_fuzzer.py 1068 1` gets `EDQUOT` for a dense append that fits with 14 KB to spare, in 3 of 13 runs. Its last calls alone passed 160 times. `sum_uncommitted_bytes` may count a commit twice.
 - The three refused renames resemble the known issue of a crashed mount's idle descriptor. Two were HDF5 jobs, which probably do not truncate an empty file.
 - Open MPI should also ignore `EINTR`, and the `EIO` of a corrupt chunk.
-- `069db5a`, `32f96f8`, `4cdffc0`, `5356b83`, `4e1505d`, `43efbb0` and the C library's interface were only read.
+- `069db5a`, `32f96f8`, `4cdffc0`, `5356b83`, `4e1505d` and the C library's interface were only read. `43efbb0` was not examined.

@@ -4,7 +4,13 @@
 
 namespace leasefs::metadata {
 
-PendingDeletions::PendingDeletions(Term& term) : term_(term) {
+PendingDeletions::PendingDeletions(Term& term, const Grace& grace) : term_(term), grace_(grace) {
+  // Only a layout or a retention keeps such a file. The order of the calls has no effect.
+  for (const auto& [layout_id, layout] : term.state.layouts) {
+    add_file(layout.file_id, /*is_inherited=*/true);
+  }
+  for (const FileId file_id : term.state.retained_file_ids)
+    add_file(file_id, /*is_inherited=*/true);
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
 }
 
@@ -12,20 +18,36 @@ void PendingDeletions::handle_effects(const Effects& effects) {
   for (const File& file : effects.deleted_files) {
     const auto node = files_.extract(file.id);
     if (!node) continue;
-    if (term_.runtime.get_time() < node.mapped().deadline) count_unlinked_bytes(file, -1);
+    const PendingFile& pending = node.mapped();
+    if (!pending.is_inherited && term_.runtime.get_time() < pending.unlink_time + kTimeout) {
+      count_unlinked_bytes(file, -1);
+    }
     deleted_.notify_all();
   }
+  for (const FileId file_id : effects.changed_inode_ids) add_file(file_id, /*is_inherited=*/false);
+}
+
+void PendingDeletions::add_file(FileId file_id, bool is_inherited) {
   const State& state = term_.state;
-  for (const FileId file_id : effects.changed_inode_ids) {
-    const Inode* inode = state.find_inode(file_id);
-    if (inode != nullptr && inode->is_regular() && inode->link_count == 0 &&
-        !state.trash.has_inode(file_id)) {
-      const PendingFile file{.deadline = term_.runtime.get_time() + kTimeout};
-      const auto [position, is_new] = files_.try_emplace(file_id, file);
-      if (is_new) count_unlinked_bytes(state.files.at(file_id), 1);
-      position->second.has_quota = !state.usage.list_quotas(compute_charge(state, file_id)).empty();
-    }
+  const Inode* inode = state.find_inode(file_id);
+  if (inode == nullptr || !inode->is_regular() || inode->link_count != 0 ||
+      state.trash.has_inode(file_id)) {
+    return;
   }
+  const PendingFile file{.unlink_time = term_.runtime.get_time(), .is_inherited = is_inherited};
+  const auto [position, is_new] = files_.try_emplace(file_id, file);
+  if (is_new && !is_inherited) count_unlinked_bytes(state.files.at(file_id), 1);
+  position->second.has_quota = !state.usage.list_quotas(compute_charge(state, file_id)).empty();
+  had_file_during_grace_ |= is_inherited || grace_.get_unreclaimed_count() > 0;
+}
+
+LocalTime PendingDeletions::get_grace_end_time() const {
+  const LocalTime now = term_.runtime.get_time();
+  return grace_.get_unreclaimed_count() > 0 ? now : now - term_.get_age() + grace_.get_duration();
+}
+
+Duration PendingDeletions::get_remaining_time(const PendingFile& file) const {
+  return std::max(file.unlink_time, get_grace_end_time()) + kTimeout - term_.runtime.get_time();
 }
 
 void PendingDeletions::count_unlinked_bytes(const File& file, int sign) {
@@ -39,23 +61,26 @@ void PendingDeletions::count_unlinked_bytes(const File& file, int sign) {
 }
 
 bool PendingDeletions::has_file_unlinked_before(LocalTime time) const {
-  const LocalTime now = term_.runtime.get_time();
   return std::ranges::any_of(files_, [&](const auto& entry) {
-    return now < entry.second.deadline && entry.second.deadline <= time + kTimeout;
+    return entry.second.unlink_time <= time && get_remaining_time(entry.second) > 0s;
   });
 }
 
+bool PendingDeletions::has_deletion_delayed_by_failover() const {
+  return had_file_during_grace_ && term_.runtime.get_time() < get_grace_end_time() + kTimeout;
+}
+
 Task<bool> PendingDeletions::wait_for_deletions() {
-  std::vector<std::pair<FileId, LocalTime>> pending;
+  std::vector<std::pair<FileId, PendingFile>> pending;
   for (const auto& [file_id, file] : files_) {
-    if (file.has_quota && file.deadline > term_.runtime.get_time()) {
-      pending.emplace_back(file_id, file.deadline);
-    }
+    if (file.has_quota && get_remaining_time(file) > 0s) pending.emplace_back(file_id, file);
   }
   bool has_deletion = false;
-  for (const auto& [file_id, deadline] : pending) {
-    while (files_.contains(file_id) && deadline > term_.runtime.get_time()) {
-      co_await deleted_.wait(deadline - term_.runtime.get_time());
+  for (const auto& [file_id, file] : pending) {
+    while (files_.contains(file_id)) {
+      const Duration remaining_time = get_remaining_time(file);
+      if (remaining_time <= 0s) break;
+      co_await deleted_.wait(remaining_time);
     }
     has_deletion |= !files_.contains(file_id);
   }

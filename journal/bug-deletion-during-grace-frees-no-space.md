@@ -1,0 +1,8 @@
+# A write after a deletion during grace gave `ENOSPC` or `EDQUOT`
+
+- **Found by** an independent tester, a model. A mount crashed and the metadata server failed over. Another mount removed a closed file, and its next write failed after 3 s.
+- **Cause.** Grace retains a removed file for up to a lease, but `PendingDeletions` presumed after 3 s that it was in use. Likewise, `RemovalTracker` let a creation on full servers wait for at most 5 s.
+- **Fix.** The 3 s start no earlier than the end of grace. If a file was pending during grace, a creation without space gets a retry until the same time.
+- **Cost.** After a failover with a removed file, a call that does not fit anyway gets its error up to a lease later. A write that must move away from a full server waits as long.
+- **Limit.** No call waits for a file that goes to the trash during grace and is purged in the same grace.
+- **Tests.** `test_write_after_a_deletion_during_grace_gets_the_space`, `test_creation_on_full_servers_waits_for_a_deletion_during_grace`; `test_removed_file_in_use_delays_a_write_only_until_after_grace` bounds the wait.
