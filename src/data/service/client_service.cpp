@@ -304,11 +304,12 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (has_error(status, ErrorCode::kNotReady)) {
     status.error().is_progressing = server_.metrics.copied_bytes.Value() > copied_bytes;
   }
+  // The store may be unloaded during the next suspension.
+  if (status) status = check_record_fences(ticket, *replica->get_store());
   CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
   // After a placement change, the peers that were asked prove nothing.
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(check_record_fences(ticket, *replica->get_store()));
   pb::Confirm::Reply reply;
   reply.set_incarnation(incarnation);
   co_return reply;
