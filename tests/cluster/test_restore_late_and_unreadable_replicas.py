@@ -7,7 +7,6 @@ import pytest
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn, stop_data_servers,
                               take_backup, wait_until_fsck_passes)
 from cluster.test_restore_evidence import StartCluster
-from cluster.test_restore_lost_evidence import mark_xfail
 from cluster.test_restore_of_deleted_files import count_returned_zeros, delete_file_during_outage
 from cluster.test_restore_permission_records import run_with_unreadable_log, set_mode
 from cluster.test_restore_permissions import write_byte
@@ -15,8 +14,7 @@ from cluster.workloads import MIB
 from support.users import needs_root
 
 
-@pytest.mark.parametrize("has_chmod", [
-    False, mark_xfail(True, "permission records raise the version of every stripe")])
+@pytest.mark.parametrize("has_chmod", [False, True])
 def test_late_replica_is_used_after_a_write_to_another_stripe(
         start_cluster: StartCluster, has_chmod: bool) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)

@@ -68,6 +68,10 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
     restored.set_has_abort(entry.loss_status() != pb::LOSS_NONE);
     restored.set_has_lossless_abort(!restored.has_abort());
   }
+  if (const stored::RestoredStripe& known = find_restored_stripe(restoration, entry.stripe());
+      known.has_last_permissions_number()) {
+    restored.set_last_permissions_number(known.last_permissions_number());
+  }
   restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
   restored.set_used_stripe_count(entry.used_stripe_count());
   if (entry.has_visible_bytes()) restored.set_visible_bytes(entry.visible_bytes());
@@ -93,12 +97,16 @@ std::optional<stored::RestoredStripe> merge_entry(const File& file, ServerId ser
   return merged;
 }
 
-// True if the two histories of a forked file have only committed to different stripes.
+// True if the two histories of a forked file have only committed to different stripes, and have not
+// both recorded new permissions.
 bool are_histories_disjoint(const File& file, const stored::Restoration& restoration,
-                            const stored::RestoredStripe& newer) {
+                            const pb::InventoryEntry& entry, const stored::RestoredStripe& newer) {
+  const stored::RestoredStripe& known = find_restored_stripe(restoration, newer.stripe());
+  const bool have_permissions_diverged =
+      known.has_last_permissions_number() &&
+      entry.permissions().number() > known.last_permissions_number();
   return &restoration == &file.restorations.back() && !restoration.is_truncated() &&
-         file.stripes[newer.stripe()].version ==
-             find_restored_stripe(restoration, newer.stripe()).version() &&
+         file.stripes[newer.stripe()].version == known.version() && !have_permissions_diverged &&
          !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
 }
 
@@ -187,7 +195,8 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   }
   if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
   const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
-  return !is_written && are_histories_disjoint(*file, *restoration, newer) ? keep(newer) : reject();
+  return !is_written && are_histories_disjoint(*file, *restoration, entry, newer) ? keep(newer)
+                                                                                  : reject();
 }
 
 pb::ReportInventory::Action process_unreadable_replica(Term& term, ServerId server_id,

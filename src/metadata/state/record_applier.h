@@ -94,8 +94,11 @@ class RecordApplier {
   void fork_file(File& file);
   // Call it before a record that does not show the history to which it belongs.
   void append_history_record(File& file, uint32_t stripe);
-  // Call it before the commit record, so that no replica has the bytes without their permissions.
-  void append_permissions(File& file, uint32_t stripe, const stored::Attributes& attributes);
+  // Call these two before a commit record, so that no replica has the bytes without their
+  // permissions: the first once for the commit, and the second for each of its stripes.
+  void record_new_permissions(File& file);
+  void append_missing_permissions(File& file, uint32_t stripe);
+  void append_permissions(File& file, uint32_t stripe);
   // Call it after a commit to only new stripes, so that one older stripe has the new count too.
   void append_count_record(File& file, const stored::Commit& commit);
   void adopt_permissions(File& file, const pb::LastPermissions& permissions);

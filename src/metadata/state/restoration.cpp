@@ -153,12 +153,28 @@ void record_accepted_loss(stored::Restoration& restoration) {
   }
 }
 
+// True if a server may yet report a newer replica of `stripe`, which any record would set aside.
+// `file` is forked.
+bool may_adopt_late_replica(const State& state, const File& file, uint32_t stripe) {
+  return !file.restorations.empty() && !state.unreported_server_ids.empty() &&
+         file.stripes[stripe].version ==
+             find_restored_stripe(file.restorations.back(), stripe).version();
+}
+
+bool lacks_permissions(const File& file, uint32_t stripe) {
+  return !file.restorations.empty() &&
+         find_restored_stripe(file.restorations.back(), stripe).has_last_permissions_number();
+}
+
 }  // namespace
 
 void start_restoration(File& file, LayoutId first_open_layout_id, uint64_t first_id,
                        uint64_t epoch_gap) {
   // A file that no client has changed since an earlier restore continues that one.
   if (!std::exchange(file.is_restored, true)) {
+    for (const auto& entry : file.stripes.get_entries()) {
+      file.has_new_permissions |= lacks_permissions(file, entry.index);
+    }
     stored::Restoration& restoration = file.restorations.emplace_back();
     restoration.set_size(file.size);
     restoration.set_epoch(file.placement.epoch);
@@ -236,8 +252,35 @@ const stored::RestoredStripe& find_restored_stripe(const stored::Restoration& re
   return exists ? *found : stored::RestoredStripe::default_instance();
 }
 
-void RecordApplier::append_permissions(File& file, uint32_t stripe,
-                                       const stored::Attributes& attributes) {
+// Each stripe with records gets the permissions, because it may be the only one to survive.
+void RecordApplier::record_new_permissions(File& file) {
+  if (record_.format_version() <= 3 || !std::exchange(file.has_new_permissions, false)) return;
+  fork_file(file);
+  const uint64_t previous_number = file.permissions_number++;
+  for (const auto& [index, stripe] : file.stripes.get_entries()) {
+    if (stripe.version == 0) continue;
+    if (record_.format_version() <= 4 || !may_adopt_late_replica(state_, file, index)) {
+      append_permissions(file, index);
+    } else if (!lacks_permissions(file, index)) {
+      find_or_insert_stripe(*file.restorations.back().mutable_stripes(), index)
+          .set_last_permissions_number(previous_number);
+    }
+  }
+}
+
+void RecordApplier::append_missing_permissions(File& file, uint32_t stripe) {
+  if ((file.permissions_number > 0 && file.stripes[stripe].version == 0) ||
+      lacks_permissions(file, stripe)) {
+    append_permissions(file, stripe);
+  }
+}
+
+void RecordApplier::append_permissions(File& file, uint32_t stripe) {
+  const stored::Attributes& attributes = state_.inodes.at(file.id).attributes;
+  if (lacks_permissions(file, stripe)) {
+    find_or_insert_stripe(*file.restorations.back().mutable_stripes(), stripe)
+        .clear_last_permissions_number();
+  }
   append_history_record(file, stripe);
   append_record(file, stripe, make_owner_record(attributes.user_id(), attributes.group_id()));
   append_record(file, stripe, make_mode_record(file.permissions_number, attributes.mode()));
@@ -246,13 +289,9 @@ void RecordApplier::append_permissions(File& file, uint32_t stripe,
 // Any one stripe suffices: if it is missing in a restore, the count on the new stripes shows that.
 void RecordApplier::append_count_record(File& file, const stored::Commit& commit) {
   if (record_.format_version() <= 4) return;
-  const bool may_get_late_replica =
-      !file.restorations.empty() && !state_.unreported_server_ids.empty();
   for (const auto& [index, stripe] : file.stripes.get_entries()) {
-    if (std::ranges::binary_search(commit.stripes(), index)) continue;
-    // The record would keep a later report of an unchanged stripe from being adopted.
-    if (may_get_late_replica &&
-        stripe.version == find_restored_stripe(file.restorations.back(), index).version()) {
+    if (std::ranges::binary_search(commit.stripes(), index) ||
+        may_adopt_late_replica(state_, file, index)) {
       continue;
     }
     append_history_record(file, index);

@@ -184,19 +184,9 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   const auto used_stripe_count =
       static_cast<uint32_t>(file.stripes.get_entries().size() + new_stripe_count);
-  const bool records_permissions = record_.format_version() > 3 && !commit.stripes().empty() &&
-                                   std::exchange(file.has_new_permissions, false);
-  // Each stripe with records has the last permissions, because it may be the only one to survive.
-  if (records_permissions) {
-    ++file.permissions_number;
-    for (const auto& [index, stripe] : file.stripes.get_entries()) {
-      if (stripe.version > 0) append_permissions(file, index, inode.attributes);
-    }
-  }
+  if (!commit.stripes().empty()) record_new_permissions(file);
   for (int index = 0; index < commit.stripes_size(); ++index) {
-    if (file.permissions_number > 0 && file.stripes[commit.stripes(index)].version == 0) {
-      append_permissions(file, commit.stripes(index), inode.attributes);
-    }
+    append_missing_permissions(file, commit.stripes(index));
     append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
