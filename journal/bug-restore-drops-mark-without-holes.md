@@ -23,6 +23,11 @@ A second attempt, `drafts/restore-open-writers.patch`, puts an open and a close 
 simulator seeds, but was withdrawn. The records take stripe versions, so a write to one stripe also changes another, and a late replica of that one can no longer
 be adopted: `test_replicas_that_appear_after_a_change[other_stripe]` fails. A flag outside the stripe versions would avoid that, but needs its own delivery and copying.
 
+A third review wrote no code. The draft could skip its record while a late replica is possible, as [permission records](bug-permission-records-set-late-replica-aside.md) now do.
+Its cost in plain use would remain: each writable open of an existing file, even without a write, changes a stripe version, so readers drop their cached bytes and an unreachable one
+delays the open. The alternative is a list of reopened files that some data servers store like the server list. Sent at once, it costs a synchronous file replacement for each reopen and close.
+Sent with a delay, it misses the test's writer. In both forms, a restore refuses the rename of an intact file whose close had not reached the list.
+
 **Tests.** `test_file_of_an_evicted_writer_replaces_no_file_after_a_restore`, `test_overwrite_that_may_have_been_marked_is_an_error_after_a_restore` and
 `test_writer_in_the_backup_leaves_an_unreported_loss` in `tests/cluster/test_operator_procedures.py`.
 `test_holes_of_a_file_with_an_aborted_writer_are_errors` expected a file without holes to be readable at once. That was right: the file

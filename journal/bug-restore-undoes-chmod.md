@@ -14,6 +14,6 @@ each shared file.
 
 **Cost.** Two more records on each stripe that is in use. Data servers of earlier releases apply them as empty commits, and may drop their content.
 
-**Limit.** [A directory's permissions](bug-restore-undoes-directory-chmod.md) are still those of the backup.
+A directory's permissions needed [a later fix](bug-restore-undoes-directory-chmod.md).
 
 **Tests.** `test_restore_keeps_bytes_from_after_a_chmod_private` in `tests/cluster/test_restore_lost_history.py`, and `tests/cluster/test_restore_permissions.py`.

@@ -70,7 +70,6 @@ def test_restored_owner_is_that_of_the_last_write(start_cluster: StartCluster, s
     assert (status.st_uid, status.st_gid) == (2000, 2001)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory has no replicas")
 def test_restore_keeps_bytes_from_after_a_chmod_of_the_directory_private(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

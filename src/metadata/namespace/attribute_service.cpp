@@ -10,6 +10,7 @@
 #include "metadata/namespace/system_attributes.h"
 #include "metadata/quota/quota_checks.h"
 #include "metadata/servers/inventory.h"
+#include "metadata/state/path_restriction.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -123,6 +124,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_ASSIGN_OR_RETURN(
         *record.add_mutations()->mutable_set_attributes(),
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
+    count_search_change(*inode, *record.mutable_mutations(0)->mutable_set_attributes());
     CO_RETURN_IF_ERROR(check_owner_change_quotas(term_, record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
     bool is_redundant = false;  // As when every rank of a job sets the same size.

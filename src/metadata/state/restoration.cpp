@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/state/path_restriction.h"
 #include "metadata/state/record_applier.h"
 #include "metadata/state/unreported_losses.h"
 
@@ -254,9 +255,17 @@ const stored::RestoredStripe& find_restored_stripe(const stored::Restoration& re
 
 // Each stripe with records gets the permissions, because it may be the only one to survive.
 void RecordApplier::record_new_permissions(File& file) {
+  if (record_.format_version() > 4) {
+    const uint32_t checksum = compute_path_checksum(state_, file);
+    file.has_new_permissions |= std::exchange(file.path_checksum, checksum) != checksum;
+  }
   if (record_.format_version() <= 3 || !std::exchange(file.has_new_permissions, false)) return;
   fork_file(file);
-  const uint64_t previous_number = file.permissions_number++;
+  const uint64_t previous_number = file.permissions_number;
+  file.permissions_number =
+      record_.format_version() > 4
+          ? advance_permissions_number(previous_number, compute_path_restriction(state_, file))
+          : previous_number + 1;
   for (const auto& [index, stripe] : file.stripes.get_entries()) {
     if (stripe.version == 0) continue;
     if (record_.format_version() <= 4 || !may_adopt_late_replica(state_, file, index)) {
@@ -310,9 +319,12 @@ void RecordApplier::adopt_permissions(File& file, const pb::LastPermissions& per
   stored::Attributes& attributes = state_.inodes.at(file.id).attributes;
   // A wider mode may have been withdrawn after the last write, which leaves no record.
   attributes.set_mode(attributes.mode() & (permissions.mode() | ~uint32_t{ACCESSPERMS}));
-  if (!permissions.has_owner()) return;
-  attributes.set_user_id(permissions.owner() >> 32);
-  attributes.set_group_id(static_cast<uint32_t>(permissions.owner()));
+  if (permissions.has_owner()) {
+    attributes.set_user_id(permissions.owner() >> 32);
+    attributes.set_group_id(static_cast<uint32_t>(permissions.owner()));
+  }
+  attributes.set_mode(attributes.mode() &
+                      ~compute_exposed_mode_bits(state_, file, permissions.number()));
 }
 
 Status RecordApplier::adopt_replica(const stored::AdoptReplica& change) {

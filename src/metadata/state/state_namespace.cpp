@@ -139,6 +139,12 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
     state_.file_links.erase(link);
     toggle_link(state_, link);
   }
+  // The path checksum must not hide a move that is reversed after a backup.
+  if (File* file = find_value(state_.files, inode->get_id())) {
+    file->has_new_permissions |= file->path_checksum != 0;
+  } else if (inode->is_directory() && record_.format_version() > 4) {
+    inode->attributes.set_search_change_count(inode->attributes.search_change_count() + 1);
+  }
   state_.namespace_bytes -= estimate_name_bytes(entry.name());
   update_change_time(*inode);
   update_modify_time(*directory);
