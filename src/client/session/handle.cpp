@@ -244,10 +244,11 @@ Task<Status> Handle::commit_and_truncate(pb::SetAttributes::Request request) {
   CO_RETURN_IF_ERROR(co_await writer_.commit());
   // A truncate removes only committed bytes.
   if (!request.grow_only()) co_await file_->commit_writes({request.size(), kMaxFileSize});
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await layout_.call<pb::SetAttributes>(std::move(request)));
-  if (reply.attributes().change_count() > file_->view.get_change_count() ||
-      reply.attributes().size() != file_->get_size()) {
+  const auto reply = co_await layout_.call<pb::SetAttributes>(request);
+  if (has_error(reply, ErrorCode::kTimeout)) writer_.get_resize_canceller().record_timeout(request);
+  CO_RETURN_IF_ERROR(reply);
+  if (reply->attributes().change_count() > file_->view.get_change_count() ||
+      reply->attributes().size() != file_->get_size()) {
     // The truncate has happened. If the layout has ended, the next one brings the new view.
     if (Status status = co_await layout_.refresh(); !status) layout_.end(std::move(status.error()));
   }

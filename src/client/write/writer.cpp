@@ -177,6 +177,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
 bool Writer::try_admit_call(WriteCall& call) {
   call.lacks_space = false;
   if (pause_count_ > 0 || !layout_.permits(call.range, pb::IOMODE_WRITE)) return false;
+  if (resize_canceller_.has_pending_resizes()) return false;
   if (call.appended_piece != nullptr &&
       (must_append_yield() ||
        (!layout_.is_only_writer() && !layout_.permits(kWholeFile, pb::IOMODE_EXCLUSIVE)))) {
@@ -240,6 +241,10 @@ Task<Status> Writer::admit_call(WriteCall& call) {
     CO_RETURN_IF_ERROR(layout_.get_status());
     if (pause_count_ > 0 || (call.appended_piece != nullptr && must_append_yield())) {
       co_await changed_.wait();
+      continue;
+    }
+    if (resize_canceller_.has_pending_resizes()) {
+      CO_RETURN_IF_ERROR(co_await resize_canceller_.cancel_resizes());
       continue;
     }
     if (call.lacks_space) {

@@ -4,6 +4,7 @@
 #include "client/write/batch_sender.h"
 #include "client/write/commit_scheduler.h"
 #include "client/write/repeated_writes.h"
+#include "client/write/resize_canceller.h"
 #include "client/write/stamp_lease.h"
 #include "client/write/write_notice.h"
 
@@ -53,6 +54,7 @@ class Writer {
   [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
   StampLease& get_stamp_lease() { return stamp_lease_; }
   RepeatedWrites& get_repeated_writes() { return repeated_writes_; }
+  ResizeCanceller& get_resize_canceller() { return resize_canceller_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
@@ -109,6 +111,7 @@ class Writer {
   bool is_commit_running_ = false;
   RepeatedWrites repeated_writes_;
   WriteNotice notice_{layout_};
+  ResizeCanceller resize_canceller_{layout_};
   StampLease stamp_lease_{layout_};
   Stamp last_stamp_;  // The highest return_stamp of any call.
   Stamp last_call_time_;
