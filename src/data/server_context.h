@@ -23,7 +23,7 @@ struct SharedContext {
   Condition heartbeat_urgent{runtime};  // Notified when the next heartbeat should not wait.
   uint64_t loaded_index_bytes = 0;      // Of the replicas of all disks, as last measured.
   bool has_missing_disk = false;        // A configured directory is not in use.
-  size_t hung_disk_count = 0;           // Those that are not in use since a `disk_timeout`.
+  size_t hung_disk_count = 0;           // Those that a recent `disk_timeout` keeps out of use.
 };
 
 // The server as the replicas of one disk see it.

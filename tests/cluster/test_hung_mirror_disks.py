@@ -10,16 +10,11 @@ import pytest
 from cluster.test_move_planning import StartCluster
 from cluster.test_several_disks import configure_directories, make_directories, needs_mounts
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.loop_disk import LoopDisk
-
-LOST_BATCHES = pytest.mark.xfail(
-    strict=True, raises=ClientError,
-    reason="Replica::confirm_batches() reports kDataLost although a hung disk has the batches")
 
 
 @needs_mounts
-@pytest.mark.parametrize("disk_state", ["stalled", pytest.param("failed", marks=LOST_BATCHES)])
+@pytest.mark.parametrize("disk_state", ["stalled", "failed"])
 def test_commit_waits_for_the_hung_disks_of_both_mirrors(
         start_cluster: StartCluster, request: pytest.FixtureRequest, disk_state: str) -> None:
     """A disk enters the state `failed` after a hang of 30 s."""

@@ -309,7 +309,7 @@ Task<Status> Replica::confirm_batches(BatchId first_id, uint32_t batch_count, ui
     }
     CO_RETURN_IF_ERROR(store->get_log().get_status());
     if (last_exhaustive_round_.number >= first_round_number &&
-        last_exhaustive_round_.epoch >= epoch) {
+        last_exhaustive_round_.epoch >= epoch && !last_exhaustive_round_.may_have_missed_bytes) {
       co_return make_error(ErrorCode::kDataLost,
                            "no replica of stripe {} has all {} batches of transaction {}",
                            key_.stripe, batch_count, first_id.transaction);

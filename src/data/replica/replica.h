@@ -85,7 +85,8 @@ class Replica {
   [[nodiscard]] std::optional<pb::ReplicaReport> make_report() const;
 
   // Waits up to `timeout` until batches 0 to batch_count - 1 are durable, and has them copied.
-  // Fails with kNotReady, or kDataLost if no replica of `epoch` or later has them.
+  // Fails with kNotReady, or kDataLost if no replica of `epoch` or later has them and
+  // their servers have every disk in use.
   Task<Status> confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
                                Duration timeout);
 

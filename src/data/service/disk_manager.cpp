@@ -19,6 +19,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVerificationTimeout = 500ms;
 // Each return of a disk makes the server register again.
 constexpr Duration kMaxReuseDelay = 10min;
+// After this time out of use, a disk that hung counts as any other failed disk.
+constexpr Duration kMaxHangDuration = 15min;
 // The checksum of the empty path. Its DirectoryRecord represents a replaced or removed disk until a
 // registration sets `empty_disk_incarnation`.
 constexpr uint32_t kLostDiskChecksum = 0;
@@ -96,6 +98,9 @@ Task<Status> DiskManager::open_disks() {
     co_return make_error(error.code, "cannot use the data directory {}: {}", failed->path,
                          error.message);
   }
+  for (Slot& slot : slots_) {
+    if (!slot.is_attempted) begin_hang(slot);
+  }
   if (has_removed_directory(router_.list_disks(), shared_.options.directories)) {
     has_replaced_disk_ = true;
     record_mount_depth(kLostDiskChecksum, 0);
@@ -130,6 +135,15 @@ Task<> DiskManager::run_slot(Slot& slot) {
     if (slot.disk) detach_disk(slot, co_await monitor_disk(slot));
     co_await sleep_for(shared_.runtime, kRetryDelay);
   }
+}
+
+void DiskManager::begin_hang(Slot& slot) {
+  if (!std::exchange(slot.is_hung, true)) ++shared_.hung_disk_count;
+  slot.hang_timer = Timer(shared_.runtime, kMaxHangDuration, [this, &slot] { end_hang(slot); });
+}
+
+void DiskManager::end_hang(Slot& slot) {
+  if (std::exchange(slot.is_hung, false)) --shared_.hung_disk_count;
 }
 
 Task<Result<DirectoryLocation>> DiskManager::locate_directory(Slot& slot) {
@@ -205,7 +219,7 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   }
   slot.disk = disk;
   slot.failure = {};
-  if (std::exchange(slot.is_hung, false)) --shared_.hung_disk_count;
+  end_hang(slot);
   probe.start_probes(identity_);
   if (!is_started_) co_return Status();
   const size_t replica_count = disk->get_replicas().get_replica_count();
@@ -293,8 +307,7 @@ Task<Status> DiskManager::monitor_disk(Slot& slot) {
     };
     if (std::max(stall_duration, probe_duration) >= shared_.options.disk_timeout &&
         std::ranges::any_of(router_.list_disks(), is_other_responsive)) {
-      slot.is_hung = true;
-      ++shared_.hung_disk_count;
+      begin_hang(slot);
       co_return make_error(ErrorCode::kIo, "no operation has completed for {} s",
                            convert_to_seconds(shared_.options.disk_timeout));
     }

@@ -47,6 +47,7 @@ class DiskManager {
     bool is_identity_read = false;  // The first attempt knows the identity, or that there is none.
     bool is_attempted = false;
     bool is_hung = false;    // It counts in `hung_disk_count`.
+    Timer hang_timer;        // Resets `is_hung`.
     Duration reuse_delay{};  // Doubles with each failure, until the disk is replaced.
     LocalTime failure_time;
     Duration probe_duration{};  // Of the running probe, without pauses of the process.
@@ -54,6 +55,8 @@ class DiskManager {
   };
 
   Task<> run_slot(Slot& slot);
+  void begin_hang(Slot& slot);
+  void end_hang(Slot& slot);
   Task<Status> attach_disk(Slot& slot);
   Task<Result<DirectoryLocation>> locate_directory(Slot& slot);
   [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;

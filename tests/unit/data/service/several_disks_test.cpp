@@ -42,6 +42,18 @@ class SeveralDisksTest : public ServerFixture {
     EXPECT_TRUE(wait_for_state(index, pb::DISK_FAILED));
     return index;
   }
+  // Leaves the only replica on a disk that hangs and is out of use. Returns the disk's index.
+  size_t hang_only_replica() {
+    cut_power(1);
+    const size_t index = find_disks_with_log().at(0);
+    disks_.get_disk(index).set_hanging(true);
+    EXPECT_TRUE(wait_for_state(index, pb::DISK_FAILED));
+    hosts_[1].disk.wipe_files();
+    get_value(start_server(1));
+    metadata_.send_updates();
+    simulator_.run_for(10s);
+    return index;
+  }
   Status write_to_file(FileId file_id) {
     pb::Ticket ticket = make_ticket();
     ticket.set_file_id(file_id);
@@ -156,6 +168,53 @@ TEST_F(SeveralDisksTest, IdleDiskThatHangsFailsAfterTimeout) {
   disks_.get_disk(index).set_hanging(true);
   ASSERT_TRUE(wait_for_state(index, pb::DISK_FAILED));
   ASSERT_TRUE(wait_until_complete(0));
+  EXPECT_EQ(get_value(read_content(0)), content_);
+}
+
+TEST_F(SeveralDisksTest, ConfirmWaitsForBatchOnHungDisk) {
+  get_value(write_batch(0, batch_));
+  const size_t index = hang_only_replica();
+  for (const size_t host : {0, 1}) {
+    EXPECT_EQ(get_error_code(confirm_batches(host, {1, 1, 0}, 1)), ErrorCode::kNotReady);
+  }
+  disks_.get_disk(index).set_hanging(false);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  simulator_.run_for(10s);
+  for (const size_t host : {0, 1}) {
+    get_value(confirm_batches(host, {1, 1, 0}, 1));
+    EXPECT_EQ(get_error_code(confirm_batches(host, {1, 1, 0}, 2)), ErrorCode::kDataLost);
+  }
+}
+
+TEST_F(SeveralDisksTest, ReadStopsWaitingForDiskThatNeverReturns) {
+  hang_only_replica();
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kNotReady);
+  simulator_.run_for(15min);
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kCorrupt);
+}
+
+TEST_F(SeveralDisksTest, ReadStopsWaitingForReplacedDisk) {
+  const size_t index = hang_only_replica();
+  disks_.set_mounted(index, false);
+  disks_.get_disk(index).set_hanging(false);
+  ASSERT_TRUE(simulator_.run_until([&] { return !disks_.is_open(index); }, 10s));
+  disks_.get_disk(index).wipe_files();
+  disks_.set_mounted(index, true);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kCorrupt);
+}
+
+TEST_F(SeveralDisksTest, ReadWaitsForDiskThatHangsAtStartup) {
+  const size_t index = hang_only_replica();
+  cut_power(0);
+  disks_.get_disk(index).set_hanging(true);
+  get_value(start_server(0));
+  metadata_.send_updates();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_error_code(read_content(0)), ErrorCode::kNotReady);
+  disks_.get_disk(index).set_hanging(false);
+  ASSERT_TRUE(wait_for_state(index, pb::DISK_UP));
   EXPECT_EQ(get_value(read_content(0)), content_);
 }
 
