@@ -12,6 +12,7 @@
 #include "fuse/process_state.h"
 #include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
+#include "fuse/unchecked_writers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -242,7 +243,8 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
-  return request.reply_status(request.run_task(sync_handle(handle)));
+  RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
+  return request.reply_status(report_failed_writes(request, handle));
 }
 
 // The kernel sends this request after the last close(), and does not wait for the reply.

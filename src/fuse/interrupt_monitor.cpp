@@ -154,7 +154,17 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   // The thread goes on. A failed page fault would raise SIGBUS, and the kernel would report the
   // failure of a later part of an append as a short count, after which the program repeats it.
   if (request.is_for_page_cache || (request.is_append && request.has_begun_effect())) return;
-  if (!entry.signal_time) entry.signal_time = has_signal ? now : entry.due_time - kGraceDuration;
+  if (!entry.signal_time) {
+    entry.signal_time = has_signal ? now : entry.due_time - kGraceDuration;
+    if (state && (request.opcode == FUSE_READ || request.opcode == FUSE_WRITE)) {
+      entry.origin = start_origin_search(request.thread_id);
+    }
+  }
+  // Open MPI would ignore EINTR.
+  if (entry.origin.valid() && entry.origin.wait_for(0s) == std::future_status::ready &&
+      entry.origin.get() != CallOrigin::kOther) {
+    return;
+  }
   // A program that saves its state on SIGTERM must not lose a write that is merely slow.
   const Clock::time_point stall_time =
       request.is_transfer() ? std::max(*entry.signal_time, progress_time_) : *entry.signal_time;

@@ -17,6 +17,7 @@
 #include "common/mutex.h"
 #include "common/units.h"
 #include "fuse/active_request.h"
+#include "fuse/ompio_inspection.h"
 #include "fuse/process_inspection.h"
 
 namespace leasefs::fuse {
@@ -45,6 +46,7 @@ class InterruptMonitor {
     bool is_interrupted = false;
     // When the thread was first seen with a termination request.
     std::optional<Clock::time_point> signal_time;
+    std::shared_future<CallOrigin> origin;  // Of a read or write; searched from `signal_time` on.
   };
 
   void record_interrupt(uint64_t request_id);

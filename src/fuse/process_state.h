@@ -19,6 +19,7 @@ inline constexpr int64_t kNoSystemCall = -1;
 struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
+  uint64_t stack_pointer = 0;
 
   bool operator==(const SystemCall&) const = default;
 };

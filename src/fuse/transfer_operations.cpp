@@ -8,6 +8,7 @@
 #include "fuse/operations.h"
 #include "fuse/size_update.h"
 #include "fuse/unchecked_readers.h"
+#include "fuse/unchecked_writers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -36,8 +37,7 @@ Status refresh_stale_view(const Request& request, FuseHandle& handle) {
   return {};
 }
 
-Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_t offset,
-                 fuse_file_info* info) {
+Status serve_read(const Request& request, size_t size, off_t offset, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
   if (size >= kMinParallelTransferSize) announce_blocking();
   RETURN_IF_ERROR(refresh_stale_view(request, handle));
@@ -59,6 +59,13 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   return {};
 }
 
+Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_t offset,
+                 fuse_file_info* info) {
+  const Status status = serve_read(request, size, offset, info);
+  if (!status && info->lock_owner != 0) signal_ignored_read_error(request);
+  return status;
+}
+
 Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
                   off_t offset, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
@@ -70,7 +77,9 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   if (info->writepage != 0) {
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
-    RETURN_IF_ERROR(run_direct_write(request, handle, write));
+    const Status status = run_direct_write(request, handle, write);
+    record_write_result(request, handle, write, status);
+    RETURN_IF_ERROR(status);
     if (!record_size_extension(request, handle, offset + size)) return {};
   }
   request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, write.reply_time);

@@ -1,9 +1,12 @@
 #include "fuse/unchecked_readers.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 #include <csignal>
 
 #include "client/read/suspect_holes.h"
+#include "fuse/ompio_inspection.h"
 #include "fuse/operations.h"
 #include "fuse/process_inspection.h"
 
@@ -27,6 +30,13 @@ pb::Attributes get_known_attributes(const Request& request, const FuseHandle& ha
   request.get_file_system().context.get_runtime().run_locked(
       [&] { attributes = handle.file->get_attributes(); });
   return attributes;
+}
+
+void send_bus_error(pid_t thread_id) {
+  // The thread of an abandoned request may have exited, and its id may have been reused.
+  if (!ActiveRequest::get_current().is_abandoned()) {
+    tgkill(get_process_id(thread_id), thread_id, SIGBUS);
+  }
 }
 
 }  // namespace
@@ -60,10 +70,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
   if (is_partial && is_mpi_rank(thread_id)) {
-    // The thread of an abandoned request may have exited, and its id may have been reused.
-    if (!ActiveRequest::get_current().is_abandoned()) {
-      tgkill(get_process_id(thread_id), thread_id, SIGBUS);
-    }
+    send_bus_error(thread_id);
     return make_error(ErrorCode::kDataLost,
                       "file {} is incomplete; an MPI rank would ignore the failure of this read, "
                       "and gets SIGBUS",
@@ -75,6 +82,15 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
                     "netCDF file {} is incomplete, and netCDF would pad a short read of {} bytes "
                     "with zeros; its saved bytes can be read in calls below {} bytes",
                     handle.file_id, size, kMinFullRequestSize);
+}
+
+void signal_ignored_read_error(const Request& request) {
+  if (request.must_restart() || ActiveRequest::get_current().is_abandoned()) return;
+  announce_blocking();
+  const pid_t thread_id = request.get_thread_id();
+  if (find_call_origin(thread_id) != CallOrigin::kOmpio) return;
+  spdlog::warn("Open MPI would ignore the failure of a read, so thread {} gets SIGBUS", thread_id);
+  send_bus_error(thread_id);
 }
 
 Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t end_offset) {

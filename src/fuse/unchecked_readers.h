@@ -19,6 +19,10 @@ Status check_reading_open(const Request& request, const pb::Open::Request& messa
 Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
                          const Result<uint64_t>& result);
 
+// Call it before the reply to each failed direct read, of any file. It sends SIGBUS if ompio has
+// made the call, because the program would take the unchanged buffer for data.
+void signal_ignored_read_error(const Request& request);
+
 // Fails if a copy up to `end_offset` reaches the end of a file whose tail was lost. The kernel
 // answers the next copy_file_range() or sendfile() itself, with the end of the file.
 Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t end_offset);

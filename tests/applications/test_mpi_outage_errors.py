@@ -42,8 +42,7 @@ int main(int argc, char** argv) {
 """
 
 
-@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failed call of a rank has no later effect"))])
+@pytest.mark.parametrize("library", ["romio321", "ompio"])
 @pytest.mark.parametrize("call", ["write", "read"])
 def test_mpi_call_during_an_outage_succeeds_or_fails_the_job(
         start_cluster: Callable[..., Cluster], call: str, library: str) -> None:

@@ -1,4 +1,4 @@
-"""Open MPI's own MPI-IO ignores EDQUOT and ENOSPC, so its job renames a partial checkpoint."""
+"""Open MPI's own MPI-IO ignores EDQUOT and ENOSPC, and must not rotate a partial checkpoint."""
 
 from collections.abc import Callable
 
@@ -15,8 +15,7 @@ LARGE_SHAPE = (1, 128, 256, 256)  # 64 MiB.
 LIMIT_BYTES = 48 * MIB
 
 
-@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refused write leaves no mark on the file"))])
+@pytest.mark.parametrize("library", ["romio321", "ompio"])
 @pytest.mark.parametrize("limit", ["quota", pytest.param("disk", marks=pytest.mark.skipif(
     not has_loop_devices(), reason="needs root and loop devices"))])
 def test_mpi_job_without_space_keeps_the_previous_checkpoint(

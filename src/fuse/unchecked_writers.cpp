@@ -1,0 +1,72 @@
+#include "fuse/unchecked_writers.h"
+
+#include "fuse/ompio_inspection.h"
+#include "fuse/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// Beyond it, the shortest ranges are dropped, so that a repetition of every write leaves none.
+constexpr size_t kMaxFailedRangeCount = 1024;
+
+bool is_error_ignored(const Request& request, const DirectWrite& write, const Error& error) {
+  // After kDataLost, every fsync() of the handle fails. ompio never uses O_APPEND.
+  if (error.code == ErrorCode::kDataLost || (write.flags & O_APPEND) != 0) return false;
+  // The thread of an abandoned request has left its call, and may have repeated the write.
+  const ActiveRequest& active_request = ActiveRequest::get_current();
+  if (request.must_restart() || active_request.is_abandoned()) return false;
+  announce_blocking();
+  return find_call_origin(request.get_thread_id()) != CallOrigin::kOther &&
+         !active_request.is_abandoned();
+}
+
+// Returns false if no metadata server has confirmed the mark yet.
+Task<bool> mark_failed_write(client::File& file, client::WritePiece piece) {
+  const Status status = co_await file.report_lost_writes({&piece, 1});
+  co_return status&& file.get_attributes().is_incomplete();
+}
+
+}  // namespace
+
+void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
+                         const Status& status) {
+  const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
+  if (status) {
+    if (!handle.has_failed_writes) return;
+    const MutexLock lock(handle.failed_write_mutex);
+    handle.failed_write_ranges.remove_range(range);
+    return;
+  }
+  if (!is_error_ignored(request, write, status.error())) return;
+  {
+    const MutexLock lock(handle.failed_write_mutex);
+    handle.failed_write_ranges.add_range(range);
+    handle.failed_write_ranges.remove_shortest_ranges(kMaxFailedRangeCount);
+    handle.has_failed_writes = true;
+  }
+  if (!request.get_file_system().context.run_task(mark_failed_write(*handle.file, write.piece))) {
+    handle.has_unconfirmed_mark = true;
+  }
+}
+
+Status report_failed_writes(const Request& request, FuseHandle& handle) {
+  if (!handle.has_failed_writes) return {};
+  RangeSet ranges;
+  {
+    const MutexLock lock(handle.failed_write_mutex);
+    ranges = std::exchange(handle.failed_write_ranges, {});
+    handle.has_failed_writes = false;
+  }
+  const bool is_mark_confirmed = !handle.has_unconfirmed_mark.exchange(false);
+  if (ranges.is_empty()) return {};
+  if (is_mark_confirmed) {  // A truncate or another rank's write may have cleared it.
+    ASSIGN_OR_RETURN(const auto attributes,
+                     fetch_attributes(request, make_location(handle.file_id)));
+    if (!attributes.is_incomplete()) return {};
+  }
+  return make_error(ErrorCode::kDataLost,
+                    "Open MPI has ignored the failure of writes to bytes {} of file {}",
+                    ranges.format_ranges(), handle.file_id);
+}
+
+}  // namespace leasefs::fuse

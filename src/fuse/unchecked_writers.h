@@ -1,0 +1,18 @@
+// Treats a failed write of ompio as a lost write, because the program gets no error for it. See
+// journal/bug-ompio-ignores-errors.md.
+#pragma once
+
+#include "fuse/direct_write.h"
+
+namespace leasefs::fuse {
+
+// Call it with the `status` of each WRITE request but a write-back, before the reply. If a write of
+// ompio has failed, it marks the file as incomplete in that range.
+void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
+                         const Status& status);
+
+// For fsync(), after its commit. Fails once if `handle` has not repeated such a write and the file
+// may still be incomplete.
+Status report_failed_writes(const Request& request, FuseHandle& handle);
+
+}  // namespace leasefs::fuse
