@@ -10,6 +10,7 @@ namespace leasefs::cli {
 namespace {
 
 constexpr uint64_t kMaxDefaultThreadCount = 4;
+constexpr Duration kDiskCloseTimeout = 500ms;
 constexpr uint64_t kAutomaticThreadCount = UINT64_MAX;
 constexpr uint64_t kMinSize = kMiB;
 
@@ -92,7 +93,7 @@ class DataServerCommand {
     options_.listen_address = server_.listen_address;
     options_.ticket_key = process->get_ticket_key();
     if (options_.advertised_address.empty()) options_.advertised_address = replace_wildcard_host();
-    return process->run_server<data::DataServer>(
+    Status status = process->run_server<data::DataServer>(
         [&] {
           auto server = data::DataServer::start(runtime, process->get_network(), disks,
                                                 process->get_metrics(), options_);
@@ -100,6 +101,10 @@ class DataServerCommand {
           return server;
         },
         [&](data::DataServer& server) { runtime.run_task(server.shut_down()); });
+    // A thread that is blocked on a hung disk keeps the process and its sockets, even after
+    // SIGKILL.
+    if (!disks.wait_for_threads(kDiskCloseTimeout)) ServerProcess::stop_metrics_server();
+    return status;
   }
 
  private:

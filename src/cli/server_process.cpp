@@ -22,6 +22,12 @@ sigset_t get_termination_signals() {
   return signals;
 }
 
+std::optional<prometheus::Exposer>& get_exposer() {
+  // Its destructor would delay the exit by up to 2 s. It does not keep the registry alive.
+  [[clang::no_destroy]] static std::optional<prometheus::Exposer> exposer;
+  return exposer;
+}
+
 }  // namespace
 
 void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_count) {
@@ -70,9 +76,12 @@ Task<> ServerProcess::terminate_on_error(Task<Status> task) {
   if (!status_) kill(getpid(), SIGTERM);
 }
 
+void ServerProcess::stop_metrics_server() {
+  get_exposer().reset();
+}
+
 Status ServerProcess::expose_metrics(const std::string& address) {
-  // Its destructor would delay the exit by up to 2 s. It does not keep the registry alive.
-  [[clang::no_destroy]] static std::optional<prometheus::Exposer> exposer;
+  std::optional<prometheus::Exposer>& exposer = get_exposer();
   try {
     // A connection occupies a thread until its request arrives, so an idle one is closed soon.
     exposer.emplace(std::vector<std::string>{"listening_ports", address, "num_threads", "4",

@@ -51,6 +51,9 @@ class ServerProcess {
     return status_;
   }
 
+  // Closes the socket on `metrics_address`, which takes up to 2 s.
+  static void stop_metrics_server();
+
   // Runs `task` in the background. If it fails, run_server() ends with its error.
   void require_success(Task<Status> task) { scope_.spawn(terminate_on_error(std::move(task))); }
 

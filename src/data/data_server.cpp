@@ -1,5 +1,6 @@
 #include "data/data_server.h"
 
+#include "common/task_group.h"
 #include "data/copy/copy_source.h"
 #include "data/service/client_service.h"
 #include "data/service/control_loop.h"
@@ -9,9 +10,19 @@ namespace leasefs::data {
 namespace {
 
 constexpr size_t kMaxDirectoryCount = 128;
+constexpr Duration kStallCheckInterval = 250ms;
 
 Task<Status> seal_logs(DiskPointer disk) {
   co_await disk->get_maintenance().seal_all_logs();
+  co_return Status();
+}
+
+Task<Status> seal_logs_until_stall(Runtime& runtime, DiskPointer disk) {
+  TaskGroup sealing(runtime);
+  sealing.spawn_task(seal_logs(disk));
+  while (sealing.is_running() && !disk->is_stalled()) {
+    co_await sealing.wait_for_task(kStallCheckInterval);
+  }
   co_return Status();
 }
 
@@ -47,7 +58,8 @@ class RunningDataServer final : public DataServer {
     co_await context_.admission.drain_all_writes();
     std::vector<Task<Status>> tasks;
     for (DiskPointer& disk : router_.list_disks()) {
-      if (!disk->is_stalled()) tasks.push_back(seal_logs(std::move(disk)));
+      if (!disk->is_stalled())
+        tasks.push_back(seal_logs_until_stall(context_.runtime, std::move(disk)));
     }
     std::ignore = co_await wait_for_all(context_.runtime, std::move(tasks));
   }

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -30,11 +31,12 @@ def unmount_disk(path: Path) -> None:
 
 
 class SecondDisk:
-    """Gives ds0 two disks. The image of the second lies on a file system that can be frozen."""
+    """Gives ds0 `disk_count` disks. The image of the last lies on a freezable file system."""
 
-    def __init__(self, cluster: Cluster, request: pytest.FixtureRequest) -> None:
-        paths = make_directories(cluster, "ds0", 2)
-        self.cluster, self.path = cluster, paths[1]
+    def __init__(self, cluster: Cluster, request: pytest.FixtureRequest,
+                 disk_count: int = 2) -> None:
+        paths = make_directories(cluster, "ds0", disk_count)
+        self.cluster, self.path = cluster, paths[-1]
         outer_path = self.path.with_name("outer")
         outer_path.mkdir()
         self.outer_disk = LoopDisk(outer_path.with_suffix(".image"), outer_path, 600 * MIB)
@@ -54,15 +56,16 @@ class SecondDisk:
 
     def is_replacement_used(self) -> bool:
         return ((self.path / "identity").exists()
-                and list_disks(self.cluster, "ds0")[1]["state"] == "up")
+                and list_disks(self.cluster, "ds0")[-1]["state"] == "up")
 
 
-@pytest.mark.parametrize("is_hung", [False, pytest.param(True, marks=expect_timeout(
-    "the blocked probe of the old disk never checks the mount point again"))])
+@pytest.mark.parametrize("is_hung", [False, True])
+@pytest.mark.parametrize("disk_count", [1, 2])
 def test_replacement_of_a_stalled_disk_is_used(
-        start_cluster: StartCluster, request: pytest.FixtureRequest, is_hung: bool) -> None:
+        start_cluster: StartCluster, request: pytest.FixtureRequest, is_hung: bool,
+        disk_count: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="1GiB")
-    disk = SecondDisk(cluster, request)
+    disk = SecondDisk(cluster, request, disk_count)
     with disk.block_device(is_hung):
         ExpectedFiles(cluster).write_files(count=2)
         disk.mount_replacement()
@@ -70,9 +73,29 @@ def test_replacement_of_a_stalled_disk_is_used(
 
 
 @pytest.mark.parametrize("is_hung", [False, pytest.param(True, marks=expect_timeout(
-    "threads that are blocked on the old disk keep the process, and its ports, alive"))])
-def test_server_can_be_restarted_after_a_disk_replacement(
+    "the blocked opening of the old disk never checks the mount point again"))])
+def test_replacement_of_a_disk_that_hung_at_the_start_is_used(
         start_cluster: StartCluster, request: pytest.FixtureRequest, is_hung: bool) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="1GiB")
+    disk = SecondDisk(cluster, request)
+    cluster.stop_node("ds0")
+    command = [cluster.binary, "data-server", "--config", cluster.directory / "ds0/config.toml"]
+    with disk.block_device(is_hung):
+        (disk.path / "dirty_file").write_bytes(b"data")
+        cluster.start_process(command, "successor")
+        time.sleep(2)
+        disk.mount_replacement()
+        wait_until((disk.path / "identity").exists, "ds0 uses the new disk", TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_server_can_be_restarted_after_a_disk_replacement(
+        start_cluster: StartCluster, request: pytest.FixtureRequest, is_hung: bool,
+        signal_number: int) -> None:
+    if is_hung and signal_number == signal.SIGKILL:
+        request.applymarker(expect_timeout(
+            "threads that are blocked on the old disk keep the process, and its ports, alive"))
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="1GiB")
     disk, pid = SecondDisk(cluster, request), cluster.get_pid("ds0")
     request.addfinalizer(lambda: cluster.expect_exit("ds0"))
@@ -88,7 +111,7 @@ def test_server_can_be_restarted_after_a_disk_replacement(
         with disk.block_device(is_hung):
             ExpectedFiles(cluster).write_files(count=2)
             disk.mount_replacement()
-            os.kill(pid, signal.SIGTERM)
+            os.kill(pid, signal_number)
             try:
                 wait_until(lambda: not is_process_running(pid), "ds0 exits", TIMEOUT_SECONDS / 2)
             except WaitTimeoutError:

@@ -41,6 +41,14 @@ Task<> DiskProbe::run_probes(const pb::DiskIdentity& identity) {
   }
 }
 
+Task<> DiskProbe::run_directory_checks() {
+  while (status_) {
+    co_await sleep_for(storage_.get_runtime(), kProbeInterval);
+    Status status = co_await check_directory();
+    if (has_error(status, ErrorCode::kNotFound)) status_ = std::move(status);
+  }
+}
+
 Task<Status> DiskProbe::check_directory() {
   CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await storage_.get_disk().get_space());
   if (!space.is_unlinked) co_return Status();
@@ -58,6 +66,8 @@ Task<Status> DiskProbe::check_device() {
 
 Task<Status> DiskProbe::probe_disk(const pb::DiskIdentity& identity) {
   CO_RETURN_IF_ERROR(co_await check_directory());
+  TaskScope directory_checks;
+  directory_checks.spawn(run_directory_checks());
   const Status read_status = co_await check_device();
   if (has_error(read_status, ErrorCode::kNotFound)) co_return read_status;
   const uint64_t error_count = storage_.get_error_count();

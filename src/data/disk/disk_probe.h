@@ -30,6 +30,8 @@ class DiskProbe {
 
  private:
   Task<> run_probes(const pb::DiskIdentity& identity);
+  // Runs beside a probe, which may be blocked on a device that has been unmounted.
+  Task<> run_directory_checks();
   // Fails with kNotFound if the directory or its identity is gone.
   Task<Status> probe_disk(const pb::DiskIdentity& identity);
 

@@ -77,6 +77,17 @@ RealDiskProvider::~RealDiskProvider() {
   } while (!threads.empty());
 }
 
+bool RealDiskProvider::wait_for_threads(Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::list<std::future<void>> threads;
+  runtime_.run_locked([&] { threads.swap(threads_); });
+  const bool have_finished = std::ranges::all_of(threads, [&](const std::future<void>& thread) {
+    return thread.wait_until(deadline) == std::future_status::ready;
+  });
+  runtime_.run_locked([&] { threads_.splice(threads_.end(), threads); });
+  return have_finished;
+}
+
 void RealDiskProvider::start_thread(Callback work) {
   threads_.remove_if(
       [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });

@@ -20,6 +20,10 @@ class RealDiskProvider final : public DiskProvider {
   Future<Result<DirectoryLocation>> locate_directory(std::string path) override;
   Future<Result<std::shared_ptr<Disk>>> open_disk(std::string path) override;
 
+  // Returns false if a disk is still being opened or closed after `timeout`. Call it outside the
+  // runtime.
+  bool wait_for_threads(Duration timeout);
+
  private:
   // Each call gets its own thread, because a call on a failed disk may never return.
   void start_thread(Callback work);
