@@ -18,9 +18,6 @@ pytestmark = needs_root
 start_disk_cluster = test_disk_capacities.start_disk_cluster
 
 STRIPE_UNIT = 64 * 1024
-OVERFILLED_DISK = pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="a target assigns more copies to one disk than fit, although its other disk has room")
 
 
 def write_units(file: File) -> None:
@@ -28,7 +25,7 @@ def write_units(file: File) -> None:
         file.write(index * STRIPE_UNIT, os.urandom(STRIPE_UNIT))
 
 
-@pytest.mark.parametrize("sizes_mib", [[128], pytest.param([64, 64], marks=OVERFILLED_DISK)])
+@pytest.mark.parametrize("sizes_mib", [[128], [64, 64]])
 def test_small_replicas_that_fill_the_disks_survive_a_server_failure(
         start_disk_cluster: StartCluster, sizes_mib: list[int]) -> None:
     cluster = start_disk_cluster(3, sizes_mib)

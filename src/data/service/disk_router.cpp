@@ -88,7 +88,12 @@ uint64_t DiskRouter::Entry::get_unreserved_bytes() const {
   return subtract_saturating(get_free_bytes(), reserved_bytes);
 }
 
+uint64_t DiskRouter::Entry::get_required_bytes(uint64_t copy_bytes) const {
+  return copy_bytes == 0 ? 0 : copy_bytes + disk->get_storage().get_unsampled_bytes();
+}
+
 void DiskRouter::Entry::update_uncopied_bytes() {
+  sampled_used_bytes = disk->get_storage().get_used_bytes();
   uncopied_bytes = 0;
   for (auto copy = copy_sizes.begin(); copy != copy_sizes.end();) {
     const ReplicaPointer replica = find_replica(copy->first);
@@ -297,12 +302,14 @@ DiskRouter::Entry& DiskRouter::select_disk(FileId file_id, uint64_t copy_bytes) 
     double weight;
     size_t replica_count;
   };
-  const uint64_t min_free_bytes = std::max(get_min_eligible_free_bytes(), copy_bytes);
+  const uint64_t min_eligible_bytes = get_min_eligible_free_bytes();
   std::vector<Candidate> candidates;
   double total_weight = 0;
   size_t total_count = 1;
   for (Entry& entry : entries_) {
     const uint64_t free_bytes = entry.get_unreserved_bytes();
+    const uint64_t min_free_bytes =
+        std::max(min_eligible_bytes, entry.get_required_bytes(copy_bytes));
     if (entry.disk->is_stalled() || free_bytes < min_free_bytes) continue;
     candidates.push_back({&entry, free_bytes + 1.0, count_file_replicas(*entry.disk, file_id)});
     total_weight += candidates.back().weight;
@@ -329,6 +336,7 @@ DiskRouter::Entry& DiskRouter::select_reserved_disk(uint64_t copy_bytes) {
   return *std::ranges::min_element(entries_, {}, [copy_bytes](const Entry& entry) {
     const uint64_t free_bytes = entry.get_free_bytes();
     return std::tuple(entry.disk->is_stalled(), subtract_saturating(copy_bytes, free_bytes),
+                      subtract_saturating(entry.get_required_bytes(copy_bytes), free_bytes),
                       free_bytes);
   });
 }
@@ -344,6 +352,17 @@ Status DiskRouter::apply_update(const pb::FileUpdate& update, bool may_remove) {
 
 Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
   const FileId file_id = update.file_id();
+  const auto is_new_copy = [&](const pb::ReplicaUpdate& replica) {
+    return replica.copy_bytes() > 0 && !find_replica({file_id, replica.stripe()}).replica;
+  };
+  if (std::ranges::any_of(update.replicas(), is_new_copy)) {
+    // The bytes that were copied since the last report would count twice.
+    for (Entry& entry : entries_) {
+      if (entry.sampled_used_bytes != entry.disk->get_storage().get_used_bytes()) {
+        entry.update_uncopied_bytes();
+      }
+    }
+  }
   for (const pb::ReplicaUpdate& replica : update.replicas()) {
     if (replica.version() == 0 && replica.state() != pb::REPLICA_SYNCING) continue;
     RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}, replica.copy_bytes()));

@@ -67,12 +67,16 @@ class DiskRouter {
     double credit = 0;                            // For the weighted round robin of new replicas.
     absl::btree_map<ReplicaKey, uint64_t> copy_sizes;  // Of the unfinished copies.
     uint64_t uncopied_bytes = 0;                       // What those have yet to store.
-    uint64_t reserved_bytes = 0;                       // Its part of the ReplacementReserve.
+    uint64_t sampled_used_bytes = 0;  // Of the disk, when `uncopied_bytes` was computed.
+    uint64_t reserved_bytes = 0;      // Its part of the ReplacementReserve.
 
     [[nodiscard]] ReplicaPointer find_replica(ReplicaKey key) const;
     // As in pb::DiskFreeSpace.
     [[nodiscard]] uint64_t get_free_bytes() const;
     [[nodiscard]] uint64_t get_unreserved_bytes() const;
+    // The free space of a disk omits the appends that were pending when it was sampled, although
+    // `uncopied_bytes` counts them as stored. So a new copy must fit beside them.
+    [[nodiscard]] uint64_t get_required_bytes(uint64_t copy_bytes) const;
     void update_uncopied_bytes();
   };
 
