@@ -14,7 +14,7 @@ comparison, so no truncated byte returns.
 **Not chosen.** The only-writer status ignores a layout whose call a recall has split. Saving single bytes after the
 eighth comparison, instead of checking the epoch, still reached `index_memory`.
 
-**Cost.** One STAT per write-back. A store of one byte writes and charges a page, and a lost write-back can mark that page.
+**Cost.** One STAT per write-back. A store of one byte writes a page, and a lost write-back can mark that page. The first one also [charges it](bug-write-back-exhausts-quota.md).
 
 **Open.** Beside another writable descriptor, and in a marked file, the unit is still one byte: unchanged bytes could
 overwrite a running write with an earlier stamp. [So it is with an unreported loss](bug-partial-store-counted-as-rewrite.md), and a rewrite that leaves a byte unchanged ends no loss.

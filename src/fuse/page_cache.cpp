@@ -128,12 +128,11 @@ bool is_local_extension(const LocalEnd& local_end, client::WritePiece tail) {
          !has_nonzero_byte(local_end.get_unwritten_prefix(tail.offset, tail.bytes));
 }
 
-// Returns the unit in which a write-back may save unchanged bytes with its stores. Call it after
-// reserving the stamps and before reading the file. Unchanged bytes would overwrite a write that
-// has an earlier stamp and that the read does not see, so there must be no such write.
-Result<size_t> choose_store_unit(const Request& request, const FuseHandle& handle) {
-  if (handle.inode->direct_write_count > 0) return 1;
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
+// Returns the unit in which a write-back may save unchanged bytes with its stores. Fetch
+// `attributes` after reserving the stamps and before reading the file, while the mount has no
+// direct write. Unchanged bytes would overwrite a write that has an earlier stamp and that the read
+// does not see, so there must be no such write.
+size_t choose_store_unit(const pb::Attributes& attributes) {
   // is_only_writer() would miss a call that a recall has split, whose layout has no segment.
   if (attributes.open_transaction_count() != 1 || attributes.is_incomplete()) return 1;
   // A store into a part of a page must not count as a rewrite of the lost bytes in the rest.
@@ -151,7 +150,12 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   ASSIGN_OR_RETURN(const client::ReservedStamps stamps,
                    request.run_task(handle.file->reserve_stamps(
                        {pages.offset, pages.offset + content.size()}, content.size() / 2)));
-  ASSIGN_OR_RETURN(size_t unit_size, choose_store_unit(request, handle));
+  size_t unit_size = 1;
+  pb::Attributes attributes;
+  if (handle.inode->direct_write_count == 0) {
+    ASSIGN_OR_RETURN(attributes, fetch_attributes(request, make_location(handle.file_id)));
+    unit_size = choose_store_unit(attributes);
+  }
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    request.run_task(check.read_content(pages.offset, content)));
   PageDigests& digests = handle.inode->page_digests;
@@ -182,9 +186,16 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
       changes = find_differences(remaining, content, /*unit_size=*/1);
       if (may_lack_stores) changes.push_back(tail);
     };
+    // The metadata server presumes that each written byte fills a hole. Holes of less than a page
+    // may be zeros that were stored into the last one, and so are charged.
+    const uint64_t uncharged_bytes = unit_size > 1 && attributes.hole_bytes() >= unit_size
+                                         ? digests.count_unchanged_update_bytes(remaining, content)
+                                         : 0;
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
     RETURN_IF_ERROR(request.get_file_system().context.run_task(
-        handle.file->write_with_stamps(std::span(changes).first(store_count), stamps), &check));
+        handle.file->write_with_stamps(std::span(changes).first(store_count), stamps,
+                                       uncharged_bytes),
+        &check));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
     std::move(narrow_changes).Cancel();
   }

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 namespace leasefs::fuse {
 namespace {
@@ -162,6 +164,26 @@ bool PageDigests::has_direct_write(ByteRange range) {
   const MutexLock lock(mutex_);
   return std::any_of(pages_.lower_bound(range.offset), pages_.lower_bound(range.end),
                      [](const auto& entry) { return entry.second.written_end > 0; });
+}
+
+uint64_t PageDigests::count_unchanged_update_bytes(client::WritePiece pages,
+                                                   std::span<const char> content) {
+  uint64_t byte_count = 0;
+  for (size_t start = 0; start < pages.bytes.size(); start += get_page_size()) {
+    const std::string_view page = pages.bytes.substr(start, get_page_size());
+    const std::string_view previous_page(content.data() + start, page.size());
+    if (page == previous_page) continue;
+    const MutexLock lock(mutex_);
+    if (!has_nonzero_byte(previous_page) && !cleared_page_offsets_.contains(pages.offset + start)) {
+      continue;
+    }
+    const size_t unchanged_count = std::inner_product(
+        page.begin(), page.end(), previous_page.begin(), size_t{0}, std::plus(), std::equal_to());
+    if (2 * unchanged_count < page.size()) continue;
+    byte_count += unchanged_count;
+    if (!has_nonzero_byte(page)) cleared_page_offsets_.insert(pages.offset + start);
+  }
+  return byte_count;
 }
 
 bool PageDigests::has_page(uint64_t offset) {

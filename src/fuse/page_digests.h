@@ -59,6 +59,9 @@ class PageDigests {
   // True if record_direct_write() has covered a part of a page of `range` since that was read.
   [[nodiscard]] bool has_direct_write(ByteRange range);
   [[nodiscard]] bool has_page(uint64_t offset);
+  // Call it before saving the changed `pages` whole. Counts the unchanged bytes of those that are
+  // updates: the file has data in the page already, and at most half of its bytes change.
+  uint64_t count_unchanged_update_bytes(client::WritePiece pages, std::span<const char> content);
 
  private:
   struct Page {
@@ -73,6 +76,8 @@ class PageDigests {
   absl::btree_set<uint64_t> zeroed_offsets_ ABSL_GUARDED_BY(mutex_);
   absl::btree_set<uint64_t> erasable_offsets_ ABSL_GUARDED_BY(mutex_);
   absl::btree_set<uint64_t> erased_tail_offsets_ ABSL_GUARDED_BY(mutex_);
+  // Of the pages in which an update has left only zeros, so that they look like holes.
+  absl::btree_set<uint64_t> cleared_page_offsets_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::fuse
