@@ -9,18 +9,9 @@ from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn
 from cluster.test_operator_procedures import StartCluster
 from cluster.workloads import MIB, ExpectedFiles
 from support.cluster import Cluster
-from support.processes import WaitTimeoutError, wait_until
+from support.processes import wait_until
 
 REPAIR_TIMEOUT_SECONDS = 10
-
-
-class RepairTimeoutError(Exception):
-    """Distinguishes the expected failure from a timeout in the set-up."""
-
-
-starves_repair = pytest.mark.xfail(
-    strict=True, raises=RepairTimeoutError,
-    reason="copies without a source count against the repair budget for 10 minutes")
 
 
 def create_files(cluster: Cluster, file_count: int, mirror_count: int) -> list[str]:
@@ -39,14 +30,11 @@ def wait_for_repair(files: ExpectedFiles) -> None:
                    for path in files.contents
                    for stripe in files.cluster.run_json_command("layout", path)["stripes"])
 
-    try:
-        wait_until(is_repaired, "the replicas of ds1 are replaced", REPAIR_TIMEOUT_SECONDS)
-    except WaitTimeoutError as error:
-        raise RepairTimeoutError(error) from None
+    wait_until(is_repaired, "the replicas of ds1 are replaced", REPAIR_TIMEOUT_SECONDS)
     files.verify_files()
 
 
-@pytest.mark.parametrize("has_deletions", [False, pytest.param(True, marks=starves_repair)])
+@pytest.mark.parametrize("has_deletions", [False, True])
 def test_files_deleted_after_the_backup_delay_no_repair(
         start_cluster: StartCluster, has_deletions: bool) -> None:
     cluster = start_cluster(metadata_servers=1, repair_delay="1s", lease="2s")
@@ -64,7 +52,7 @@ def test_files_deleted_after_the_backup_delay_no_repair(
     wait_for_repair(files)
 
 
-@pytest.mark.parametrize("is_drained", [False, pytest.param(True, marks=starves_repair)])
+@pytest.mark.parametrize("is_drained", [False, True])
 def test_drain_of_lost_unmirrored_stripes_delays_no_repair(
         start_cluster: StartCluster, is_drained: bool) -> None:
     cluster = start_cluster(metadata_servers=1, repair_delay="1s")
@@ -80,9 +68,7 @@ def test_drain_of_lost_unmirrored_stripes_delays_no_repair(
     wait_for_repair(files)
 
 
-@pytest.mark.parametrize("is_in_maintenance", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=RepairTimeoutError,
-    reason="the incomplete replica on the stopped target counts as the replacement"))])
+@pytest.mark.parametrize("is_in_maintenance", [False, True])
 def test_move_target_in_maintenance_delays_no_repair(
         start_cluster: StartCluster, is_in_maintenance: bool) -> None:
     """The target never had a mirror, so the failure of ds1 is the only loss of redundancy."""

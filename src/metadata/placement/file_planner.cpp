@@ -22,6 +22,11 @@ uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
   return count != nullptr ? *count : 0;
 }
 
+bool has_repair_delay_expired(const Term& term, const RegisteredServer& server) {
+  return server.health == Health::kDown &&
+         term.runtime.get_time() - server.health_change_time >= term.options.repair_delay;
+}
+
 }  // namespace
 
 Duration get_remaining_maintenance(const Term& term, ServerId server_id) {
@@ -34,7 +39,7 @@ Duration get_remaining_maintenance(const Term& term, ServerId server_id) {
 bool is_repair_due(const Term& term, const RegisteredServer& server) {
   if (server.health != Health::kDown) return false;
   return term.state.get_server(server.id).is_draining() ||
-         (term.runtime.get_time() - server.health_change_time >= term.options.repair_delay &&
+         (has_repair_delay_expired(term, server) &&
           get_remaining_maintenance(term, server.id) == 0s);
 }
 
@@ -133,8 +138,23 @@ bool FilePlanner::is_full_replica_kept(uint32_t stripe, ServerId server_id) cons
          });
 }
 
+// A maintenance period postpones only the replacement of the server's own mirrors.
+bool FilePlanner::is_repair_target_down(uint32_t stripe, ServerId server_id) const {
+  if (!has_repair_delay_expired(term_, servers_.get_server(server_id))) return false;
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  const ReplicaPlacement* own = find_replica(placement, server_id);
+  return own != nullptr && own->state == pb::REPLICA_SYNCING &&
+         std::ranges::any_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+           return !replica.is_writable() ||
+                  get_server_availability(replica.server_id) == ServerAvailability::kDown;
+         });
+}
+
 ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
   const ServerAvailability availability = get_server_availability(server_id);
+  if (availability == ServerAvailability::kAbsent && is_repair_target_down(stripe, server_id)) {
+    return ServerAvailability::kDown;
+  }
   if (availability == ServerAvailability::kUnwritable && is_full_replica_kept(stripe, server_id)) {
     return ServerAvailability::kHealthy;
   }

@@ -90,6 +90,9 @@ class FilePlanner {
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
   // True for an in-sync replica on a full server, while another writable one is not up.
   [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
+  // True for a syncing replica whose server has been down for repair_delay, while another replica
+  // of the stripe is retired or due for repair.
+  [[nodiscard]] bool is_repair_target_down(uint32_t stripe, ServerId server_id) const;
   // See FilePlan::pending_stripe.
   [[nodiscard]] bool is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const;
   // Plans `stripes` in order, and moves those that stay unrepaired to the front.

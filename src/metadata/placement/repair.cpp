@@ -23,7 +23,7 @@ constexpr uint64_t kMaxCopyCost = 16;
 constexpr uint64_t kBytesPerCopyCost = 256 * kKiB;
 // Bounds the time of update_copying_files().
 constexpr size_t kMaxCopyingFileCount = 1024;
-// A copy that cannot finish, for lack of a source, stops counting against the limit.
+// A copy that does not finish although its source and target are up stops counting after this time.
 constexpr Duration kCopyAccountingTimeout = 10min;
 
 constexpr Duration kFullDuration = 1s;  // Until heartbeats say the same.
@@ -33,16 +33,24 @@ struct CopyCost {
   size_t urgent = 0;
 };
 
+// Excludes copies without a running target or a source that is in sync and up. They may never
+// finish, and would keep the budget from the stripes that can be repaired.
 CopyCost compute_copy_cost(const DataServers& servers, const File& file) {
   CopyCost cost;
   for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
-    const size_t syncing_count = count_syncing_replicas(placement);
+    const size_t syncing_count =
+        std::ranges::count_if(placement.replicas, [&](const ReplicaPlacement& replica) {
+          return replica.state == pb::REPLICA_SYNCING &&
+                 servers.get_server(replica.server_id).is_up();
+        });
     if (syncing_count == 0) continue;
+    const uint32_t available_count = servers.count_available_replicas(placement);
+    if (available_count == 0) continue;
     const size_t stripe_cost =
         syncing_count *
         std::min(kMaxCopyCost, estimate_replica_bytes(file, stripe) / kBytesPerCopyCost + 1);
     cost.total += stripe_cost;
-    if (servers.count_available_replicas(placement) < file.mirror_count) cost.urgent += stripe_cost;
+    if (available_count < file.mirror_count) cost.urgent += stripe_cost;
   }
   return cost;
 }

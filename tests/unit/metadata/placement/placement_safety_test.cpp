@@ -17,6 +17,13 @@ class PlacementSafetyTest : public ClusterFixture {
   void set_copies_finishing(bool finishes_copies) {
     for (FakeDataServer& server : data_servers_) server.finishes_copies = finishes_copies;
   }
+  void stop_for_maintenance(FakeDataServer& server) {
+    pb::SetMaintenance::Request request;
+    request.set_server_name(server.name);
+    request.set_duration_ns(Duration(1h).count());
+    get_value(operator_->call<pb::SetMaintenance>(request));
+    server.kill_process();
+  }
   void restart_in_domain(FakeDataServer& server, std::string domain) {
     server.kill_process();
     server.failure_domain = std::move(domain);
@@ -193,11 +200,7 @@ TEST_F(PlacementSafetyTest, DrainNamesTheServerInMaintenanceThatItWaitsFor) {
   create_file("/file", 1, kMiB);
   FakeDataServer& source = get_mirror("/file", 0);
   FakeDataServer& mirror = get_mirror("/file", 1);
-  pb::SetMaintenance::Request request;
-  request.set_server_name(mirror.name);
-  request.set_duration_ns(Duration(1h).count());
-  get_value(operator_->call<pb::SetMaintenance>(request));
-  mirror.kill_process();
+  stop_for_maintenance(mirror);
   set_draining(source);
   simulator_.run_for(5s);
   EXPECT_THAT(get_server_status(source).problem(),
@@ -205,6 +208,70 @@ TEST_F(PlacementSafetyTest, DrainNamesTheServerInMaintenanceThatItWaitsFor) {
   mirror.start_process();
   simulator_.run_for(3s);
   EXPECT_EQ(get_server_status(source).state(), "drained");
+}
+
+TEST_F(PlacementSafetyTest, RepairTargetInMaintenanceIsReplacedAfterRepairDelay) {
+  create_file("/file", 1, kMiB);
+  set_copies_finishing(false);
+  get_mirror("/file", 0).kill_process();
+  simulator_.run_for(options_.repair_delay + 2s);
+  stop_for_maintenance(get_mirror("/file", 2));
+  set_copies_finishing(true);
+  const Placement placement = get_placement("/file");
+  simulator_.run_for(options_.repair_delay - 1s);
+  EXPECT_EQ(get_placement("/file"), placement);
+  simulator_.run_for(4s);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 0);
+}
+
+TEST_F(PlacementSafetyTest, MoveTargetInMaintenanceIsReplacedOnlyAfterAFailure) {
+  create_file("/file", 1, kMiB);
+  set_copies_finishing(false);
+  set_draining(get_mirror("/file", 0));
+  simulator_.run_for(2s);
+  stop_for_maintenance(get_mirror("/file", 2));
+  set_copies_finishing(true);
+  const Placement placement = get_placement("/file");
+  simulator_.run_for(2 * options_.repair_delay);
+  EXPECT_EQ(get_placement("/file"), placement);
+  get_mirror("/file", 0).kill_process();
+  simulator_.run_for(3s);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 0);
+}
+
+TEST_F(PlacementSafetyTest, SyncingMirrorInMaintenanceIsNotReplaced) {
+  create_file("/file", 1, kMiB);
+  FakeDataServer& mirror = get_mirror("/file", 0);
+  mirror.kill_process();
+  mirror.has_lost_data = true;
+  mirror.finishes_copies = false;
+  mirror.start_process();
+  simulator_.run_for(2s);
+  ASSERT_EQ(count_replicas("/file", mirror, pb::REPLICA_SYNCING), 1);
+  stop_for_maintenance(mirror);
+  const Placement placement = get_placement("/file");
+  simulator_.run_for(2 * options_.repair_delay);
+  EXPECT_EQ(get_placement("/file"), placement);
+}
+
+TEST_F(PlacementSafetyTest, CopiesToAStoppedTargetDoNotExhaustTheRepairBudget) {
+  FakeDataServer& target = data_servers_[2];
+  FakeDataServer& spare = data_servers_[3];
+  target.kill_process();
+  spare.kill_process();
+  simulator_.run_for(1s);
+  for (int index = 0; index < 40; ++index) create_file(fmt::format("/{}", index), 1, 4 * kMiB);
+  target.finishes_copies = false;
+  target.start_process();
+  simulator_.run_for(1s);
+  set_draining(data_servers_[0]);
+  simulator_.run_for(2s);
+  ASSERT_EQ(get_status().syncing_replica_count(), 4 * data_servers_.size());
+  stop_for_maintenance(target);
+  spare.start_process();
+  data_servers_[0].kill_process();
+  simulator_.run_for(options_.repair_delay + 5s);
+  EXPECT_EQ(get_status().degraded_stripe_count(), 0);
 }
 
 TEST_F(PlacementSafetyTest, SlowDrainDelaysNoRepair) {
