@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <chrono>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -23,6 +25,7 @@ constexpr size_t kFilesPerBatch = 256;
 constexpr size_t kReplicasPerBatch = 2048;
 constexpr size_t kMaxNamedServerCount = 16;
 
+using Clock = std::chrono::steady_clock;
 using Inspection = Result<rpc::Response<pb::InspectReplica>>;
 using InspectionCall = AdminClient::DataServerCall<pb::InspectReplica>;
 
@@ -287,8 +290,10 @@ class ConsistencyChecker {
     // The server map does not show which servers have yet to report after a restore.
     ASSIGN_OR_RETURN(const auto status, admin_client_.call<pb::GetStatus>({}));
     unavailable_names_.clear();
+    drained_names_.clear();
     for (const pb::DataServerStatus& server : status.data_servers()) {
       if (is_server_unavailable(server)) unavailable_names_.insert(server.name());
+      if (server.state() == "drained") drained_names_.insert(server.name());
     }
     ASSIGN_OR_RETURN(const auto server_map, admin_client_.call<pb::GetServers>({}));
     for (const auto& server : server_map.servers()) servers_[server.server_id()] = server;
@@ -386,17 +391,42 @@ class ConsistencyChecker {
       AdminClient::DataServerCall<pb::ListStoredFiles> call{server.address()};
       call.request.set_start_after(file_ids.empty() ? 0 : file_ids.back());
       auto pages = admin_client_.call_data_servers<pb::ListStoredFiles>({call});
-      ASSIGN_OR_RETURN(const auto page, add_error_subject(server.name(), std::move(pages.front())));
+      ASSIGN_OR_RETURN(const auto page, std::move(pages.front()));
       if (page.reply.file_ids().empty()) return file_ids;
       file_ids.insert(file_ids.end(), page.reply.file_ids().begin(), page.reply.file_ids().end());
     }
   }
 
+  // Retries an unreachable server until `deadline`, which the first failure sets, and then reports
+  // a problem. Returns no ids for it, or for one that is down, or drained and unreachable.
+  Result<std::vector<FileId>> list_files_with_retries(ServerId server_id,
+                                                      std::optional<Clock::time_point>& deadline) {
+    const pb::ServerAddress& server = servers_.at(server_id);
+    while (server.is_up() && !unlisted_ids_.contains(server_id)) {
+      auto file_ids = list_stored_files(server);
+      if (!has_error(file_ids, ErrorCode::kDisconnected) &&
+          !has_error(file_ids, ErrorCode::kTimeout) && !has_error(file_ids, ErrorCode::kNotReady)) {
+        return add_error_subject(server.name(), std::move(file_ids));
+      }
+      if (!deadline) deadline = Clock::now() + kRecheckCount * kRecheckDelay;
+      const bool has_expired = Clock::now() >= *deadline;
+      if (!has_expired) std::this_thread::sleep_for(kRecheckDelay);
+      RETURN_IF_ERROR(refresh_servers());
+      if (drained_names_.contains(server.name())) break;
+      if (!has_expired || !server.is_up()) continue;
+      unlisted_ids_.insert(server_id);
+      report_.problems.push_back(
+          {server.name(),
+           fmt::format("its stored files cannot be listed: {}", file_ids.error().message)});
+    }
+    return std::vector<FileId>();
+  }
+
   Result<Orphans> find_orphans() {
     Orphans orphans;
+    std::optional<Clock::time_point> retry_deadline;
     for (const auto& [server_id, server] : servers_) {
-      if (!server.is_up()) continue;
-      ASSIGN_OR_RETURN(auto file_ids, list_stored_files(server));
+      ASSIGN_OR_RETURN(auto file_ids, list_files_with_retries(server_id, retry_deadline));
       std::erase_if(file_ids, [&](FileId file_id) { return existing_ids_.contains(file_id); });
       for (size_t start = 0; start < file_ids.size(); start += kFilesPerBatch) {
         const auto batch =
@@ -419,6 +449,8 @@ class ConsistencyChecker {
   AdminClient& admin_client_;
   std::map<ServerId, pb::ServerAddress> servers_;
   std::set<std::string> unavailable_names_;
+  std::set<std::string> drained_names_;
+  std::set<ServerId> unlisted_ids_;  // Servers whose failed listing is in `report_`.
   const ConsistencyProgress& report_progress_;
   absl::flat_hash_set<FileId> existing_ids_;
   uint64_t inode_count_ = 0;
