@@ -48,9 +48,7 @@ def test_available_space_of_many_disks_fits_with_large_writes(
 
 
 @needs_root
-@pytest.mark.parametrize("stripe_count", [1, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="a server gets at most an equal share of a file's replicas, whatever its capacity"))])
+@pytest.mark.parametrize("stripe_count", [1, 0, 3])
 def test_rebalance_relieves_small_servers_after_a_large_one_is_added(
         start_cluster: StartCluster, mount_disks: MountDisks, stripe_count: int) -> None:
     """ds4 can take one mirror of each stripe, which is half of the bytes."""
@@ -65,3 +63,8 @@ def test_rebalance_relieves_small_servers_after_a_large_one_is_added(
     cluster.run_command("rebalance", "--wait")
     logical_bytes = [server["logical_bytes"] for server in cluster.get_status()["data_servers"]]
     assert logical_bytes[-1] >= 0.4 * sum(logical_bytes)
+    layouts = [cluster.run_json_command("layout", f"/file{index}") for index in range(20)]
+    cluster.run_command("rebalance", "--wait")
+    for index, layout in enumerate(layouts):
+        assert cluster.run_json_command("layout", f"/file{index}")["stripes"] == layout["stripes"]
+    cluster.run_command("fsck")

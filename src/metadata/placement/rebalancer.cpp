@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/arithmetic.h"
 #include "metadata/placement/file_scan.h"
+#include "metadata/placement/slot_allocation.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -61,6 +63,8 @@ class Rebalancer::Balance {
     }
     for (const Candidate& candidate : targets) {
       targets_.emplace(get_utilization(candidate.server_id, 0), candidate.server_id);
+      empty_targets_.emplace_back(candidate).free_bytes =
+          servers.get_server(candidate.server_id).report.capacity_bytes();
     }
   }
 
@@ -94,7 +98,11 @@ class Rebalancer::Balance {
     }
     // No server gets more than its share of one file, which would slow that file down. In a
     // small failure domain all servers exceed that share, so the source's count is a limit too.
-    const size_t max_count = (total_count + targets_.size() - 1) / targets_.size();
+    const SlotShares& shares = get_slot_shares(file.mirror_count);
+    const auto get_max_count = [&](ServerId id) {
+      const size_t equal_count = (total_count + targets_.size() - 1) / targets_.size();
+      return std::max(equal_count, total_count * shares.slot_counts[id - 1] / shares.total_count);
+    };
     for (const auto& entry : file.stripes.get_entries()) {
       const uint32_t stripe = entry.index;
       const StripePlacement& placement = file.placement.stripes[stripe];
@@ -113,7 +121,8 @@ class Rebalancer::Balance {
           find_move(placement, static_cast<double>(bytes), estimated_bytes - bytes,
                     [&](ServerId source_id, ServerId target_id) {
                       const size_t target_count = replica_counts[target_id];
-                      return target_count < std::max(max_count, replica_counts[source_id] - 1) &&
+                      return target_count < std::max(get_max_count(target_id),
+                                                     replica_counts[source_id] - 1) &&
                              !moved_replicas_.contains({file.id, stripe, target_id}) &&
                              has_space(target_id, bytes);
                     });
@@ -140,6 +149,26 @@ class Rebalancer::Balance {
     uint64_t estimated_bytes = 0;
     uint64_t reported_bytes = 0;
   };
+  struct SlotShares {
+    std::vector<uint32_t> slot_counts;  // By server id - 1; covers every target.
+    size_t total_count = 1;
+  };
+
+  // Returns the shares of a new file if all targets were empty. Unlike those for the current free
+  // space, they do not change with the moves.
+  const SlotShares& get_slot_shares(uint32_t mirror_count) {
+    const auto [entry, is_new] = slot_shares_.try_emplace(mirror_count);
+    SlotShares& shares = entry->second;
+    if (!is_new) return shares;
+    shares.slot_counts.resize(loads_.size());
+    if (count_domains(empty_targets_) < mirror_count) return shares;
+    const std::vector<uint32_t> slot_counts = allocate_slots(empty_targets_, mirror_count);
+    for (size_t index = 0; index < slot_counts.size(); ++index) {
+      shares.slot_counts[empty_targets_[index].server_id - 1] = slot_counts[index];
+    }
+    shares.total_count = std::reduce(slot_counts.begin(), slot_counts.end());
+    return shares;
+  }
 
   // Returns the replica's largest proportional share of a mirror's reported usage, and at most
   // `estimated_bytes`.
@@ -233,6 +262,8 @@ class Rebalancer::Balance {
   std::vector<Usage> usages_;  // At the start of the plan.
   std::vector<double> loads_;
   std::vector<double> capacities_;
+  std::vector<Candidate> empty_targets_;        // With the capacity as free_bytes.
+  std::map<uint32_t, SlotShares> slot_shares_;  // By mirror count.
   // Both by utilization.
   absl::btree_set<std::pair<double, ServerId>> targets_;
   absl::btree_set<std::pair<double, ServerId>> sources_;
