@@ -67,6 +67,11 @@ class WrittenRanges {
   }
   // A subset of the written bytes that were or may have been lost at the time.
   [[nodiscard]] const RangeSet& get_rewritten() const { return rewritten_; }
+  // See pb::LayoutCommit::Request::last_run_offset. A reduced `superset_` may cover holes.
+  [[nodiscard]] std::optional<uint64_t> find_last_run_offset() const {
+    if (rewritten_.is_empty() || !subset_.is_empty()) return std::nullopt;
+    return superset_.get_ranges().back().offset;
+  }
   [[nodiscard]] uint64_t get_range_checksum() const { return range_checksum_; }
   // The sum of compute_range_checksum() over all writes.
   [[nodiscard]] uint64_t get_total_checksum() const { return total_checksum_; }

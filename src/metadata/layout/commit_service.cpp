@@ -214,6 +214,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
       ranges.remove_shortest_ranges(kMaxLostRangeCount);
       ranges.encode_ranges(*commit.mutable_rewritten_ranges());
       commit.set_range_checksum(request.range_checksum());
+      if (request.has_last_run_offset()) commit.set_last_run_offset(request.last_run_offset());
     }
     term_.metrics.commits.Increment();
   }

@@ -35,6 +35,7 @@ bool continues_rewrite(const stored::UnreportedLoss& loss, const stored::Commit&
                        uint64_t previous_size) {
   if (commit.layout_id() < loss.first_later_layout_id()) return false;
   uint64_t end = loss.rewritten_end();
+  if (commit.has_last_run_offset() && commit.last_run_offset() <= end) return true;
   for (const pb::Range& range : commit.rewritten_ranges()) {
     if (range.offset() > end) return false;
     end = std::max(end, range.end());
