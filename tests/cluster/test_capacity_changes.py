@@ -16,9 +16,7 @@ from support.users import needs_root
 mount_disks = test_move_estimates.mount_disks
 
 
-@pytest.mark.parametrize("initial_file_count", [0, pytest.param(6, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="the bytes above one directory's share do not reduce the shares of the others"))])
+@pytest.mark.parametrize("initial_file_count", [0, 3, 6])
 def test_capacity_holds_after_disks_are_added(
         start_cluster: StartCluster, initial_file_count: int) -> None:
     cluster = start_cluster(data_servers=1, metadata_servers=1, mirrors=1, capacity="64MiB")

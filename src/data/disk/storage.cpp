@@ -134,7 +134,7 @@ uint64_t Storage::get_unreserved_bytes(uint64_t reserve_divisor) const {
   };
   return std::min(
       subtract_reserve(disk_space_.free_bytes, disk_space_.capacity_bytes),
-      subtract_reserve(subtract_saturating(capacity_limit_, used_bytes_), capacity_limit_));
+      subtract_reserve(subtract_saturating(max_used_bytes_, used_bytes_), capacity_limit_));
 }
 
 }  // namespace leasefs::data

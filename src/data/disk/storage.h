@@ -66,6 +66,9 @@ class Storage {
   // For a WRITE: fails with kNoSpace unless `byte_count` bytes fit. It may use half of the reserve,
   // because the application's write call has already returned.
   Status check_space(uint64_t byte_count);
+  // Replaces `capacity_bytes` as the limit for new data. The capacity and the reserve stay the
+  // same.
+  void set_max_used_bytes(uint64_t byte_count) { max_used_bytes_ = byte_count; }
   // What the metadata server has granted to clients.
   void set_granted_bytes(uint64_t byte_count) { granted_bytes_ = byte_count; }
 
@@ -108,6 +111,7 @@ class Storage {
   Runtime& runtime_;
   Disk& disk_;
   uint64_t capacity_limit_;
+  uint64_t max_used_bytes_ = capacity_limit_;
   DiskSpace disk_space_;
   uint64_t used_bytes_ = 0;
   uint64_t total_appended_bytes_ = 0;

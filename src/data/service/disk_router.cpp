@@ -166,6 +166,7 @@ void DiskRouter::select_newest_copies() {
 
 void DiskRouter::handle_disk_change() {
   shared_.has_missing_disk = entries_.size() < shared_.options.directories.size();
+  divide_capacity();
   if (scope_.get_task_count() == 0) scope_.spawn(run_copy_removal());
 }
 
@@ -247,6 +248,26 @@ Task<> DiskRouter::wait_for_update(ReplicaKey key, uint64_t epoch) {
   if (needs_update(key, epoch)) entries_.front().disk->get_replicas().request_update(key.file_id);
   while (needs_update(key, epoch) && shared_.runtime.get_time() < deadline) {
     co_await update_applied_.wait(deadline - shared_.runtime.get_time());
+  }
+}
+
+// A directory that is not in use keeps its share.
+void DiskRouter::divide_capacity() {
+  uint64_t remaining_bytes = shared_.options.capacity_bytes;
+  if (remaining_bytes == 0) return;
+  std::vector<uint64_t> used_sizes;
+  used_sizes.reserve(entries_.size());
+  for (const Entry& entry : entries_)
+    used_sizes.push_back(entry.disk->get_storage().get_used_bytes());
+  std::ranges::sort(used_sizes, std::greater());
+  size_t share_count = shared_.options.directories.size();
+  for (const uint64_t used_bytes : used_sizes) {
+    if (share_count == 1 || used_bytes <= remaining_bytes / share_count) break;
+    remaining_bytes = subtract_saturating(remaining_bytes, used_bytes);
+    --share_count;
+  }
+  for (const Entry& entry : entries_) {
+    entry.disk->get_storage().set_max_used_bytes(remaining_bytes / share_count);
   }
 }
 

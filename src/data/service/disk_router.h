@@ -55,6 +55,8 @@ class DiskRouter {
   [[nodiscard]] uint64_t get_min_free_bytes(std::optional<FileId> file_id = {}) const;
   // True if a disk is so much fuller than another that it gets no new replicas.
   [[nodiscard]] bool is_unbalanced() const;
+  // Lowers the disks' shares of `capacity` by the bytes that some disks store above theirs.
+  void divide_capacity();
   // Divides `reserve` among the disks, and samples the progress of the copies. Both lower the free
   // space in the two functions above.
   void reserve_space(const pb::ReplacementReserve& reserve);

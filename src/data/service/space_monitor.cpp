@@ -168,6 +168,7 @@ Task<> SpaceMonitor::run_sampling() {
       while (tasks.is_running() && co_await tasks.wait_for_task(timeout)) {
       }
     }
+    router_.divide_capacity();
     sample_time_ = sample_time;
     is_reclaiming_ = is_reclaiming;
     if (!is_short_of_space_) continue;
