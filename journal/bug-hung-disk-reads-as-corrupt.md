@@ -9,3 +9,4 @@
 - **Two gaps of the fix,** which that tester found by reading. The wait never ended for a disk that stayed dead, so reads of lost data always timed out; it now ends 15 minutes after the disk
   was taken out of use. A restart forgot the hang; a disk that does not open within `disk_timeout` now counts as hung. A replacement already ended the wait.
   Tests, in `SeveralDisksTest`: `ReadStopsWaitingForDiskThatNeverReturns`, `ReadWaitsForDiskThatHangsAtStartup`, `ReadStopsWaitingForReplacedDisk`.
+- **A twin,** from seed 295: a replica with the right version and a lost chunk still answered `kCorrupt`. Every such answer to a READ now becomes `kNotReady` while a disk hangs.

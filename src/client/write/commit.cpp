@@ -96,6 +96,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_last_stamp(transaction.last_stamp);
   request.set_known_epoch(epoch);
   request.set_close(close);
+  request.set_accepts_no_space(true);
   request.set_written_bytes(transaction.written_bytes);
   request.set_compressed_bytes(transaction.compressed_bytes);
   request.set_quota_bytes(transaction.quota_bytes);
@@ -121,6 +122,7 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
                                 std::function<bool()> extends_timeout) {
   Backoff backoff = layout.create_backoff();
   Backoff confirm_backoff = layout.create_backoff();
+  bool has_lacked_space = false;
   // The calls have their own timeouts, which progress extends, so only the delays count here.
   for (Duration total_delay = 0s; total_delay < layout.get_operation_timeout();) {
     DurabilityProof proof = collect_proof(*layout.get_placement(), transaction);
@@ -131,9 +133,15 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     }
     confirm_backoff = layout.create_backoff();
     const uint64_t epoch = layout.get_epoch();
-    CO_ASSIGN_OR_RETURN(const auto reply,
-                        co_await layout.call<pb::LayoutCommit>(
-                            build_request(transaction, proof, epoch, close), extends_timeout));
+    auto result = co_await layout.call<pb::LayoutCommit>(
+        build_request(transaction, proof, epoch, close), extends_timeout);
+    // The server has waited before its refusal, and the space may still be freed.
+    if (has_error(result, ErrorCode::kNoSpace) && layout.get_fault_reporter().extend_space_wait()) {
+      has_lacked_space = true;
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto reply, std::move(result));
+    if (reply.is_applied() && has_lacked_space) layout.get_fault_reporter().end_space_wait();
     if (reply.is_applied()) {
       if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
       co_return Status();

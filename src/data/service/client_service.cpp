@@ -147,9 +147,14 @@ uint32_t count_stored_batches(const ReplicaState& state, const StripeRecord& rec
 }  // namespace
 
 template <typename M>
-ClientService::Outcome<M> ClientService::count_fenced_request(Outcome<M> task) {
+ClientService::Outcome<M> ClientService::finish_ticket_request(Outcome<M> task) {
   Result<rpc::Response<M>> response = co_await task;
   if (has_error(response, ErrorCode::kFenced)) server_.metrics.fenced_requests.Increment();
+  // A disk that hangs may return with the version or the chunk that this replica lacks.
+  if (std::is_same_v<M, pb::Read> && has_error(response, ErrorCode::kCorrupt) &&
+      server_.hung_disk_count > 0) {
+    response.error().code = ErrorCode::kNotReady;
+  }
   co_return response;
 }
 
@@ -161,7 +166,7 @@ void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
         !name.empty() && name != server_.options.name) {
       return refuse_misdirected_call<M>(name, server_.options.name);
     }
-    return count_fenced_request<M>((this->*function)(std::move(call)));
+    return finish_ticket_request<M>((this->*function)(std::move(call)));
   });
 }
 
@@ -334,8 +339,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const StorePointer store,
                       co_await replica->wait_for_version(request.min_version(), kVersionTimeout));
   if (store->get_version() < request.min_version()) {
-    // A disk that hangs may return with that version.
-    if (replica->is_next_version_lost(ticket.epoch()) && server_.hung_disk_count == 0) {
+    if (replica->is_next_version_lost(ticket.epoch())) {
       co_return make_error(ErrorCode::kCorrupt, "stripe {} cannot obtain version {} from a peer",
                            request.stripe(), store->get_version() + 1);
     }

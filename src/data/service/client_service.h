@@ -24,7 +24,7 @@ class ClientService {
   void add_ticket_handler(rpc::Dispatcher& dispatcher,
                           Outcome<M> (ClientService::*function)(rpc::Call<M>));
   template <typename M>
-  Outcome<M> count_fenced_request(Outcome<M> task);
+  Outcome<M> finish_ticket_request(Outcome<M> task);
 
   Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
   Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);

@@ -158,9 +158,24 @@ Status CommitService::check_redundancy(const File& file,
                    "data server with room in its own failure domain",
                    index, file.id, count, file.mirror_count, describe_replicas(stripe));
     refusal.value().is_progressing = is_repair_progressing(stripe);
+    if (request.accepts_no_space() && !refusal.value().is_progressing &&
+        is_repair_blocked_by_space(stripe)) {
+      refusal.value().code = ErrorCode::kNoSpace;
+    }
     return refusal;
   }
   return {};
+}
+
+// A server that is down may return and complete the stripe, so its absence is no lack of space.
+bool CommitService::is_repair_blocked_by_space(const StripePlacement& stripe) const {
+  const auto is_in_sync_or_full = [&](const ReplicaPlacement& replica) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    return server.is_up() && (replica.state == pb::REPLICA_IN_SYNC || server.report.is_full());
+  };
+  return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0 &&
+         std::ranges::all_of(stripe.replicas, is_in_sync_or_full) &&
+         !servers_.is_any_server_expected_back();
 }
 
 // The copy of this stripe may be queued behind the ones that advance. A target whose disk is

@@ -24,6 +24,7 @@ class CommitService {
                                         const pb::LayoutCommit::Request& request) const;
   // True if a server that has a syncing replica of `stripe`, and a source for it, is copying.
   [[nodiscard]] bool is_repair_progressing(const StripePlacement& stripe) const;
+  [[nodiscard]] bool is_repair_blocked_by_space(const StripePlacement& stripe) const;
   [[nodiscard]] std::string describe_replicas(const StripePlacement& stripe) const;
   void write_commit(const Caller& caller, const Layout& layout,
                     const pb::LayoutCommit::Request& request);
