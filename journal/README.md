@@ -144,28 +144,23 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 Open:
 
 - [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
-- [`df` shows more than fits beside another client's open file (open)](bug-df-beside-another-writer.md)
-- [The space that `df` shows does not fit into one file (open)](bug-df-has-no-margin.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
-- [Failed write-backs delay an unlock on a full cluster (open)](bug-failed-write-backs-delay-unlock.md)
+- [An unlock writes back each dirty page separately (open)](bug-failed-write-backs-delay-unlock.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
+- [A server with a hung disk could not be restarted (open)](bug-hung-disk-blocks-restart.md)
 - [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bug-idle-handle-blocks-rename.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
+- [Large write calls get `ENOSPC` early on many small disks (open)](bug-large-writes-on-many-disks.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
-- [A late copy of a drain request undid the undrain (open)](bug-late-operator-request.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [After a `chmod` and a restore, a write sets the late replica of another stripe aside (open)](bug-permission-records-set-late-replica-aside.md)
-- [A restart of all targets of a stalled merge blocks commits (open)](bug-restart-during-stalled-merge.md)
+- [The replacement of a hung disk was not used (open)](bug-replacement-of-hung-disk-unused.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
-- [After a restore, a partly deleted file read as zeros (open)](bug-restore-of-partly-deleted-file.md)
-- [A restore undoes the `chmod` of a directory and keeps the later bytes of its files (open)](bug-restore-undoes-directory-chmod.md)
-- [After a restore, a stripe with only unreadable mirrors reads as zeros (open)](bug-restore-with-unreadable-mirrors.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bug-truncate-before-missed-renewal.md)
@@ -177,23 +172,34 @@ Open:
 Fixed; an entry names any part that remains:
 
 - [An abandoned copy blocked writes for a minute](bug-abandoned-copy-session.md)
+- [An append after a timed-out `ftruncate` left a gap of zeros](bug-append-after-late-truncate.md)
 - [`RWF_APPEND` overwrote a record or left a gap](bug-append-at-cached-size.md)
 - [An unrelated append cleared the mark of a lost tail](bug-append-counted-as-rewrite.md)
+- [An append and a write in one commit restored an unreported loss](bug-append-taken-for-hole.md)
 - [A damaged etcd member gave old backups](bug-backup-from-stale-etcd-member.md)
 - [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
+- [A server exceeded `capacity` after disks were added](bug-capacity-exceeded-after-added-disks.md)
 - [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
 - [A forward step of the wall clock emptied the trash](bug-clock-step-empties-trash.md)
 - [A successful close left an unreported loss](bug-close-preceded-empty-report.md)
+- [A commit failed at once while the disks of both mirrors hung](bug-commit-fails-during-disk-hang.md)
 - [Copies took the space of returned writes](bug-commit-fails-in-rare-seeds.md)
+- [A commit whose only replacement target was full ended in a timeout](bug-commit-waits-for-full-target.md)
 - [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
+- [A data server crashed if a replica was unloaded during a CONFIRM](bug-confirm-uses-unloaded-store.md)
 - [Documents that contradicted each other](bug-contradictions.md)
+- [Replacement copies overfilled one disk, and the commit timed out](bug-copies-overfill-one-disk.md)
+- [Copies without a source delayed all repairs](bug-copies-without-source-block-repairs.md)
 - [`put` and `get` made a private file readable](bug-copy-widens-permissions.md)
 - [A daemon detached its successor, and kept a bind mount busy](bug-daemon-affects-other-mounts.md)
 - [A replica with missing segments counted as a mirror](bug-damaged-replica-counted.md)
 - [Programs wrote into the local directory while a dead mount was replaced](bug-dead-mount-replacement.md)
 - [A server whose only disk was dead counted as a mirror](bug-dead-single-disk.md)
 - [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
+- [A write after a deletion during grace gave `ENOSPC` or `EDQUOT`](bug-deletion-during-grace-frees-no-space.md)
 - [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
+- [`df` showed more than fits beside another client's open file](bug-df-beside-another-writer.md)
+- [The space that `df` showed did not fit into one file](bug-df-has-no-margin.md)
 - [`df` showed the space of a drain's queued copies as available](bug-df-ignores-queued-copies.md)
 - [`df` showed more than fits into a file if the servers' free space differs](bug-df-ignores-unequal-free-space.md)
 - [`df` miscounts the replacement reserve for the files of its own mount](bug-df-subtracts-the-reserve-of-a-closed-file.md)
@@ -225,12 +231,14 @@ Fixed; an entry names any part that remains:
 - [A data server acknowledged the batches of the previous owner of its address](bug-exchanged-addresses.md)
 - [A process exited with 0 before its commit](bug-exit-before-commit.md)
 - [The expiry of an idle mount discarded the lost ranges of an abort](bug-expiry-discarded-lost-ranges.md)
+- [A failover ended the wait for a removed file](bug-failover-ends-wait-for-deletion.md)
 - [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
 - [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
 - [The first append waited for a lease after a refused grant](bug-first-append-waits-for-a-fence.md)
 - [Three tests that failed intermittently](bug-flaky-tests.md)
 - [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
 - [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
+- [`fsck` ended without a report if a stopped server was not yet marked as down](bug-fsck-aborts-on-unreachable-server.md)
 - [`fsck` counted a stale replica of a deleted file as its data](bug-fsck-counts-stale-replica.md)
 - [After a restore, fsck listed intact files like deleted ones](bug-fsck-lists-moved-files-as-lost.md)
 - [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
@@ -261,6 +269,7 @@ Fixed; an entry names any part that remains:
 - [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
 - [A late mark damaged what was saved after the loss](bug-late-mark.md)
+- [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
 - [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
@@ -298,6 +307,7 @@ Fixed; an entry names any part that remains:
 - [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
 - [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
+- [Open MPI ignored failed reads and writes](bug-ompio-ignores-errors.md)
 - [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
@@ -305,6 +315,7 @@ Fixed; an entry names any part that remains:
 - [A library client's own rename committed nothing](bug-own-rename-committed-nothing.md)
 - [A store of one byte in eight counted as a rewrite](bug-partial-store-counted-as-rewrite.md)
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
+- [After a `chmod` and a restore, a write set the late replica of another stripe aside](bug-permission-records-set-late-replica-aside.md)
 - [Steps that plan wide files were far longer than intended](bug-planning-steps-are-too-long.md)
 - [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
 - [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
@@ -317,6 +328,7 @@ Fixed; an entry names any part that remains:
 - [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
 - [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
 - [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
+- [A rebalance hardly used a larger new server](bug-rebalance-ignores-large-server.md)
 - [A rebalance moved one replica back and forth without end](bug-rebalance-oscillates.md)
 - [A rebalance left overwritten sparse files in place](bug-rebalance-skips-sparse-files.md)
 - [A rebalance never ends if the emptiest server takes no replica](bug-rebalance-to-full-target-never-ends.md)
@@ -340,6 +352,7 @@ Fixed; an entry names any part that remains:
 - [One unlink was executed twice](bug-request-of-forgotten-client.md)
 - [A resize of a mapped file stalled the whole mount](bug-resize-probe-stall.md)
 - [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
+- [A restart of all targets of a stalled merge blocked commits](bug-restart-during-stalled-merge.md)
 - [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
 - [After a restore, a stripe on a removed disk read as zeros](bug-restore-after-disk-removal.md)
@@ -361,6 +374,7 @@ Fixed; an entry names any part that remains:
 - [A restore marked intact files if data servers had joined during an upgrade](bug-restore-marks-files-after-early-join.md)
 - [A restore marked an intact file whose writer was killed](bug-restore-marks-intact-file.md)
 - [Disks that were replaced before the backup marked intact files](bug-restore-misdates-disk-replacement.md)
+- [After a restore, a partly deleted file read as zeros (open for files of earlier releases)](bug-restore-of-partly-deleted-file.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
@@ -374,9 +388,11 @@ Fixed; an entry names any part that remains:
 - [A restore undid a `chmod` if one stripe was lost](bug-restore-undoes-chmod-after-stripe-loss.md)
 - [A restore undid a `chmod` from before or during an upgrade](bug-restore-undoes-chmod-during-upgrade.md)
 - [A restore undid a `chmod` and kept the later bytes](bug-restore-undoes-chmod.md)
+- [A restore undid the `chmod` of a directory and kept the later bytes of its files](bug-restore-undoes-directory-chmod.md)
 - [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
 - [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
 - [After a restore, a replica that failed to load counted as empty](bug-restore-unreadable-replica.md)
+- [After a restore, a stripe with only unreadable mirrors read as zeros](bug-restore-with-unreadable-mirrors.md)
 - [After a restore, the wall clock alone expired the trash](bug-restored-trash-expires-by-wall-clock.md)
 - [A process that resumed counted as a mirror of files that it lacked](bug-resumed-server-skips-listing.md)
 - [Of two copies on one server, the intact one was deleted](bug-returning-disk.md)
@@ -413,6 +429,7 @@ Fixed; an entry names any part that remains:
 - [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
 - [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
+- [A copy's target in maintenance prevented a repair](bug-target-in-maintenance-blocks-repair.md)
 - [An interrupted save left `servers.tmp` on a disk](bug-temporary-server-list-remains.md)
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
 - [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
@@ -434,6 +451,7 @@ Fixed; an entry names any part that remains:
 - [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
 - [The first compressed write at a thread limit aborted the program](bug-worker-start-at-thread-limit.md)
 - [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
+- [Stores into one byte of a sparse file exhausted a quota](bug-write-back-exhausts-quota.md)
 - [A crashed writer without a write segment left no unreported loss](bug-writers-without-segments.md)
 - [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
 
