@@ -212,3 +212,27 @@ An independent tester, a model, read these changes and wrote none of them. It di
 | `test_commits_do_not_stall_after_a_handover` runs on tmpfs (`8c56d36`) | The same threshold, so as strict for timer stalls. It no longer detects a stall from additional disk flushes |
 | `test_stripe_whose_mirrors_are_on_absent_disks_is_no_hole` starts maintenance (`324081e`) | The same assertions. The backup precedes the maintenance, so the restored state is the same |
 | The case `has_new_term` must pass, and `start_stalled_merge` is extracted (`f83f9ff`) | Stricter, and the same steps and assertions |
+
+## Changes from `4a339d2` to `b017dc9`
+
+An independent reviewer, a model, read each changed line of the 18 existing test files, and wrote none of them. It built and ran nothing. No existing file of `spec/` changed.
+
+### Loosened
+
+This edit is proposed, and has not been applied or run.
+
+| Change | What it now misses | Smallest edit |
+| --- | --- | --- |
+| `test_wide_file_gets_the_available_space` requires `df` to show over 230 MiB in place of 240 MiB (`b135363`) | The old bound was wrong for four disks, where [237 MiB fit](bug-df-has-no-margin.md) with the default striping. But it is also lower in the three cases with one or two disks, for which no measurement is recorded. The 240 MiB write is unchanged. The new `test_available_space_of_an_empty_cluster_fits` is no substitute: it permits 10% too little, on other clusters | Make the bound a parameter, and restore 240 MiB for one and two disks. Only where less is measured to fit, require the value that `df` now shows, and write that much with the default striping |
+
+### Accepted
+
+| Change | Verdict |
+| --- | --- |
+| The non-strict expected failure of `test_partly_deleted_file_reads_no_zeros_after_an_interrupted_restore` (`4a339d2`) | It loosened the test, and is gone since `5294ec4`. Both cases must pass, with the same body |
+| `test_restart_during_a_stalled_merge_blocks_no_commit` gains four cases (`4465107`) | Stricter. All five old cases keep 40 s, `both_targets` must pass, and all but one also read after a mirror is killed. Only the new `empty_disk` and `both_targets_and_failover` have 80 s. No reason is recorded for that, and they miss a stall of 40 to 80 s |
+| The mutant `stamp_margin_wait` (`09c69f9`) | As strict. Its pattern had not matched since a rename in `1497d87`. The new one matches once, and yields the same statement |
+| `RefusesOtherVersionsAndRecordsThatDoNotFit` uses version 6 in place of 5 (`5294ec4`) | As strict: that is again the first unsupported version. `test_stored_clusters.py` keeps versions 1 to 4 and gains 5 |
+| Expected failures must pass in `test_allocated_bytes.py`, `test_available_space_beside_writers.py`, `test_stopped_clocks.py`, `test_write_notices.py` and three files of restore tests | Stricter, with the same bodies |
+| New tests in `test_mount_shutdown.py` and `test_write_notices.py` have expected failures | No old case is affected. The mark of `idle_seconds=0` is not strict, because that case is a race |
+| `stop_for_maintenance` is extracted, `test_temporary_files.py` checks one more file, and `protocol_commands.cpp` links two more messages | The same steps and assertions, or more. The other changes add tests or move a comment |
