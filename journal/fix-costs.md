@@ -4,18 +4,20 @@ Measured on one idle virtual machine with 32 AMD EPYC cores: 8 data servers on o
 three times each after a warm-up. Every checkpoint was verified. `leasefs bench checkpoint --mount ... --clients 32` and
 `leasefs bench metadata --mount ... --clients 8 --files-per-client 300` gave:
 
-| | 8280f62 | eaed11e |
+| | 8280f62 | b017dc9 |
 | --- | --- | --- |
-| Stall, segmented, 4 GiB | 3.08, 3.29, 4.88 s | 3.11, 3.13, 3.76 s |
-| Stall, strided, 2 GiB | 1.32, 2.40, 2.47 s | 2.25, 1.37, 2.96 s |
-| Stall, grid, 1 GiB | 1.17, 1.59, 1.60 s | 1.94, 1.04, 1.77 s |
-| Creates per second | 532, 552, 599 | 576, 601, 524 |
-| `stat` calls per second | 10,668, 10,993, 10,960 | 9,764, 10,563, 10,215 |
-| Reads of small files per second | 3,962, 3,962, 3,773 | 2,826, 2,969, 1,161 |
-| Removals per second | 643, 713, 970 | 1,020, 1,555, 1,411 |
-| Processor time of a whole run | 159, 151, 146 s | 154, 148, 155 s |
+| Stall, segmented, 4 GiB | 2.73, 3.28, 3.60 s | 2.95, 3.33, 3.61 s |
+| Stall, strided, 2 GiB | 2.54, 2.64, 1.59 s | 1.65, 2.80, 2.51 s |
+| Stall, grid, 1 GiB | 1.79, 1.71, 1.07 s | 1.20, 1.68, 1.73 s |
+| Creates per second | 568, 467, 599 | 577, 470, 543 |
+| `stat` calls per second | 10,489, 10,297, 9,630 | 9,605, 9,245, 9,224 |
+| Reads of small files per second | 3,535, 1,187, 3,637 | 833, 1,201, 2,518 |
+| Removals per second | 854, 1,292, 488 | 1,151, 1,461, 986 |
+| Processor time of a whole run | 151, 165, 153 s | 169, 172, 164 s |
 
-By the medians, reads of small files are 29% slower and `stat` 7%, probably through the [clock probe](bug-stopped-clocks.md). The stalls' ranges overlap.
+By the medians, `stat` is 10% slower and a run takes 10% more processor time. The stalls' ranges overlap. Reads of small files are 66% slower by the medians and 31% by the best runs;
+both commits have slow runs, whose cause was not examined. At eaed11e, before the data servers checked each other's clocks, the medians were 29% apart.
+The likely cause is the round trips for [stopped clocks](bug-stopped-clocks.md).
 Loopback hides round trips, so this does not show the cost of the added requests:
 three in place of one for a size that another machine has changed ([kernel-size](bug-kernel-size.md)), and two to four more for a lock on such a file.
 Each entry names its own cost. Nothing was measured behind a delay or on separate machines.

@@ -219,7 +219,9 @@ An independent reviewer, a model, read each changed line of the 18 existing test
 
 ### Loosened
 
-This edit is proposed, and has not been applied or run.
+This edit has been applied, with one difference. With the default striping, 324, 241 and 237 MiB fit on one, two and four disks, and `df` shows 316, 236 and 232 MiB.
+Those are the bounds now, and `test_default_file_gets_the_available_space` writes that much. With two disks, the old bound would have left `df` no margin at all.
+The two new cases of the stalled merge have 80 s because their `close` takes 20 to 26 s.
 
 | Change | What it now misses | Smallest edit |
 | --- | --- | --- |

@@ -19,12 +19,25 @@ pytestmark = needs_root
 start_disk_cluster = test_disk_capacities.start_disk_cluster
 
 
-@pytest.mark.parametrize("sizes_mib, stripe_count", [
-    ([256], 256), ([128, 128], 16), ([128, 128], 256), ([64] * 4, 256)])
-def test_wide_file_gets_the_available_space(
-        start_disk_cluster: StartCluster, sizes_mib: list[int], stripe_count: int) -> None:
+# With the default striping, 324, 241 and 237 MiB fit on one, two and four disks.
+@pytest.mark.parametrize("sizes_mib, min_available_mib", [
+    ([256], 316), ([128, 128], 236), ([64] * 4, 232)])
+def test_default_file_gets_the_available_space(
+        start_disk_cluster: StartCluster, sizes_mib: list[int], min_available_mib: int) -> None:
     cluster = start_disk_cluster(4, sizes_mib)
-    assert get_available_mib(cluster) > 230  # With four disks, the default striping fits 237 MiB.
+    available_mib = get_available_mib(cluster)
+    assert available_mib >= min_available_mib
+    assert catch_error(
+        errno.ENOSPC, create_file, start_client(cluster), "/file", available_mib) is None
+
+
+@pytest.mark.parametrize("sizes_mib, stripe_count, min_available_mib", [
+    ([256], 256, 316), ([128, 128], 16, 236), ([128, 128], 256, 236), ([64] * 4, 256, 232)])
+def test_wide_file_gets_the_available_space(
+        start_disk_cluster: StartCluster, sizes_mib: list[int], stripe_count: int,
+        min_available_mib: int) -> None:
+    cluster = start_disk_cluster(4, sizes_mib)
+    assert get_available_mib(cluster) >= min_available_mib
     assert catch_error(errno.ENOSPC, create_file, start_client(cluster), "/file", 240,
                        striping={"stripe_count": stripe_count}) is None
 
