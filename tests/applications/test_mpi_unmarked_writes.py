@@ -1,0 +1,203 @@
+"""Failed calls in an Open MPI rank for which the mount marks too little, or too much."""
+
+import contextlib
+import errno
+import os
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import pytest
+
+from applications.mpi_jobs import MPIRUN
+from cluster.workloads import MIB
+from support.cluster import Cluster
+from support.processes import pause_process, wait_until
+
+LEASE_SECONDS = 2
+JOB_TIMEOUT_SECONDS = 60
+LINE_CAPACITIES = range(512, 2049, 128)
+UNMARKED_AFTER_LOST_LOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="admit_caller() refuses the write before record_write_result() can mark it")
+UNMARKED_REMAINDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="only the failed FUSE request is marked, and not the remainder of its call")
+# Not strict: the stack's content depends on the compiler, the C library and Open MPI.
+STALE_ADDRESS = pytest.mark.xfail(
+    strict=False, raises=AssertionError,
+    reason="find_call_origin() takes a stale address in an uninitialized buffer for a caller")
+# Runs each input line "COMMAND OFFSET BYTE_COUNT" on the file "new". Prints -1 for an error.
+PROGRAM = r"""
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static char data[8 << 20];
+
+// Most of `line` stays uninitialized.
+static long write_log_line(int descriptor, long offset, int line_capacity) {
+  char line[line_capacity];
+  strcpy(line, "step\n");
+  return pwrite(descriptor, line, 5, offset);
+}
+
+static long read_log_line(int descriptor, long offset, int line_capacity) {
+  char line[line_capacity];
+  return pread(descriptor, line, 5, offset);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  memset(data, 'x', sizeof(data));
+  MPI_File file;
+  if (MPI_File_open(MPI_COMM_WORLD, "new", MPI_MODE_RDWR, MPI_INFO_NULL, &file)) return 1;
+  int log = open("log", O_RDWR | O_CREAT, 0644);
+  char name[16];
+  long offset;
+  for (int count; scanf("%15s %ld %d", name, &offset, &count) == 3; fflush(stdout)) {
+    long result = 0;
+    if (!strcmp(name, "sync")) result = -!!MPI_File_sync(file);
+    if (!strcmp(name, "write")) {
+      result = -!!MPI_File_write_at(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
+    }
+    if (!strcmp(name, "read")) {
+      result = -!!MPI_File_read_at(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
+    }
+    if (!strcmp(name, "write_log")) result = write_log_line(log, offset, count);
+    if (!strcmp(name, "read_log")) result = read_log_line(log, offset, count);
+    printf("%ld\n", result);
+  }
+  close(log);
+  MPI_File_close(&file);
+  return MPI_Finalize();
+}
+"""
+
+
+class Job:
+    """One rank that runs PROGRAM in `directory`, as a descendant of `launcher`."""
+
+    def __init__(self, cluster: Cluster, program: Path, directory: Path,
+                 launcher: Sequence[object] = (), library: str = "ompio") -> None:
+        (directory / "new").touch()
+        self.process = cluster.start_process(
+            [*launcher, *MPIRUN, "--mca", "io", library, "-n", 1, "--wdir", directory, program],
+            "job", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        if self.run_command("sync") != 0:
+            raise RuntimeError("the job has not started")
+
+    def run_command(self, name: str, offset: int = 0, byte_count: int = 0) -> int | None:
+        """Returns None if the job has ended."""
+        print(name, offset, byte_count, file=self.process.stdin, flush=True)
+        result = self.process.stdout.readline().strip()
+        return int(result) if result.lstrip("-").isdigit() else None
+
+    def wait_for_exit(self) -> int:
+        self.process.communicate(timeout=JOB_TIMEOUT_SECONDS)
+        return self.process.returncode
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    path = tmp_path_factory.mktemp("mpi") / "commands"
+    subprocess.run(["mpicc", "-x", "c", "-", "-o", path], input=PROGRAM, text=True, check=True)
+    return path
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(data_servers=2, metadata_servers=1, lease=f"{LEASE_SECONDS}s")
+
+
+def set_quota(cluster: Cluster, byte_count: int) -> None:
+    cluster.run_command("quota", "set", "--directory", "/", "--bytes", byte_count)
+
+
+def get_attributes(cluster: Cluster) -> dict[str, object]:
+    return cluster.run_json_command("stat", "/new")
+
+
+def rotate_checkpoint(directory: Path) -> bytes:
+    """Returns the content of `checkpoint` after an attempt to replace it with `new`."""
+    with contextlib.suppress(OSError):
+        os.rename(directory / "new", directory / "checkpoint")
+    return (directory / "checkpoint").read_bytes()
+
+
+def read_readable_bytes(path: Path, offset: int) -> bytes:
+    """Returns up to 4 bytes at `offset`, or none after EIO."""
+    with open(path, "rb", buffering=0) as file:
+        try:
+            return os.pread(file.fileno(), 4, offset)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return b""
+
+
+@pytest.mark.parametrize("has_lock", [False, pytest.param(True, marks=UNMARKED_AFTER_LOST_LOCK)])
+def test_ompio_write_after_a_lost_lock_is_saved_or_blocks_the_rotation(
+        cluster: Cluster, program: Path, has_lock: bool) -> None:
+    mount = cluster.mount()
+    (mount.path / "checkpoint").write_bytes(b"old")
+    job = Job(cluster, program, mount.path, ["flock", mount.path / "lock"] if has_lock else [])
+    job.run_command("write", 0, 4)
+    job.run_command("sync")
+    with pause_process(mount.process.pid):
+        wait_until(lambda: get_attributes(cluster)["may_be_incomplete"], "the mount's lease ends")
+    wait_until(lambda: not get_attributes(cluster)["may_be_incomplete"], "the mount reports")
+    result = job.run_command("write", 4, 4)
+    if (result, job.wait_for_exit()) == (0, 0):
+        assert rotate_checkpoint(mount.path) in (b"old", b"x" * 8)
+
+
+@pytest.mark.parametrize("call_size", [MIB // 2, pytest.param(6 * MIB, marks=UNMARKED_REMAINDER)])
+def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
+        cluster: Cluster, program: Path, call_size: int) -> None:
+    set_quota(cluster, 2 * MIB)
+    directory = cluster.mount().path
+    job = Job(cluster, program, directory)
+    for offset in range(0, 6 * MIB, call_size):
+        job.run_command("write", offset, call_size)
+    set_quota(cluster, 100 * MIB)
+    job.run_command("write", 6 * MIB, MIB)
+    job.wait_for_exit()
+    zero_offsets = [offset for offset in range(0, 7 * MIB, MIB // 2)
+                    if 0 in read_readable_bytes(directory / "new", offset)]
+    assert not zero_offsets
+
+
+@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=STALE_ADDRESS)])
+def test_refused_posix_write_of_a_rank_has_no_effect(
+        cluster: Cluster, program: Path, library: str) -> None:
+    directory = cluster.mount().path
+    (directory / "log").write_bytes(b"old\n")
+    job = Job(cluster, program, directory, library=library)
+    job.run_command("write", 0, 4096)
+    job.run_command("sync")
+    set_quota(cluster, 4096)
+    for line_capacity in LINE_CAPACITIES:
+        job.run_command("write", 0, 8)
+        if job.run_command("write_log", 0, line_capacity) != -1:
+            raise RuntimeError("the quota has not refused the write that extends the log")
+    job.wait_for_exit()
+    assert not cluster.run_json_command("stat", "/log")["is_incomplete"]
+
+
+@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=STALE_ADDRESS)])
+def test_failed_posix_read_of_a_rank_raises_no_signal(
+        cluster: Cluster, program: Path, library: str) -> None:
+    config_path = cluster.write_client_config(operation_timeout="1s")
+    directory = cluster.mount(config_path=config_path).path
+    (directory / "log").write_bytes(b"old\n")
+    (directory / "new").write_bytes(b"old\n")
+    job = Job(cluster, program, directory, library=library)
+    job.run_command("read", 0, 4)
+    with pause_process(cluster.get_pid("mds0")):
+        time.sleep(LEASE_SECONDS + 1)
+        result = job.run_command("read_log", 0, 1024)
+    assert (result, job.wait_for_exit()) == (-1, 0)
