@@ -1,0 +1,63 @@
+"""A data server and the active metadata server run in one virtual machine, which is paused."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster.test_stopped_clocks import StoppableClock
+from support.client import ClientError
+from support.cluster import Cluster
+from support.processes import pause_process, wait_until
+from support.protocol import ManualSession, Protocol
+
+# Not strict: the deposed server answers probes only until it resigns, 3 s after the pause.
+DEPOSED_CLOCK_SOURCE = pytest.mark.xfail(
+    strict=False, raises=AssertionError,
+    reason="the data server trusts the stopped clock of the deposed metadata server")
+
+
+@pytest.mark.parametrize(("is_clock_shared", "is_peer_reachable"), [
+    (False, True),
+    pytest.param(True, True, marks=DEPOSED_CLOCK_SOURCE),
+    pytest.param(True, False, marks=DEPOSED_CLOCK_SOURCE)])
+def test_deposed_metadata_server_validates_no_expired_ticket(
+        start_cluster: Callable[..., Cluster], work_directory: Path, is_clock_shared: bool,
+        is_peer_reachable: bool) -> None:
+    # With a third reachable server, a repair's copy request would raise the file's epoch on ds0.
+    cluster = start_cluster(
+        data_servers=2 if is_peer_reachable else 4, is_partitionable=True, lease="6s")
+    unreachable_names = ["mds1", "mds2", *cluster.list_nodes("etcd"),
+                         *([] if is_peer_reachable else cluster.list_nodes("ds")[1:])]
+    clock = StoppableClock(work_directory)
+    cluster.kill_nodes("ds0", *cluster.list_nodes("mds"))
+    with clock.apply_to_new_processes(cluster) if is_clock_shared else contextlib.nullcontext():
+        cluster.start_node("mds0")
+    with clock.apply_to_new_processes(cluster):
+        cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    cluster.start_nodes(["mds1", "mds2"])
+    protocol = Protocol(cluster.start_client())
+    session = ManualSession(protocol)
+    layout = session.open_file("/file")
+    session.write_transaction("/file", layout, b"in time")
+    address = cluster.read_node_config("ds0")["listen_address"]
+    stripe = next(index for index, servers in enumerate(protocol.describe_placement("/file"))
+                  if any(server["address"] == address for server in servers))
+    protocol.send_read(address, layout["ticket"], stripe)
+    with contextlib.ExitStack() as partition:
+        with pause_process(cluster.get_pid("mds0")):
+            with clock.pause_with_process(cluster.get_pid("ds0")):
+                partition.enter_context(
+                    cluster.firewall.partition(["ds0", "mds0"], unreachable_names))
+                time.sleep(7)
+                wait_until(lambda: cluster.run_json_command("stat", "/file")[
+                    "open_transaction_count"] == 0, "the next term revokes the lease")
+        accepted_requests = []
+        for send_request in (protocol.send_read, protocol.send_write):
+            with contextlib.suppress(ClientError):
+                send_request(address, layout["ticket"], stripe)
+                accepted_requests.append(send_request.__name__)
+    assert not accepted_requests
