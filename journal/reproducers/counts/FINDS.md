@@ -13,9 +13,9 @@ By an independent tester, a model, on b017dc9, for commits 5294ec4, 50c9d85 and 
 
 ## What held
 
-`test_random_tree_restores.py`, seeds 0 to 10: 33 restores of 40 files each, from clusters that started with 8280f62, 4a339d2 or b017dc9.
+`test_random_tree_restores.py`, seeds 0 to 14: 45 restores of 40 files each, from clusters that started with 8280f62, 4a339d2 or b017dc9.
 The trees have restricted directories, sparse files, links, renames, truncates, rewritten aborts and a drain. No file was marked, or
-changed its mode or content.
+changed its mode or content. The workload omits a growth by truncate after the backup under 8280f62, which stores no record of it.
 
 ## Leads
 

@@ -43,7 +43,7 @@ class Workload:
     def __init__(self, cluster: Cluster, generator: random.Random, is_first_format: bool) -> None:
         self.cluster = cluster
         self.generator = generator
-        self.allows_aborts = not is_first_format
+        self.is_first_format = is_first_format
         self.directories: list[str] = []
         self.files: list[ModelFile] = []
         self.mount = cluster.mount()
@@ -91,6 +91,8 @@ class Workload:
                 self.write_ranges(file, os.O_TRUNC if name == "rewrite" else 0)
             elif name == "truncate" and any(file.content):
                 size = self.generator.randrange(8 * STRIPE_UNIT)
+                if self.is_first_format and is_after_backup and self.cluster.binary != BINARY:
+                    size = min(size, len(file.content))  # Commit 8280f62 records no growth.
                 os.truncate(path, size)
                 file.content = file.content[:size].ljust(size, b"\0")
             elif name == "rename":
@@ -104,7 +106,7 @@ class Workload:
                 os.link(path, link_path)
                 self.write_ranges(file)
                 link_path.unlink()
-            elif name == "abort" and self.allows_aborts:
+            elif name == "abort" and not self.is_first_format:
                 client = self.cluster.start_client()
                 handle = client.open_file("/" + file.path, "w")
                 handle.write(0, b"aborted" * 100000)
@@ -185,6 +187,6 @@ def test_restore_keeps_content_and_modes(
             file.path = file.backup_path
             file.operations.append("restore")
         workload.mount = cluster.mount()
-        workload.allows_aborts = True
+        workload.is_first_format = False
         assert workload.list_mismatches() == [], f"restore_number={restore_number}"
         wait_until_fsck_passes(cluster)
