@@ -170,7 +170,11 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
   if (!page_status || digests.has_direct_write({pages.offset, pages.offset + content.size()})) {
     unit_size = 1;
   }
-  changes = find_differences(remaining, content, unit_size);
+  // The metadata server presumes that each written byte fills a hole. Holes of less than a page
+  // may be zeros that were stored into the last one.
+  changes = unit_size > 1 && attributes.hole_bytes() >= unit_size
+                ? digests.find_sparse_file_changes(remaining, content)
+                : find_differences(remaining, content, unit_size);
   // The kernel ends a write-back at its cached size, and discards the stores past it.
   const ByteRange cropped{pages.offset + remaining.bytes.size(), pages.offset + byte_count};
   const client::WritePiece tail{
@@ -186,16 +190,9 @@ Status commit_stores(const Request& request, FuseHandle& handle, const HandleLis
       changes = find_differences(remaining, content, /*unit_size=*/1);
       if (may_lack_stores) changes.push_back(tail);
     };
-    // The metadata server presumes that each written byte fills a hole. Holes of less than a page
-    // may be zeros that were stored into the last one, and so are charged.
-    const uint64_t uncharged_bytes = unit_size > 1 && attributes.hole_bytes() >= unit_size
-                                         ? digests.count_unchanged_update_bytes(remaining, content)
-                                         : 0;
     RETURN_IF_ERROR(check_possible_origins(request, mappable_handles));
     RETURN_IF_ERROR(request.get_file_system().context.run_task(
-        handle.file->write_with_stamps(std::span(changes).first(store_count), stamps,
-                                       uncharged_bytes),
-        &check));
+        handle.file->write_with_stamps(std::span(changes).first(store_count), stamps), &check));
     RETURN_IF_ERROR(request.run_task(handle.file->flush()));  // No close() follows a munmap().
     std::move(narrow_changes).Cancel();
   }

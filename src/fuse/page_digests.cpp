@@ -4,8 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <functional>
-#include <numeric>
 
 namespace leasefs::fuse {
 namespace {
@@ -166,24 +164,34 @@ bool PageDigests::has_direct_write(ByteRange range) {
                      [](const auto& entry) { return entry.second.written_end > 0; });
 }
 
-uint64_t PageDigests::count_unchanged_update_bytes(client::WritePiece pages,
-                                                   std::span<const char> content) {
-  uint64_t byte_count = 0;
+std::vector<client::WritePiece> PageDigests::find_sparse_file_changes(
+    client::WritePiece pages, std::span<const char> content) {
+  // Each run takes an extent in the indexes of the data servers.
+  constexpr size_t kMaxUpdateRunCount = 16;
+  std::vector<client::WritePiece> changes;
   for (size_t start = 0; start < pages.bytes.size(); start += get_page_size()) {
-    const std::string_view page = pages.bytes.substr(start, get_page_size());
-    const std::string_view previous_page(content.data() + start, page.size());
-    if (page == previous_page) continue;
+    const client::WritePiece page{pages.offset + start, pages.bytes.substr(start, get_page_size())};
+    const std::string_view previous_page(content.data() + start, page.bytes.size());
+    if (page.bytes == previous_page) continue;
     const MutexLock lock(mutex_);
-    if (!has_nonzero_byte(previous_page) && !cleared_page_offsets_.contains(pages.offset + start)) {
-      continue;
+    if (has_nonzero_byte(previous_page) || cleared_page_offsets_.contains(page.offset)) {
+      const auto runs = find_differences(page, previous_page, /*unit_size=*/1);
+      size_t changed_count = 0;
+      for (const client::WritePiece& run : runs) changed_count += run.bytes.size();
+      if (runs.size() <= kMaxUpdateRunCount && 2 * changed_count <= page.bytes.size()) {
+        changes.insert(changes.end(), runs.begin(), runs.end());
+        if (!has_nonzero_byte(page.bytes)) cleared_page_offsets_.insert(page.offset);
+        continue;
+      }
     }
-    const size_t unchanged_count = std::inner_product(
-        page.begin(), page.end(), previous_page.begin(), size_t{0}, std::plus(), std::equal_to());
-    if (2 * unchanged_count < page.size()) continue;
-    byte_count += unchanged_count;
-    if (!has_nonzero_byte(page)) cleared_page_offsets_.insert(pages.offset + start);
+    if (!changes.empty() && changes.back().offset + changes.back().bytes.size() == page.offset) {
+      client::WritePiece& run = changes.back();
+      run.bytes = {run.bytes.data(), run.bytes.size() + page.bytes.size()};
+    } else {
+      changes.push_back(page);
+    }
   }
-  return byte_count;
+  return changes;
 }
 
 bool PageDigests::has_page(uint64_t offset) {

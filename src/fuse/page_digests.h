@@ -59,9 +59,10 @@ class PageDigests {
   // True if record_direct_write() has covered a part of a page of `range` since that was read.
   [[nodiscard]] bool has_direct_write(ByteRange range);
   [[nodiscard]] bool has_page(uint64_t offset);
-  // Call it before saving the changed `pages` whole. Counts the unchanged bytes of those that are
-  // updates: the file has data in the page already, and at most half of its bytes change.
-  uint64_t count_unchanged_update_bytes(client::WritePiece pages, std::span<const char> content);
+  // As find_differences() with whole pages, but returns only the changed bytes of an update: the
+  // file has data in the page already, and at most half of its bytes change, in few runs.
+  std::vector<client::WritePiece> find_sparse_file_changes(client::WritePiece pages,
+                                                           std::span<const char> content);
 
  private:
   struct Page {

@@ -15,9 +15,7 @@ PAGE_COUNT = 4096
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("call", ["pwrite", pytest.param("store", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="a write-back fills the holes of a page, and is charged for only its changed bytes"))])
+@pytest.mark.parametrize("call", ["pwrite", "store"])
 def test_updates_of_sparse_pages_store_no_more_than_the_quota(
         start_cluster: Callable[..., Cluster], call: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

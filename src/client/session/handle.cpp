@@ -194,9 +194,9 @@ Task<Status> Handle::write(std::span<const WritePiece> pieces, ByteRange range,
 }
 
 Task<Status> Handle::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                       ReservedStamps stamps, uint64_t uncharged_bytes) {
+                                       ReservedStamps stamps) {
   own_writes_.begin_change();
-  const Status status = co_await writer_.write_with_stamps(pieces, range, stamps, uncharged_bytes);
+  const Status status = co_await writer_.write_with_stamps(pieces, range, stamps);
   own_writes_.finish_unknown_change();  // An earlier call may outrank this one.
   co_return status;
 }

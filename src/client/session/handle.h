@@ -74,7 +74,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   // As the Writer's functions, and keeps copies for later reads.
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
   Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                 ReservedStamps stamps, uint64_t uncharged_bytes);
+                                 ReservedStamps stamps);
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
   Task<Status> sync();

@@ -115,14 +115,13 @@ class OpenFile final : public File {
     });
   }
 
-  Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ReservedStamps stamps,
-                                 uint64_t uncharged_bytes) override {
+  Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
+                                 ReservedStamps stamps) override {
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     if (range.is_empty()) co_return Status();
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
-    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>([&](Handle& handle) {
-      return handle.write_with_stamps(pieces, range, stamps, uncharged_bytes);
-    }));
+    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>(
+        [&](Handle& handle) { return handle.write_with_stamps(pieces, range, stamps); }));
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
     co_return Status();
   }

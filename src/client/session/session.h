@@ -81,9 +81,8 @@ class File {
   // stamps outrank, so no write can come between the two unnoticed and be replaced.
   virtual Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) = 0;
   // Fails with kWouldBlock, and writes nothing, if the layout of `stamps` has ended.
-  // `uncharged_bytes` of `pieces` repeat the file's content, and do not add to its usage.
-  virtual Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ReservedStamps stamps,
-                                         uint64_t uncharged_bytes) = 0;
+  virtual Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
+                                         ReservedStamps stamps) = 0;
   // Writes `bytes` at the end of the file, atomically across clients. Returns the previous end.
   virtual Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options = {}) = 0;
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.

@@ -46,7 +46,6 @@ struct Transaction {
   // Of the acknowledged batches, before and after compression.
   uint64_t written_bytes = 0;
   uint64_t compressed_bytes = 0;
-  uint64_t uncharged_bytes = 0;              // The commit subtracts them from written_bytes.
   uint64_t quota_bytes = 0;                  // See QuotaAllowance.
   std::map<uint32_t, StripeWrites> stripes;  // Only those that it has written.
   ClusterTime last_stamp = 0;                // Set when its commit starts.

@@ -23,7 +23,6 @@ struct Writer::WriteCall {
   WritePiece* appended_piece = nullptr;  // Gets its offset on admission.
   AppendOptions append_options;
   const ReservedStamps* reserved_stamps = nullptr;
-  uint64_t uncharged_bytes = 0;
   std::optional<Stamp> first_stamp;    // Piece `i` has this stamp plus `i`.
   Stamp return_stamp;                  // Once it has passed, any later write outranks the call.
   uint64_t clock_violation_count = 0;  // When the stamps were taken.
@@ -98,16 +97,13 @@ Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t coun
 }
 
 Task<Status> Writer::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                       ReservedStamps stamps, uint64_t uncharged_bytes) {
+                                       ReservedStamps stamps) {
   LEASEFS_CHECK(pieces.size() <= stamps.count);
   if (stamps.layout_id != layout_.get_id()) {
     co_return make_error(ErrorCode::kWouldBlock, "layout {} of the reserved stamps has ended",
                          stamps.layout_id);
   }
-  WriteCall call{.pieces = pieces,
-                 .range = range,
-                 .reserved_stamps = &stamps,
-                 .uncharged_bytes = uncharged_bytes};
+  WriteCall call{.pieces = pieces, .range = range, .reserved_stamps = &stamps};
   co_return co_await run_call(call);
 }
 
@@ -288,7 +284,6 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
   const uint64_t quota_bytes = space_grant_.compute_quota_bytes(call.space_requirement);
   open_->quota_bytes += quota_bytes;
   space_grant_.get_quota().add_uncommitted_bytes(quota_bytes);
-  const uint64_t uncharged_bytes = std::exchange(call.uncharged_bytes, 0);  // A split voids them.
   buffer_.select_file(layout_.get_file_id(), on_file_change_);
   std::optional<LocalTime> split_time;
   while (true) {
@@ -300,10 +295,7 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
     }
     call.finish_slice();
     if (scheduler_) scheduler_->record_write();
-    if (call.is_complete()) {
-      open_->uncharged_bytes += uncharged_bytes;
-      co_return;
-    }
+    if (call.is_complete()) co_return;
     if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
     if (!buffer_.has_room()) co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
     if (!layout_.get_status() || (urgent_commit_count_ > 0 && call.appended_piece == nullptr &&

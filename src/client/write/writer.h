@@ -42,7 +42,7 @@ class Writer {
   Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t count);
   Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                 ReservedStamps stamps, uint64_t uncharged_bytes);
+                                 ReservedStamps stamps);
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
   // Returns when no appended record is incomplete. See AppendOptions.
   Task<> wait_for_appended_record();

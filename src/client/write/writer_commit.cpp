@@ -114,8 +114,6 @@ Task<Status> Writer::wait_until_committable(Stamp last_stamp, bool close) {
   const std::optional<uint64_t>& violation_count = committing_->clock_violation_count;
   uint64_t probe_number = violation_count ? clock.start_verification() : 0;
   CO_RETURN_IF_ERROR(co_await sender_.wait_until_drained(*committing_));
-  committing_->written_bytes =
-      subtract_saturating(committing_->written_bytes, committing_->uncharged_bytes);
   co_await clock.wait_until_passed(last_stamp);
   if (!violation_count) co_return Status();
   if (probe_number == 0) probe_number = clock.start_verification();
