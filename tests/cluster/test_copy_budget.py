@@ -14,9 +14,7 @@ from support.processes import wait_until
 MAX_COPY_COUNT = 12
 
 
-@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="a copy whose target was down never counts against the budget again"))])
+@pytest.mark.parametrize("has_restart", [False, True])
 def test_restart_of_a_target_adds_no_copies(start_cluster: StartCluster, has_restart: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     client, data = cluster.start_client(), os.urandom(4 * MIB)

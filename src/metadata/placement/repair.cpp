@@ -410,7 +410,8 @@ void Repair::update_copying_files() {
     const CopyCost cost = compute_copy_cost(servers_, *file);
     all_copies_.add_file(cost.total);
     urgent_copies_.add_file(cost.urgent);
-    return cost.total == 0;
+    // A copy whose target or source is down counts again once that server is up.
+    return count_syncing_replicas(*file) == 0;
   });
 }
 
