@@ -39,9 +39,7 @@ def detach_disk(path: Path) -> Iterator[None]:
         subprocess.run(["umount", "--lazy", bind_path], check=True)
 
 
-@pytest.mark.parametrize("outage_seconds", [0, pytest.param(12, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="kNoSpace ends a background commit after half of operation_timeout"))])
+@pytest.mark.parametrize("outage_seconds", [0, 12])
 def test_background_commit_waits_for_a_failed_disk(
         start_cluster: StartCluster, mount_disks: MountDisks, outage_seconds: int) -> None:
     """No call of the application is pending during `outage_seconds`, so none can time out."""
@@ -87,8 +85,6 @@ def test_replacement_of_a_failed_disk_restores_redundancy(
                             "degraded_stripe_count is 0", timeout=15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the client repeats a commit after kNoSpace without a delay")
 def test_commit_without_enough_failure_domains_is_retried_with_a_delay(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

@@ -7,6 +7,7 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kPlacementPollInterval = 50ms;
+constexpr Duration kSpaceRetryDelay = 200ms;
 
 struct StripeReplica {
   uint32_t stripe;
@@ -135,9 +136,12 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     const uint64_t epoch = layout.get_epoch();
     auto result = co_await layout.call<pb::LayoutCommit>(
         build_request(transaction, proof, epoch, close), extends_timeout);
-    // The server has waited before its refusal, and the space may still be freed.
-    if (has_error(result, ErrorCode::kNoSpace) && layout.get_fault_reporter().extend_space_wait()) {
+    // The space may still be freed. As with a timeout, a commit that no call awaits keeps waiting.
+    if (has_error(result, ErrorCode::kNoSpace) &&
+        (layout.get_fault_reporter().extend_space_wait() || extends_timeout())) {
       has_lacked_space = true;
+      // A refusal for too few failure domains has no delay on the server.
+      co_await sleep_for(layout.get_runtime(), kSpaceRetryDelay);
       continue;
     }
     CO_ASSIGN_OR_RETURN(const auto reply, std::move(result));
