@@ -1,4 +1,4 @@
-# A rename below a restricted directory makes a late replica diverge after a restore (open)
+# A rename below a restricted directory makes a late replica diverge after a restore
 
 Found by an independent tester, a model. It is a regression of a21780e.
 
@@ -9,5 +9,7 @@ written". With directory mode 0755, or with 4a339d2, it is used.
 
 **Cause.** The rename sets `has_new_permissions`, which the backup contains, so both histories record the same permissions.
 `are_histories_disjoint` compares only their numbers, not the mode, owner and restriction.
+
+**Fix.** The replica is adopted if the file has its mode and owner, and no less restricted directories.
 
 **Test.** `test_late_replica_of_a_renamed_file_is_adopted`

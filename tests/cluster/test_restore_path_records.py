@@ -78,8 +78,7 @@ def test_file_that_was_written_in_the_trash_keeps_its_mode(
     assert oct(stat.S_IMODE(client.get_attributes(PATH)["mode"])) == oct(0o660)
 
 
-@pytest.mark.parametrize("directory_mode", [
-    0o755, mark_xfail(0o750, "both histories record the rename as new permissions")], ids=oct)
+@pytest.mark.parametrize("directory_mode", [0o755, 0o750], ids=oct)
 def test_late_replica_of_a_renamed_file_is_adopted(
         start_cluster: StartCluster, directory_mode: int) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)

@@ -8,6 +8,7 @@
 
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/servers/deleted_file_detector.h"
+#include "metadata/state/path_restriction.h"
 #include "metadata/state/restoration.h"
 #include "metadata/state/restored_times.h"
 
@@ -97,14 +98,26 @@ std::optional<stored::RestoredStripe> merge_entry(const File& file, ServerId ser
   return merged;
 }
 
+// True if `file` has the mode and owner of `permissions`, and no less restricted directories.
+bool has_same_permissions(const State& state, const File& file,
+                          const pb::LastPermissions& permissions) {
+  const stored::Attributes& attributes = state.find_inode(file.id)->attributes;
+  const StripeRecord owner_record = make_owner_record(attributes.user_id(), attributes.group_id());
+  return permissions.has_owner() && permissions.owner() == owner_record.second_operand &&
+         permissions.mode() == (attributes.mode() & ACCESSPERMS) &&
+         compute_exposed_mode_bits(state, file, permissions.number()) == 0;
+}
+
 // True if the two histories of a forked file have only committed to different stripes, and have not
-// both recorded new permissions.
-bool are_histories_disjoint(const File& file, const stored::Restoration& restoration,
-                            const pb::InventoryEntry& entry, const stored::RestoredStripe& newer) {
+// both recorded new permissions that differ.
+bool are_histories_disjoint(const State& state, const File& file,
+                            const stored::Restoration& restoration, const pb::InventoryEntry& entry,
+                            const stored::RestoredStripe& newer) {
   const stored::RestoredStripe& known = find_restored_stripe(restoration, newer.stripe());
   const bool have_permissions_diverged =
       known.has_last_permissions_number() &&
-      entry.permissions().number() > known.last_permissions_number();
+      entry.permissions().number() > known.last_permissions_number() &&
+      !has_same_permissions(state, file, entry.permissions());
   return &restoration == &file.restorations.back() && !restoration.is_truncated() &&
          file.stripes[newer.stripe()].version == known.version() && !have_permissions_diverged &&
          !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
@@ -195,8 +208,9 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   }
   if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
   const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
-  return !is_written && are_histories_disjoint(*file, *restoration, entry, newer) ? keep(newer)
-                                                                                  : reject();
+  return !is_written && are_histories_disjoint(term.state, *file, *restoration, entry, newer)
+             ? keep(newer)
+             : reject();
 }
 
 pb::ReportInventory::Action process_unreadable_replica(Term& term, ServerId server_id,
