@@ -172,7 +172,9 @@ TEST_F(StoreTest, EraseToleratesDuplicateRequests) {
       for (auto& member : members) member->send_signal(SIGCONT);
     });
     Status status;
+    const LocalTime deadline = runtime.get_time() + 120s;
     do {
+      ASSERT_TRUE(runtime.get_time() < deadline) << "erase_all() gets no answer";
       status = run_once([&] { return store->erase_all(); });
     } while (has_error(status, ErrorCode::kTimeout) || has_error(status, ErrorCode::kDisconnected));
     ASSERT_TRUE(status) << status.error().message;
