@@ -16,7 +16,6 @@ from cluster.test_several_disks import wait_for_disk
 from cluster.workloads import MIB
 from support.client import ClientError
 from support.metrics import fetch_metrics
-from support.processes import WaitTimeoutError
 from support.users import needs_root
 
 mount_disks = test_move_estimates.mount_disks
@@ -64,16 +63,15 @@ def test_background_commit_waits_for_a_failed_disk(
     assert cluster.start_client().read_file("/file") == records + data[len(records):]
 
 
-@pytest.mark.parametrize("file_count", [10, pytest.param(17, marks=pytest.mark.xfail(
-    strict=True, raises=WaitTimeoutError,
-    reason="a copy stays on the full disk that it was assigned to"))])
+@pytest.mark.parametrize("file_count", [10, 14, 17, 20])
 def test_replacement_of_a_failed_disk_restores_redundancy(
         start_cluster: StartCluster, mount_disks: MountDisks, file_count: int) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, repair_delay="2s")
     disk_path = mount_disks(cluster, "ds0", [128, 128])[0]
     client = cluster.start_client()
-    for index in range(file_count):
-        client.write_file(f"/file{index}", os.urandom(10 * MIB))
+    contents = {f"/file{index}": os.urandom(10 * MIB) for index in range(file_count)}
+    for path, data in contents.items():
+        client.write_file(path, data)
     subprocess.run(["umount", "--lazy", disk_path], check=True)
     try:
         wait_for_disk(cluster, "ds0", 0, lambda disk: disk["state"] == "failed", "disk 0 fails")
@@ -83,6 +81,11 @@ def test_replacement_of_a_failed_disk_restores_redundancy(
     wait_for_disk(cluster, "ds0", 0, lambda disk: disk["state"] == "up", "disk 0 is in use")
     cluster.wait_for_status(lambda status: status["degraded_stripe_count"] == 0,
                             "degraded_stripe_count is 0", timeout=15)
+    cluster.kill_nodes("ds1")
+    cluster.wait_for_server_state("ds1", "down")
+    reader = cluster.start_client()
+    for path, data in contents.items():
+        assert reader.read_file(path) == data, path
 
 
 def test_commit_without_enough_failure_domains_is_retried_with_a_delay(

@@ -61,6 +61,22 @@ Task<bool> merge_copies(SharedContext& server, Replica& used, Replica& supersede
   co_return !store.get_log().is_closed() && used.is_intact();
 }
 
+// True if `replica` is an unfinished copy with no version, no batch and no pending append, so that
+// no read, commit or peer depends on it.
+bool is_restartable_copy(const Replica& replica) {
+  if (replica.get_assignment().state != pb::REPLICA_SYNCING || !replica.is_reconciled() ||
+      !replica.is_behind() || replica.get_version() > 0) {
+    return false;
+  }
+  const StorePointer& store = replica.get_store();
+  if (!store) return !replica.has_log();
+  return store->is_clean() && store->get_state().get_uncommitted_batches().empty();
+}
+
+uint64_t add_copy_overhead(uint64_t copy_bytes) {
+  return copy_bytes + copy_bytes / kCopiedBytesPerOverheadByte;
+}
+
 ReplicaKey get_next_key(ReplicaKey key) {
   return {key.file_id, key.stripe + 1};
 }
@@ -90,6 +106,16 @@ uint64_t DiskRouter::Entry::get_unreserved_bytes() const {
 
 uint64_t DiskRouter::Entry::get_required_bytes(uint64_t copy_bytes) const {
   return copy_bytes == 0 ? 0 : copy_bytes + disk->get_storage().get_unsampled_bytes();
+}
+
+ReplicaPointer DiskRouter::Entry::add_replica(ReplicaKey key, uint64_t copy_bytes) {
+  // A size that fits no disk is the overestimate for a sparse file.
+  if (copy_bytes > 0 && copy_bytes <= get_free_bytes()) {
+    copy_sizes[key] = copy_bytes;
+    uncopied_bytes += copy_bytes;
+  }
+  superseded_keys.erase(key);
+  return disk->get_replicas().find_or_add_replica(key);
 }
 
 void DiskRouter::Entry::update_uncopied_bytes() {
@@ -167,6 +193,10 @@ void DiskRouter::select_newest_copies() {
 void DiskRouter::handle_disk_change() {
   shared_.has_missing_disk = entries_.size() < shared_.options.directories.size();
   divide_capacity();
+  start_copy_removal();
+}
+
+void DiskRouter::start_copy_removal() {
   if (scope_.get_task_count() == 0) scope_.spawn(run_copy_removal());
 }
 
@@ -225,15 +255,37 @@ RoutedReplica DiskRouter::find_replica(ReplicaKey key) const {
 Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key, uint64_t copy_bytes) {
   if (RoutedReplica found = find_replica(key); found.replica) return found;
   RETURN_IF_ERROR(check_started());
-  copy_bytes += copy_bytes / kCopiedBytesPerOverheadByte;
+  copy_bytes = add_copy_overhead(copy_bytes);
   Entry& entry = select_disk(key.file_id, copy_bytes);
-  // A size that fits no disk is the overestimate for a sparse file.
-  if (copy_bytes > 0 && copy_bytes <= entry.get_free_bytes()) {
-    entry.copy_sizes[key] = copy_bytes;
-    entry.uncopied_bytes += copy_bytes;
+  return RoutedReplica{entry.disk, entry.add_replica(key, copy_bytes)};
+}
+
+void DiskRouter::reassign_blocked_copy(const pb::FileUpdate& file,
+                                       const pb::ReplicaUpdate& update) {
+  if (update.state() != pb::REPLICA_SYNCING || update.copy_bytes() == 0) return;
+  const ReplicaKey key{file.file_id(), update.stripe()};
+  const auto [disk, replica] = find_replica(key);
+  // An owner other than the table and this function is a task that may still append to the replica.
+  if (!replica || replica.use_count() > 2 || !is_restartable_copy(*replica) ||
+      file.epoch() < replica->get_assignment().epoch ||
+      update.version() < replica->get_assignment().version) {
+    return;
   }
-  entry.superseded_keys.erase(key);
-  return RoutedReplica{entry.disk, entry.disk->get_replicas().find_or_add_replica(key)};
+  const uint64_t copy_bytes = add_copy_overhead(update.copy_bytes());
+  if (copy_bytes <= replica->get_stored_bytes() + disk->get_storage().get_free_bytes()) return;
+  Entry* target = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.disk->is_stalled() || entry.disk->get_replicas().find_replica(key) ||
+        entry.get_free_bytes() < entry.get_required_bytes(copy_bytes)) {
+      continue;
+    }
+    if (!target || entry.get_unreserved_bytes() > target->get_unreserved_bytes()) target = &entry;
+  }
+  if (!target) return;
+  std::ranges::find(entries_, disk, &Entry::disk)->superseded_keys.insert(key);
+  replica->forget_assignment();
+  target->add_replica(key, copy_bytes);
+  start_copy_removal();
 }
 
 bool DiskRouter::needs_update(ReplicaKey key, uint64_t epoch) const {
@@ -386,6 +438,7 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
   }
   for (const pb::ReplicaUpdate& replica : update.replicas()) {
     if (replica.version() == 0 && replica.state() != pb::REPLICA_SYNCING) continue;
+    reassign_blocked_copy(update, replica);
     RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}, replica.copy_bytes()));
   }
   if (update.epoch() > 1) {

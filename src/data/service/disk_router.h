@@ -79,6 +79,8 @@ class DiskRouter {
     // The free space of a disk omits the appends that were pending when it was sampled, although
     // `uncopied_bytes` counts them as stored. So a new copy must fit beside them.
     [[nodiscard]] uint64_t get_required_bytes(uint64_t copy_bytes) const;
+    // `copy_bytes` includes the overhead, and is 0 unless the replica is copied.
+    ReplicaPointer add_replica(ReplicaKey key, uint64_t copy_bytes);
     void update_uncopied_bytes();
   };
 
@@ -87,8 +89,12 @@ class DiskRouter {
   Entry& select_disk(FileId file_id, uint64_t copy_bytes);
   // For a copy that needs reserved space: the fullest disk that fits it, or else the emptiest one.
   Entry& select_reserved_disk(uint64_t copy_bytes);
+  // Restarts a copy whose remainder does not fit its disk on a disk that fits all of it. The
+  // partial copy is superseded, so it stays until the new one is complete and verified.
+  void reassign_blocked_copy(const pb::FileUpdate& file, const pb::ReplicaUpdate& update);
   Status split_update(const pb::FileUpdate& update, bool may_remove);
   void handle_disk_change();
+  void start_copy_removal();
   // Runs while there are superseded copies.
   Task<> run_copy_removal();
   Task<> remove_superseded_copy(DiskPointer disk, ReplicaKey key);
