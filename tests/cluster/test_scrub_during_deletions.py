@@ -8,9 +8,7 @@ from cluster.test_operator_procedures import StartCluster
 from cluster.workloads import MIB
 
 
-@pytest.mark.parametrize("has_deletions", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="verify_structure() logs the missing file of a deleted replica as damage"))])
+@pytest.mark.parametrize("has_deletions", [False, True])
 def test_scrub_logs_no_damage_of_deleted_files(
         start_cluster: StartCluster, has_deletions: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

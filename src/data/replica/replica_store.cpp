@@ -371,7 +371,8 @@ Task<size_t> ReplicaStore::verify_structure() {
   const size_t index_count = co_await verify_indexes();
   const auto permit = co_await manifest_mutex_.acquire();
   const Status status = co_await verify_log(storage_, log_.get_file(), manifest_.replay_position);
-  if (!status) {
+  // The files of a closed log may have been removed with the replica.
+  if (!status && !log_.is_closed()) {
     spdlog::error("log {} is damaged: {}", log_.get_name(), status.error().message);
     corrupt_region_count_ = std::max<size_t>(corrupt_region_count_, 1);
   }
