@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from cluster.test_write_notices import try_rename, wait_for_abort
 from support.cluster import Cluster
 from support.loop_disk import limit_disk_sizes
 from support.network import has_network_privileges
+from support.processes import wait_until
 
 UNSAVED_NOTICE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no space is reserved for the file `write-notices`")
@@ -49,3 +51,22 @@ def test_relayed_notice_survives_a_restart_of_mirrors_with_full_disks(
     wait_for_abort(cluster)
     cluster.start_client().write_file("/new", b"head")
     assert not try_rename(cluster)
+
+
+def test_failed_save_of_write_notices_is_logged_once(
+        start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> None:
+    if not has_network_privileges():
+        pytest.skip("mounting a tmpfs needs root")
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="8s")
+    limit_disk_sizes(cluster, 128 << 20, request.addfinalizer)
+    writer = cluster.start_client()
+    file = writer.open_file("/new", "w")
+    cluster.kill_nodes("mds0")
+    fill_file_system(cluster.get_disk_path("ds0") / "filler")
+    file.write(4, b"data")
+    warning = "cannot save 1 write notices"
+    wait_until(lambda: warning in cluster.read_log("ds0"), "ds0 logs the failed save")
+    time.sleep(1)  # The save is repeated meanwhile.
+    writer.process.kill()
+    assert cluster.read_log("ds0").count(warning) == 1
+    assert warning not in cluster.read_log("ds1")

@@ -1,6 +1,7 @@
 #include "data/service/notice_relay.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "data/disk/directory.h"
 #include "data/service/message_file.h"
@@ -87,7 +88,13 @@ Task<> NoticeRelay::update_disk(DiskPointer disk, DiskState& state) {
   while (state.saved_notices != notices_) {
     state.saved_notices.reset();
     Notices notices = notices_;
-    if (!co_await save_notices(disk, notices)) co_return;
+    const Status status = co_await save_notices(disk, notices);
+    if (!status && !state.has_save_failed) {
+      spdlog::warn("cannot save {} write notices in {}: {}", notices.size(), disk->get_path(),
+                   status.error().message);
+    }
+    state.has_save_failed = !status;
+    if (!status) co_return;
     state.saved_notices = std::move(notices);
   }
 }

@@ -28,6 +28,7 @@ class NoticeRelay {
     std::weak_ptr<DiskStore> loaded_disk;
     std::optional<Notices> saved_notices;  // In the file on `loaded_disk`; unset if unknown.
     bool is_updating = false;
+    bool has_save_failed = false;  // Only the first of consecutive failures is logged.
   };
 
   Task<Result<rpc::Response<pb::RelayNotice>>> handle_notice(rpc::Call<pb::RelayNotice> call);
