@@ -160,6 +160,10 @@ void Journal::run_when_durable(Callback callback) {
   implementation_->get_leader().run_when_durable(std::move(callback));
 }
 
+Task<> Journal::wait_for_lease_renewal() {
+  return implementation_->get_leader().wait_for_lease_renewal();
+}
+
 bool Journal::has_leader_lease() const {
   return implementation_->get_leader().has_leader_lease();
 }

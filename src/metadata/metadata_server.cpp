@@ -138,6 +138,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     if (reply.time() > state_.settings.time_ceiling()) {
       co_return make_error(ErrorCode::kRetryLater, "the cluster time has passed its ceiling");
     }
+    if (call.request.should_confirm_term()) co_await journal_.wait_for_lease_renewal();
     co_return reply;
   }
 

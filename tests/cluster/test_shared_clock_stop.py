@@ -1,6 +1,7 @@
 """A data server and the active metadata server run in one virtual machine, which is paused."""
 
 import contextlib
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,18 +15,20 @@ from support.processes import pause_process, wait_until
 from support.protocol import ManualSession, Protocol
 
 # Not strict: the deposed server answers probes only until it resigns, 3 s after the pause.
+# With a reachable peer, the test fails only if the deposed server answers before that peer.
 DEPOSED_CLOCK_SOURCE = pytest.mark.xfail(
     strict=False, raises=AssertionError,
     reason="the data server trusts the stopped clock of the deposed metadata server")
 
 
-@pytest.mark.parametrize(("is_clock_shared", "is_peer_reachable"), [
-    (False, True),
-    pytest.param(True, True, marks=DEPOSED_CLOCK_SOURCE),
-    pytest.param(True, False, marks=DEPOSED_CLOCK_SOURCE)])
-def test_deposed_metadata_server_validates_no_expired_ticket(
+def list_accepted_requests(
         start_cluster: Callable[..., Cluster], work_directory: Path, is_clock_shared: bool,
-        is_peer_reachable: bool) -> None:
+        is_peer_reachable: bool, request_names: tuple[str, ...] = ("send_read", "send_write"),
+        metadata_resume_delay: float = 0) -> list[str]:
+    """Returns those of `request_names` that ds0 accepts under an expired ticket after its pause.
+
+    mds0 resumes `metadata_resume_delay` seconds after ds0.
+    """
     # With a third reachable server, a repair's copy request would raise the file's epoch on ds0.
     cluster = start_cluster(
         data_servers=2 if is_peer_reachable else 4, is_partitionable=True, lease="6s")
@@ -47,17 +50,41 @@ def test_deposed_metadata_server_validates_no_expired_ticket(
     stripe = next(index for index, servers in enumerate(protocol.describe_placement("/file"))
                   if any(server["address"] == address for server in servers))
     protocol.send_read(address, layout["ticket"], stripe)
-    with contextlib.ExitStack() as partition:
-        with pause_process(cluster.get_pid("mds0")):
-            with clock.pause_with_process(cluster.get_pid("ds0")):
-                partition.enter_context(
-                    cluster.firewall.partition(["ds0", "mds0"], unreachable_names))
-                time.sleep(7)
-                wait_until(lambda: cluster.run_json_command("stat", "/file")[
-                    "open_transaction_count"] == 0, "the next term revokes the lease")
+    with contextlib.ExitStack() as partition, contextlib.ExitStack() as metadata_pause:
+        metadata_pause.enter_context(pause_process(cluster.get_pid("mds0")))
+        with clock.pause_with_process(cluster.get_pid("ds0")):
+            partition.enter_context(cluster.firewall.partition(["ds0", "mds0"], unreachable_names))
+            time.sleep(7)
+            wait_until(lambda: cluster.run_json_command("stat", "/file")[
+                "open_transaction_count"] == 0, "the next term revokes the lease")
+        resume_timer = threading.Timer(metadata_resume_delay, metadata_pause.close)
+        resume_timer.start()
+        if metadata_resume_delay == 0:
+            resume_timer.join()
         accepted_requests = []
-        for send_request in (protocol.send_read, protocol.send_write):
+        for request_name in request_names:
             with contextlib.suppress(ClientError):
-                send_request(address, layout["ticket"], stripe)
-                accepted_requests.append(send_request.__name__)
-    assert not accepted_requests
+                getattr(protocol, request_name)(address, layout["ticket"], stripe)
+                accepted_requests.append(request_name)
+        resume_timer.join()
+    return accepted_requests
+
+
+@pytest.mark.parametrize(("is_clock_shared", "is_peer_reachable"), [
+    (False, True),
+    pytest.param(True, True, marks=DEPOSED_CLOCK_SOURCE),
+    pytest.param(True, False, marks=DEPOSED_CLOCK_SOURCE)])
+def test_deposed_metadata_server_validates_no_expired_ticket(
+        start_cluster: Callable[..., Cluster], work_directory: Path, is_clock_shared: bool,
+        is_peer_reachable: bool) -> None:
+    assert not list_accepted_requests(
+        start_cluster, work_directory, is_clock_shared, is_peer_reachable)
+
+
+@pytest.mark.parametrize("request_name", ["send_read", "send_write"])
+def test_deposed_metadata_server_does_not_override_a_peer(
+        start_cluster: Callable[..., Cluster], work_directory: Path, request_name: str) -> None:
+    # The peer answers first, and mds0 resumes within kRecheckTimeout, 500 ms.
+    assert not list_accepted_requests(
+        start_cluster, work_directory, is_clock_shared=True, is_peer_reachable=True,
+        request_names=(request_name,), metadata_resume_delay=0.35)

@@ -108,16 +108,19 @@ Task<> ExpiryVerifier::run_query(uint64_t term) {
 Task<Status> ExpiryVerifier::verify_expiry(const pb::Ticket& ticket, Future<TimeBound> future) {
   CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await future);
   if (time < ticket.expiry()) co_return Status();
-  // A peer that is cut off from the metadata server can be ahead of it.
-  Future<std::optional<pb::Probe::Reply>> probe = metadata_query_.request_result();
-  if (co_await probe.wait_until_ready(server_.runtime, kRecheckTimeout)) {
-    const std::optional<pb::Probe::Reply> reply = co_await probe;
-    if (reply && reply->term() == ticket.term() && reply->time() < ticket.expiry())
-      co_return Status();
+  // A peer that is cut off from the metadata server can be ahead of it. A deposed metadata server's
+  // clock may have stopped, so the second probe confirms the term. The first one fails sooner.
+  for (auto* query : {&metadata_query_, &confirmed_metadata_query_}) {
+    Future<std::optional<pb::Probe::Reply>> probe = query->request_result();
+    std::optional<pb::Probe::Reply> reply;
+    if (co_await probe.wait_until_ready(server_.runtime, kRecheckTimeout)) reply = co_await probe;
+    if (!reply || reply->term() != ticket.term() || reply->time() >= ticket.expiry()) {
+      co_return make_error(ErrorCode::kFenced,
+                           "the ticket of layout {} has expired on another server's clock",
+                           ticket.layout_id());
+    }
   }
-  co_return make_error(ErrorCode::kFenced,
-                       "the ticket of layout {} has expired on another server's clock",
-                       ticket.layout_id());
+  co_return Status();
 }
 
 rpc::ChannelPointer ExpiryVerifier::get_metadata_channel() const {
@@ -191,10 +194,13 @@ Task<> ExpiryVerifier::query_source(size_t source_index, Query& query) {
   query.call_finished.notify_all();
 }
 
-Task<std::optional<pb::Probe::Reply>> ExpiryVerifier::probe_metadata_server() {
+Task<std::optional<pb::Probe::Reply>> ExpiryVerifier::probe_metadata_server(
+    bool should_confirm_term) {
   const rpc::ChannelPointer channel = get_metadata_channel();
   if (!channel) co_return std::nullopt;
-  const auto response = co_await channel->call<pb::Probe>({}, kQueryTimeout);
+  pb::Probe::Request request;
+  request.set_should_confirm_term(should_confirm_term);
+  const auto response = co_await channel->call<pb::Probe>(request, kQueryTimeout);
   co_return response ? std::optional(response->reply) : std::nullopt;
 }
 

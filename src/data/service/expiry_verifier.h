@@ -56,7 +56,7 @@ class ExpiryVerifier {
   Task<TimeBound> query_time(uint64_t term);
   // `source_index` is an index of peers_, or beyond them for the metadata server.
   Task<> query_source(size_t source_index, Query& query);
-  Task<std::optional<pb::Probe::Reply>> probe_metadata_server();
+  Task<std::optional<pb::Probe::Reply>> probe_metadata_server(bool should_confirm_term);
 
   SharedContext& server_;
   std::vector<Peer> peers_;
@@ -65,7 +65,9 @@ class ExpiryVerifier {
   Duration last_latency_{};        // Of a call that has answered a query.
   size_t first_source_index_ = 0;  // The last one that has answered since the last refresh.
   SharedQuery<std::optional<pb::Probe::Reply>> metadata_query_{
-      server_.runtime, [this] { return probe_metadata_server(); }};
+      server_.runtime, [this] { return probe_metadata_server(false); }};
+  SharedQuery<std::optional<pb::Probe::Reply>> confirmed_metadata_query_{
+      server_.runtime, [this] { return probe_metadata_server(true); }};
   std::map<uint64_t, RequestQueue> queues_by_term_;
   TaskScope query_scope_;
   TaskScope refresh_scope_;
