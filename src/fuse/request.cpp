@@ -5,6 +5,7 @@
 
 #include "fuse/capabilities.h"
 #include "fuse/thread_status.h"
+#include "fuse/unchecked_writers.h"
 #include "protocol/file_usage.h"
 
 namespace leasefs::fuse {
@@ -29,7 +30,9 @@ Status CallerCheck::admit_caller() {
   lock_loss_count_ = lost_locks.get_known_loss_count();
   // A write-back names no process; see write_back_pages().
   if (!request_.is_modifying || request_.is_for_page_cache) return {};
-  return lost_locks.check_thread(request_.thread_id);
+  const Status status = lost_locks.check_thread(request_.thread_id);
+  if (!status && request_.opcode == FUSE_WRITE) signal_ignored_write_error(request_.thread_id);
+  return status;
 }
 
 Status CallerCheck::check_attempt(bool is_resend) {

@@ -32,14 +32,14 @@ pb::Attributes get_known_attributes(const Request& request, const FuseHandle& ha
   return attributes;
 }
 
+}  // namespace
+
 void send_bus_error(pid_t thread_id) {
   // The thread of an abandoned request may have exited, and its id may have been reused.
   if (!ActiveRequest::get_current().is_abandoned()) {
     tgkill(get_process_id(thread_id), thread_id, SIGBUS);
   }
 }
-
-}  // namespace
 
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes) {

@@ -19,6 +19,9 @@ Status check_reading_open(const Request& request, const pb::Open::Request& messa
 Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
                          const Result<uint64_t>& result);
 
+// Sends SIGBUS to the thread, unless the current request is abandoned.
+void send_bus_error(pid_t thread_id);
+
 // Call it before the reply to each failed direct read, of any file. It sends SIGBUS if ompio has
 // made the call, because the program would take the unchanged buffer for data.
 void signal_ignored_read_error(const Request& request);

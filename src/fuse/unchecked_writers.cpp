@@ -1,7 +1,11 @@
 #include "fuse/unchecked_writers.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fuse/ompio_inspection.h"
 #include "fuse/operations.h"
+#include "fuse/process_inspection.h"
+#include "fuse/unchecked_readers.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -47,6 +51,16 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
   if (!request.get_file_system().context.run_task(mark_failed_write(*handle.file, write.piece))) {
     handle.has_unconfirmed_mark = true;
   }
+}
+
+void signal_ignored_write_error(pid_t thread_id) {
+  announce_blocking();
+  const CallOrigin origin = find_call_origin(thread_id);
+  if (origin == CallOrigin::kOther) return;
+  spdlog::warn("Open MPI would ignore that thread {} has lost a lock, so its process gets SIGBUS",
+               thread_id);
+  // The threads of POSIX aio block the signal, so the main thread gets it.
+  send_bus_error(origin == CallOrigin::kOmpio ? thread_id : get_process_id(thread_id));
 }
 
 Status report_failed_writes(const Request& request, FuseHandle& handle) {

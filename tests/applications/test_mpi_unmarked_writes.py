@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from applications.mpi_jobs import MPIRUN
+from applications.test_mpi_ignored_errors import COLLECTIVE_OPTIONS
 from cluster.workloads import MIB
 from support.cluster import Cluster
 from support.processes import pause_process, wait_until
@@ -18,9 +20,6 @@ from support.processes import pause_process, wait_until
 LEASE_SECONDS = 2
 JOB_TIMEOUT_SECONDS = 60
 LINE_CAPACITIES = range(512, 2049, 128)
-UNMARKED_AFTER_LOST_LOCK = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="admit_caller() refuses the write before record_write_result() can mark it")
 UNMARKED_REMAINDER = pytest.mark.xfail(
     strict=True, raises=AssertionError,
     reason="only the failed FUSE request is marked, and not the remainder of its call")
@@ -64,6 +63,9 @@ int main(int argc, char** argv) {
     if (!strcmp(name, "write")) {
       result = -!!MPI_File_write_at(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
     }
+    if (!strcmp(name, "write_all")) {
+      result = -!!MPI_File_write_at_all(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
+    }
     if (!strcmp(name, "read")) {
       result = -!!MPI_File_read_at(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
     }
@@ -85,7 +87,8 @@ class Job:
                  launcher: Sequence[object] = (), library: str = "ompio") -> None:
         (directory / "new").touch()
         self.process = cluster.start_process(
-            [*launcher, *MPIRUN, "--mca", "io", library, "-n", 1, "--wdir", directory, program],
+            [*launcher, *MPIRUN, *COLLECTIVE_OPTIONS, "--mca", "io", library, "-n", 1, "--wdir",
+             directory, program],
             "job", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         if self.run_command("sync") != 0:
             raise RuntimeError("the job has not started")
@@ -139,7 +142,7 @@ def read_readable_bytes(path: Path, offset: int) -> bytes:
             return b""
 
 
-@pytest.mark.parametrize("has_lock", [False, pytest.param(True, marks=UNMARKED_AFTER_LOST_LOCK)])
+@pytest.mark.parametrize("has_lock", [False, True])
 def test_ompio_write_after_a_lost_lock_is_saved_or_blocks_the_rotation(
         cluster: Cluster, program: Path, has_lock: bool) -> None:
     mount = cluster.mount()
@@ -153,6 +156,25 @@ def test_ompio_write_after_a_lost_lock_is_saved_or_blocks_the_rotation(
     result = job.run_command("write", 4, 4)
     if (result, job.wait_for_exit()) == (0, 0):
         assert rotate_checkpoint(mount.path) in (b"old", b"x" * 8)
+
+
+@pytest.mark.parametrize("library,command,byte_count,expected_outcome", [
+    ("ompio", "write", 8, (None, 128 + signal.SIGBUS)),
+    ("ompio", "write_all", 5 * MIB, (None, 128 + signal.SIGBUS)),
+    ("ompio", "write_log", 512, (-1, 0)),
+    ("romio321", "write", 8, (-1, 0))])
+def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder(
+        cluster: Cluster, program: Path, library: str, command: str, byte_count: int,
+        expected_outcome: tuple[int | None, int]) -> None:
+    mount, other_directory = cluster.mount(), cluster.mount().path
+    job = Job(cluster, program, mount.path, ["flock", mount.path / "lock"], library)
+    job.run_command("write", 0, 4)
+    job.run_command("sync")
+    with pause_process(mount.process.pid):
+        subprocess.run(["flock", "lock", "sh", "-c", "printf next > new"], cwd=other_directory,
+                       check=True, timeout=JOB_TIMEOUT_SECONDS)
+    assert (job.run_command(command, 0, byte_count), job.wait_for_exit()) == expected_outcome
+    assert rotate_checkpoint(other_directory) == b"next"
 
 
 @pytest.mark.parametrize("call_size", [MIB // 2, pytest.param(6 * MIB, marks=UNMARKED_REMAINDER)])
