@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 #include <string>
+#include <string_view>
 
 #include "common/combining_lock.h"
 #include "fuse/process_state.h"
@@ -20,6 +21,14 @@ namespace {
 
 // Covers the frames of the C library's wrapper and of an interposed profiler.
 constexpr size_t kInspectedStackWordCount = 32;
+
+constexpr std::string_view kCallOpcode = "\xe8";
+constexpr size_t kCallInstructionSize = 5;
+// An indirect `jmp`: plain, after `endbr64`, and after `endbr64` with the prefix `bnd`.
+constexpr std::array<std::string_view, 3> kPltOpcodes = {"\xff\x25", "\xf3\x0f\x1e\xfa\xff\x25",
+                                                         "\xf3\x0f\x1e\xfa\xf2\xff\x25"};
+// From the start of a wrapper. In glibc 2.36 the offset is below 90, and the size above 160.
+constexpr uint64_t kMaxSystemCallOffset = 128;
 
 constexpr std::array kOmpioCallNumbers = {SYS_pread64, SYS_preadv, SYS_pwrite64, SYS_pwritev};
 
@@ -43,6 +52,40 @@ bool may_serve_posix_aio(pid_t thread_id) {
   return (blocked_signals & (uint64_t{1} << (SIGSEGV - 1))) != 0;
 }
 
+template <typename T>
+std::optional<T> read_value(pid_t thread_id, uintptr_t address) {
+  T value{};
+  const iovec local{&value, sizeof(value)};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const iovec remote{reinterpret_cast<void*>(address), sizeof(value)};
+  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) <= 0) return std::nullopt;
+  return value;
+}
+
+// Returns the target of the x86-64 instruction at `address`, if it consists of `opcode` and a
+// 32-bit displacement.
+std::optional<uintptr_t> decode_target(pid_t thread_id, uintptr_t address,
+                                       std::string_view opcode) {
+  const auto bytes = read_value<std::array<char, 8>>(thread_id, address);
+  if (!bytes || !std::string_view(bytes->data(), bytes->size()).starts_with(opcode)) {
+    return std::nullopt;
+  }
+  const auto displacement = read_value<int32_t>(thread_id, address + opcode.size());
+  if (!displacement) return std::nullopt;
+  return address + opcode.size() + sizeof(int32_t) + *displacement;
+}
+
+// True if `address` follows a call, through the PLT, of the function that has made `call`.
+bool is_wrapper_return_address(pid_t thread_id, const SystemCall& call, uintptr_t address) {
+  const auto plt_entry = decode_target(thread_id, address - kCallInstructionSize, kCallOpcode);
+  if (!plt_entry) return false;
+  return std::ranges::any_of(kPltOpcodes, [&](std::string_view opcode) {
+    const auto got_entry = decode_target(thread_id, *plt_entry, opcode);
+    const auto function = got_entry ? read_value<uintptr_t>(thread_id, *got_entry) : std::nullopt;
+    return function && call.program_counter - *function < kMaxSystemCallOffset;
+  });
+}
+
 }  // namespace
 
 CallOrigin find_call_origin(pid_t thread_id) {
@@ -51,14 +94,19 @@ CallOrigin find_call_origin(pid_t thread_id) {
   const std::optional<ByteRange> code = find_ompio_code(thread_id);
   if (!code) return CallOrigin::kOther;
   if (!call || may_serve_posix_aio(thread_id)) return CallOrigin::kPossiblyOmpio;
-  std::array<uintptr_t, kInspectedStackWordCount> stack{};
-  const iovec local{stack.data(), sizeof(stack)};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const iovec remote{reinterpret_cast<void*>(call->stack_pointer), sizeof(stack)};
-  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) < 0) return CallOrigin::kPossiblyOmpio;
-  const bool has_return_address = std::ranges::any_of(
-      stack, [&](uintptr_t word) { return word >= code->offset && word < code->end; });
-  return has_return_address ? CallOrigin::kOmpio : CallOrigin::kOther;
+  const auto stack =
+      read_value<std::array<uintptr_t, kInspectedStackWordCount>>(thread_id, call->stack_pointer);
+  if (!stack) return CallOrigin::kPossiblyOmpio;
+  const auto is_in_ompio = [&](uintptr_t word) { return word >= code->offset && word < code->end; };
+  if (std::ranges::none_of(*stack, is_in_ompio)) return CallOrigin::kOther;
+  // That address may be stale, in an uninitialized buffer. It counts if the wrapper's caller is
+  // unknown, as with an interposed profiler.
+  for (const uintptr_t word : *stack) {
+    if (is_wrapper_return_address(thread_id, *call, word)) {
+      return is_in_ompio(word) ? CallOrigin::kOmpio : CallOrigin::kOther;
+    }
+  }
+  return CallOrigin::kOmpio;
 }
 
 std::shared_future<CallOrigin> start_origin_search(pid_t thread_id) {

@@ -48,8 +48,9 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, Duration timeout) {
     call.number = std::strtol(position, &position, 10);
     for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
     call.stack_pointer = std::strtoull(position, &position, 16);
+    call.program_counter = std::strtoull(position, &position, 16);
     // A worker of io_uring has no program counter, and shows the call of the thread that made it.
-    if (std::strtoull(position, &position, 16) == 0) return SystemCall{.number = kNoSystemCall};
+    if (call.program_counter == 0) return SystemCall{.number = kNoSystemCall};
     return call;
   }
   return std::nullopt;

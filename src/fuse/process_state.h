@@ -20,6 +20,7 @@ struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
 
   bool operator==(const SystemCall&) const = default;
 };

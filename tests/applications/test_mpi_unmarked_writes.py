@@ -19,14 +19,10 @@ from support.processes import pause_process, wait_until
 
 LEASE_SECONDS = 2
 JOB_TIMEOUT_SECONDS = 60
-LINE_CAPACITIES = range(512, 2049, 128)
+LINE_CAPACITIES = range(512, 2049, 16)
 UNMARKED_REMAINDER = pytest.mark.xfail(
     strict=True, raises=AssertionError,
     reason="only the failed FUSE request is marked, and not the remainder of its call")
-# Not strict: the stack's content depends on the compiler, the C library and Open MPI.
-STALE_ADDRESS = pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="find_call_origin() takes a stale address in an uninitialized buffer for a caller")
 # Runs each input line "COMMAND OFFSET BYTE_COUNT" on the file "new". Prints -1 for an error.
 PROGRAM = r"""
 #include <fcntl.h>
@@ -193,7 +189,7 @@ def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
     assert not zero_offsets
 
 
-@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=STALE_ADDRESS)])
+@pytest.mark.parametrize("library", ["romio321", "ompio"])
 def test_refused_posix_write_of_a_rank_has_no_effect(
         cluster: Cluster, program: Path, library: str) -> None:
     directory = cluster.mount().path
@@ -210,7 +206,7 @@ def test_refused_posix_write_of_a_rank_has_no_effect(
     assert not cluster.run_json_command("stat", "/log")["is_incomplete"]
 
 
-@pytest.mark.parametrize("library", ["romio321", pytest.param("ompio", marks=STALE_ADDRESS)])
+@pytest.mark.parametrize("library", ["romio321", "ompio"])
 def test_failed_posix_read_of_a_rank_raises_no_signal(
         cluster: Cluster, program: Path, library: str) -> None:
     config_path = cluster.write_client_config(operation_timeout="1s")
