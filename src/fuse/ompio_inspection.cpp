@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <string>
@@ -14,7 +15,6 @@
 #include "common/combining_lock.h"
 #include "fuse/process_state.h"
 #include "fuse/thread_status.h"
-#include "protocol/segments.h"
 
 namespace leasefs::fuse {
 namespace {
@@ -107,6 +107,26 @@ CallOrigin find_call_origin(pid_t thread_id) {
     }
   }
   return CallOrigin::kOmpio;
+}
+
+ByteRange extend_to_call_end(pid_t thread_id, ByteRange request_range) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || (call->number != SYS_pwrite64 && call->number != SYS_pwritev)) return request_range;
+  const uint64_t buffer_address = call->arguments[1];
+  const uint64_t element_count = call->arguments[2];
+  const uint64_t call_offset = call->arguments[3];
+  uint64_t call_end = call_offset;
+  if (call->number == SYS_pwrite64) {
+    call_end += element_count;
+  } else {
+    for (uint64_t index = 0; index < std::min<uint64_t>(element_count, IOV_MAX); ++index) {
+      const auto buffer = read_value<iovec>(thread_id, buffer_address + (index * sizeof(iovec)));
+      if (!buffer) break;
+      call_end += buffer->iov_len;
+    }
+  }
+  if (call_offset > request_range.offset) return request_range;
+  return {request_range.offset, std::max(request_range.end, std::min(call_end, kMaxFileSize))};
 }
 
 std::shared_future<CallOrigin> start_origin_search(pid_t thread_id) {

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <future>
 
+#include "protocol/segments.h"
+
 namespace leasefs::fuse {
 
 enum class CallOrigin : uint8_t {
@@ -18,6 +20,10 @@ enum class CallOrigin : uint8_t {
 
 // The thread must be waiting for the reply to a READ or WRITE request. May block.
 CallOrigin find_call_origin(pid_t thread_id);
+
+// Extends `request_range`, of the WRITE request for which the thread waits, to the end of its
+// pwrite() or pwritev(). Returns it unchanged if that call is unknown.
+ByteRange extend_to_call_end(pid_t thread_id, ByteRange request_range);
 
 // Runs find_call_origin() on a new thread. The result is invalid if none can be started.
 std::shared_future<CallOrigin> start_origin_search(pid_t thread_id);

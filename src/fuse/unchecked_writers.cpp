@@ -25,8 +25,10 @@ bool is_error_ignored(const Request& request, const DirectWrite& write, const Er
 }
 
 // Returns false if no metadata server has confirmed the mark yet.
-Task<bool> mark_failed_write(client::File& file, client::WritePiece piece) {
-  const Status status = co_await file.report_lost_writes({&piece, 1});
+Task<bool> mark_failed_write(client::File& file, ByteRange range) {
+  RangeSet ranges;
+  ranges.add_range(range);
+  const Status status = co_await file.report_lost_ranges(std::move(ranges));
   co_return status&& file.get_attributes().is_incomplete();
 }
 
@@ -42,13 +44,16 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
     return;
   }
   if (!is_error_ignored(request, write, status.error())) return;
+  // The kernel sends no further request of the call, and ompio does not repeat a short write.
+  const ByteRange call_range = extend_to_call_end(request.get_thread_id(), range);
+  const ByteRange lost_range = ActiveRequest::get_current().is_abandoned() ? range : call_range;
   {
     const MutexLock lock(handle.failed_write_mutex);
-    handle.failed_write_ranges.add_range(range);
+    handle.failed_write_ranges.add_range(lost_range);
     handle.failed_write_ranges.remove_shortest_ranges(kMaxFailedRangeCount);
     handle.has_failed_writes = true;
   }
-  if (!request.get_file_system().context.run_task(mark_failed_write(*handle.file, write.piece))) {
+  if (!request.get_file_system().context.run_task(mark_failed_write(*handle.file, lost_range))) {
     handle.has_unconfirmed_mark = true;
   }
 }

@@ -7,7 +7,7 @@
 namespace leasefs::fuse {
 
 // Call it with the `status` of each WRITE request but a write-back, before the reply. If a write of
-// ompio has failed, it marks the file as incomplete in that range.
+// ompio has failed, it marks the file as incomplete from that request to the end of its call.
 void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
                          const Status& status);
 

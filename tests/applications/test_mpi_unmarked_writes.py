@@ -20,9 +20,6 @@ from support.processes import pause_process, wait_until
 LEASE_SECONDS = 2
 JOB_TIMEOUT_SECONDS = 60
 LINE_CAPACITIES = range(512, 2049, 16)
-UNMARKED_REMAINDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="only the failed FUSE request is marked, and not the remainder of its call")
 # Runs each input line "COMMAND OFFSET BYTE_COUNT" on the file "new". Prints -1 for an error.
 PROGRAM = r"""
 #include <fcntl.h>
@@ -173,7 +170,7 @@ def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder
     assert rotate_checkpoint(other_directory) == b"next"
 
 
-@pytest.mark.parametrize("call_size", [MIB // 2, pytest.param(6 * MIB, marks=UNMARKED_REMAINDER)])
+@pytest.mark.parametrize("call_size", [MIB // 2, 3 * MIB // 2, 6 * MIB])
 def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
         cluster: Cluster, program: Path, call_size: int) -> None:
     set_quota(cluster, 2 * MIB)

@@ -246,12 +246,20 @@ class OpenFile final : public File {
   }
 
   Task<Status> report_lost_writes(std::span<const WritePiece> pieces) override {
-    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
-    if (range.is_empty()) co_return Status();
     RangeSet ranges;
     for (const WritePiece& piece : pieces) {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
+    }
+    return report_lost_ranges(std::move(ranges));
+  }
+
+  Task<Status> report_lost_ranges(RangeSet ranges) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    if (ranges.is_empty()) co_return Status();
+    const ByteRange range = ranges.get_ranges().front().get_hull(ranges.get_ranges().back());
+    if (range.end > kMaxFileSize) {
+      co_return make_error(ErrorCode::kFileTooLarge, "the lost ranges end at {}, above {}",
+                           range.end, kMaxFileSize);
     }
     const Status status = co_await run_on_handle<Status>(
         [&](Handle& handle) { return report_ranges(handle.get_layout(), range, ranges); });

@@ -10,6 +10,7 @@
 #include "common/async.h"
 #include "common/cluster_clock.h"
 #include "protocol/layout.pb.h"
+#include "protocol/range_set.h"
 #include "protocol/segments.h"
 #include "rpc/network.h"
 
@@ -109,6 +110,7 @@ class File {
 
   // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
   virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
+  virtual Task<Status> report_lost_ranges(RangeSet ranges) = 0;
 
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
