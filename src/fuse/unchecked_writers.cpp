@@ -32,6 +32,10 @@ Task<bool> mark_failed_write(client::File& file, ByteRange range) {
   co_return status&& file.get_attributes().is_incomplete();
 }
 
+Task<bool> is_marked_incomplete(client::File& file) {
+  co_return file.get_attributes().is_incomplete();
+}
+
 }  // namespace
 
 void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
@@ -42,6 +46,11 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
     const MutexLock lock(handle.failed_write_mutex);
     handle.failed_write_ranges.remove_range(range);
     return;
+  }
+  // A handle that has lost only a lock leaves no mark, also after the lock's release.
+  if (has_error(status, ErrorCode::kDataLost) && !request.must_restart() &&
+      !request.get_file_system().context.run_task(is_marked_incomplete(*handle.file))) {
+    signal_ignored_write_error(request.get_thread_id());
   }
   if (!is_error_ignored(request, write, status.error())) return;
   // The kernel sends no further request of the call, and ompio does not repeat a short write.
@@ -62,7 +71,7 @@ void signal_ignored_write_error(pid_t thread_id) {
   announce_blocking();
   const CallOrigin origin = find_call_origin(thread_id);
   if (origin == CallOrigin::kOther) return;
-  spdlog::warn("Open MPI would ignore that thread {} has lost a lock, so its process gets SIGBUS",
+  spdlog::warn("Open MPI would ignore the refused write of thread {}, so its process gets SIGBUS",
                thread_id);
   // The threads of POSIX aio block the signal, so the main thread gets it.
   send_bus_error(origin == CallOrigin::kOmpio ? thread_id : get_process_id(thread_id));

@@ -26,6 +26,7 @@ PROGRAM = r"""
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 static char data[8 << 20];
@@ -48,6 +49,7 @@ int main(int argc, char** argv) {
   MPI_File file;
   if (MPI_File_open(MPI_COMM_WORLD, "new", MPI_MODE_RDWR, MPI_INFO_NULL, &file)) return 1;
   int log = open("log", O_RDWR | O_CREAT, 0644);
+  int lock = open("new", O_RDONLY);
   char name[16];
   long offset;
   for (int count; scanf("%15s %ld %d", name, &offset, &count) == 3; fflush(stdout)) {
@@ -59,6 +61,14 @@ int main(int argc, char** argv) {
     if (!strcmp(name, "write_all")) {
       result = -!!MPI_File_write_at_all(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
     }
+    if (!strcmp(name, "write_rows")) {  // ompio calls pwritev().
+      MPI_Datatype rows;
+      MPI_Type_vector(count / 65536, 65536, 65600, MPI_CHAR, &rows);
+      MPI_Type_commit(&rows);
+      result = -!!MPI_File_write_at(file, offset, data, 1, rows, MPI_STATUS_IGNORE);
+    }
+    if (!strcmp(name, "lock")) result = flock(lock, LOCK_EX);
+    if (!strcmp(name, "unlock")) result = flock(lock, LOCK_UN);
     if (!strcmp(name, "read")) {
       result = -!!MPI_File_read_at(file, offset, data, count, MPI_CHAR, MPI_STATUS_IGNORE);
     }
@@ -170,14 +180,27 @@ def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder
     assert rotate_checkpoint(other_directory) == b"next"
 
 
+def test_ompio_write_after_the_release_of_a_lost_lock_terminates_the_job(
+        cluster: Cluster, program: Path) -> None:
+    mount = cluster.mount()
+    job = Job(cluster, program, mount.path)
+    for command in ("lock", "write", "sync"):
+        assert job.run_command(command, 0, 4) == 0
+    with pause_process(mount.process.pid):
+        wait_until(lambda: get_attributes(cluster)["may_be_incomplete"], "the mount's lease ends")
+    job.run_command("unlock")
+    assert (job.run_command("write", 4, 4), job.wait_for_exit()) == (None, 128 + signal.SIGBUS)
+
+
+@pytest.mark.parametrize("command", ["write", "write_rows"])
 @pytest.mark.parametrize("call_size", [MIB // 2, 3 * MIB // 2, 6 * MIB])
 def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
-        cluster: Cluster, program: Path, call_size: int) -> None:
+        cluster: Cluster, program: Path, call_size: int, command: str) -> None:
     set_quota(cluster, 2 * MIB)
     directory = cluster.mount().path
     job = Job(cluster, program, directory)
     for offset in range(0, 6 * MIB, call_size):
-        job.run_command("write", offset, call_size)
+        job.run_command(command, offset, call_size)
     set_quota(cluster, 100 * MIB)
     job.run_command("write", 6 * MIB, MIB)
     job.wait_for_exit()
