@@ -16,7 +16,7 @@ stack have an address in `mca_fbtl_posix.so`. For a thread of POSIX aio, or one 
 that library. That suffices for writes and signals, but not for reads.
 
 - A failed write marks its range as lost before the call returns. The next `fsync` of the descriptor fails, unless the mark was cleared by a
-  repetition or a truncate. One range suffices to block the rename, although ompio also skips the rest of its call.
+  repetition or a truncate. The range extends to the end of the system call.
 - A failed read raises `SIGBUS`, as in an incomplete file. A restart makes no later call whose error ompio reports.
 - A caught signal does not end the call.
 
