@@ -238,3 +238,28 @@ The two new cases of the stalled merge have 80 s because their `close` takes 20 
 | Expected failures must pass in `test_allocated_bytes.py`, `test_available_space_beside_writers.py`, `test_stopped_clocks.py`, `test_write_notices.py` and three files of restore tests | Stricter, with the same bodies |
 | New tests in `test_mount_shutdown.py` and `test_write_notices.py` have expected failures | No old case is affected. The mark of `idle_seconds=0` is not strict, because that case is a race |
 | `stop_for_maintenance` is extracted, `test_temporary_files.py` checks one more file, and `protocol_commands.cpp` links two more messages | The same steps and assertions, or more. The other changes add tests or move a comment |
+
+## Changes from `b017dc9` to `587fdc0`
+
+An independent reviewer, a model, read each changed line of the 10 existing test files, and wrote none of them. It built and ran nothing. No existing file of `spec/` changed.
+
+### Loosened
+
+This edit is proposed, and has not been applied or run.
+
+| Change | What it now misses | Smallest edit |
+| --- | --- | --- |
+| The two cases of `test_wide_file_gets_the_available_space` with two disks require `df` to show 236 MiB (`d31a420`) | That is stricter than the 231 MiB of `b017dc9`, but weaker than the 241 MiB of `4a339d2`. Since 241 MiB fit, the measurement does not show that the old bound was wrong: it only left no margin. A `df` of 236 to 240 MiB now passes | Keep these cases. Add a test that requires 241 MiB on two disks, as a strict expected failure and a known issue until `df` shows that much |
+
+### Accepted
+
+| Change | Verdict |
+| --- | --- |
+| The same test requires 316 MiB on one disk, and 232 MiB on four (`d31a420`) | Stricter on one disk. On four, the bound of `4a339d2` was wrong, because only 237 MiB fit. The new bound is the value that `df` shows, and `test_default_file_gets_the_available_space` must write that much. The 240 MiB write is unchanged |
+| `test_mpi_unmarked_writes.py` loses three expected-failure marks, and gains cases (`c1aca90`, `155ba92`, `e592ca5`, `1a5b0bc`) | Stricter. The assertions are the same, and every old call size and value of `LINE_CAPACITIES` remains |
+| Every job of that file has `COLLECTIVE_OPTIONS` (`c1aca90`) and a second descriptor of `new` (`1a5b0bc`) | As strict. The options configure collective reads and writes, which no old case uses. The descriptor is idle in the old cases. Opening it only in the command `lock` would restore their exact workload |
+| `list_accepted_requests` is extracted in `test_shared_clock_stop.py` (`c602006`) | As strict. The three old cases keep their marks, lease, pause and assertion. With `metadata_resume_delay=0`, mds0 still resumes after ds0 and before the first request, during the partition. The two new cases must pass |
+| `EraseToleratesDuplicateRequests` in `store_test.cpp` has a deadline of 120 s (`84c0dc1`) | Stricter: the retry loop had no limit. The pauses and assertions are the same |
+| `test_replacement_of_a_failed_disk_restores_redundancy` (`5eb336f`) | Stricter. Both old file counts remain and must pass within the same 15 s. It gains two counts, and reads every file after ds1 is killed |
+| Expected failures must pass in `test_commit_after_disk_failure.py`, `test_copy_budget.py`, `test_restore_path_records.py`, `test_scrub_during_deletions.py` and `test_write_back_stored_bytes.py` | Stricter, with the same bodies |
+| `test_unsaved_write_notices.py` (`a636f1f`) | It only gains a test |
