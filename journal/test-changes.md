@@ -245,7 +245,7 @@ An independent reviewer, a model, read each changed line of the 10 existing test
 
 ### Loosened
 
-This edit is proposed, and has not been applied or run.
+This edit has been applied as `test_df_shows_all_the_space_of_two_disks`.
 
 | Change | What it now misses | Smallest edit |
 | --- | --- | --- |

@@ -42,6 +42,12 @@ def test_wide_file_gets_the_available_space(
                        striping={"stripe_count": stripe_count}) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="df subtracts an upper bound of the overhead")
+def test_df_shows_all_the_space_of_two_disks(start_disk_cluster: StartCluster) -> None:
+    assert get_available_mib(start_disk_cluster(4, [128, 128])) > 240
+
+
 @pytest.mark.parametrize("stripe_count", [4, 128, 256])
 def test_stopped_client_does_not_block_a_wide_file_in_an_empty_cluster(
         start_disk_cluster: StartCluster, stripe_count: int) -> None:
