@@ -5,5 +5,5 @@
 - **Fix.** If the stack has such an address, the mount looks for the return address of the C library's wrapper: the first word that follows a call whose PLT entry leads to the function with the thread's program counter. That word decides.
 - **Rejected.** The first address in any code outside the C library. The wrapper's frame has an uninitialized word, and an interposed profiler would hide ompio, so failed writes could go unmarked.
 - **Cost.** A few reads of the caller's memory after a failed call.
-- **What remains.** Without such a word, any address of ompio still counts: on other processors than x86-64, with an interposed profiler, after a tail call or a call without the PLT, and with a C library whose wrapper makes the system call in another function.
+- **What remains.** Without such a word, any address of ompio still counts: on other processors than x86-64, in a [library](bug-ompio-interposer.md), after a tail call or a call without the PLT, and with a C library whose wrapper makes the system call in another function.
 - **Tests.** `test_failed_posix_read_of_a_rank_raises_no_signal`, `test_refused_posix_write_of_a_rank_has_no_effect`.

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <string>
 #include <string_view>
@@ -32,17 +33,27 @@ constexpr uint64_t kMaxSystemCallOffset = 128;
 
 constexpr std::array kOmpioCallNumbers = {SYS_pread64, SYS_preadv, SYS_pwrite64, SYS_pwritev};
 
-// Returns the addresses of the code that makes ompio's system calls, if the process has loaded it.
-std::optional<ByteRange> find_ompio_code(pid_t thread_id) {
+// It makes ompio's system calls.
+constexpr std::string_view kOmpioLibrary = "/mca_fbtl_posix.so";
+
+// Returns the addresses of the first code that the process has loaded from a path with `path_part`.
+std::optional<ByteRange> find_code(pid_t thread_id, std::string_view path_part) {
   std::ifstream table(fmt::format("/proc/{}/maps", thread_id));
   for (std::string range, permissions, rest; std::getline(table >> range >> permissions, rest);) {
-    if (permissions == "r-xp" && rest.find("/mca_fbtl_posix.so") != std::string::npos) {
+    if (permissions == "r-xp" && rest.find(path_part) != std::string::npos) {
       char* separator = nullptr;
       const uint64_t start_address = std::strtoull(range.c_str(), &separator, 16);
       return ByteRange{start_address, std::strtoull(separator + 1, nullptr, 16)};
     }
   }
   return std::nullopt;
+}
+
+bool is_in_executable(pid_t thread_id, uintptr_t address) {
+  std::error_code error;
+  const auto path = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", thread_id), error);
+  const auto code = error ? std::nullopt : find_code(thread_id, path.native());
+  return code && address >= code->offset && address < code->end;
 }
 
 // Large collective writes use POSIX aio. The C library's threads for it block all signals, even
@@ -91,7 +102,7 @@ bool is_wrapper_return_address(pid_t thread_id, const SystemCall& call, uintptr_
 CallOrigin find_call_origin(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (call && std::ranges::count(kOmpioCallNumbers, call->number) == 0) return CallOrigin::kOther;
-  const std::optional<ByteRange> code = find_ompio_code(thread_id);
+  const std::optional<ByteRange> code = find_code(thread_id, kOmpioLibrary);
   if (!code) return CallOrigin::kOther;
   if (!call || may_serve_posix_aio(thread_id)) return CallOrigin::kPossiblyOmpio;
   const auto stack =
@@ -99,11 +110,11 @@ CallOrigin find_call_origin(pid_t thread_id) {
   if (!stack) return CallOrigin::kPossiblyOmpio;
   const auto is_in_ompio = [&](uintptr_t word) { return word >= code->offset && word < code->end; };
   if (std::ranges::none_of(*stack, is_in_ompio)) return CallOrigin::kOther;
-  // That address may be stale, in an uninitialized buffer. It counts if the wrapper's caller is
-  // unknown, as with an interposed profiler.
+  // That address may be stale, in an uninitialized buffer. It counts unless the program itself
+  // has called the wrapper: any library may be an interposed profiler.
   for (const uintptr_t word : *stack) {
     if (is_wrapper_return_address(thread_id, *call, word)) {
-      return is_in_ompio(word) ? CallOrigin::kOmpio : CallOrigin::kOther;
+      return is_in_executable(thread_id, word) ? CallOrigin::kOther : CallOrigin::kOmpio;
     }
   }
   return CallOrigin::kOmpio;

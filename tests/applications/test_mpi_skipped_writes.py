@@ -15,9 +15,6 @@ BLOCK_COUNT = 6
 UNMARKED_BLOCKS = pytest.mark.xfail(
     strict=True, raises=AssertionError,
     reason="ompio skips the system calls after a failed one, so their ranges get no mark")
-UNRECOGNIZED_CALLER = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="find_call_origin() returns kOther if an interposer calls pwrite64() through the PLT")
 ADDITIONAL_COMMANDS = r"""
     if (!strcmp(name, "set_view")) {
       MPI_Datatype blocks;
@@ -82,7 +79,7 @@ def test_no_block_of_a_failed_strided_write_reads_as_zero(
     assert not zero_offsets, f"exit_code is {exit_code}"
 
 
-@pytest.mark.parametrize("has_interposer", [False, pytest.param(True, marks=UNRECOGNIZED_CALLER)])
+@pytest.mark.parametrize("has_interposer", [False, True])
 def test_refused_write_through_an_interposer_marks_the_file(
         cluster: Cluster, program: Path, tmp_path: Path, has_interposer: bool) -> None:
     library_path = tmp_path / "interposer.so"
