@@ -1,4 +1,4 @@
-# An uncommitted write to one new stripe hides another, missing stripe in a restore (open)
+# An uncommitted write to one new stripe hides another, missing stripe in a restore
 
 Found by an independent tester, a model. It is a gap in 5294ec4; 4a339d2 reads the zeros in any case.
 
@@ -8,5 +8,11 @@ uncommitted write it fails.
 
 **Cause.** `has_missing_stripe` adds each stripe with uncommitted ranges to `known_count`, although `used_stripe_count` includes it only
 if its transaction was committed. Only the uncommitted ranges are then marked.
+
+**Fix.** Only stripes with a version count. The replicas do not tell whether the count refers to the stripe with the uncommitted batches or
+to a missing one.
+
+**Cost.** If the first commit of a stripe reached another stripe, but none of its own mirrors, the whole file is marked instead of that
+commit's ranges. It was incomplete in either case, and `accept-loss` keeps its bytes.
 
 **Test.** `test_missing_stripe_is_detected_beside_an_uncommitted_write`

@@ -131,8 +131,7 @@ def test_late_replica_of_a_new_stripe_keeps_its_private_mode(
     assert result.stdout[MIB:] != "x" or get_mode(cluster) == "600"
 
 
-@pytest.mark.parametrize("has_uncommitted_write", [
-    False, mark_xfail(True, "a stripe with only uncommitted batches counts as a used one")])
+@pytest.mark.parametrize("has_uncommitted_write", [False, True])
 def test_missing_stripe_is_detected_beside_an_uncommitted_write(
         start_cluster: StartCluster, has_uncommitted_write: bool) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)

@@ -47,17 +47,15 @@ bool is_truncate_partial(const File& file, const pb::LastTruncate& truncate) {
 }
 
 // True if a stripe that had records in the lost history has no reported replica, and so would read
-// as zeros. A stripe whose first commit is in doubt is not missing, because its ranges are marked.
+// as zeros. Uncommitted batches do not prove that `used_stripe_count` includes their stripe.
 bool has_missing_stripe(const File& file) {
-  size_t known_count = file.stripes.get_entries().size();
   uint32_t expected_count = 0;
   for (const stored::RestoredStripe& stripe : file.restorations.back().stripes()) {
     expected_count = std::max(expected_count, stripe.used_stripe_count());
     if (file.stripes[stripe.stripe()].version > 0) continue;
     if (!stripe.unreadable_server_ids().empty()) return true;
-    if (!stripe.uncommitted_ranges().empty()) ++known_count;
   }
-  return known_count < expected_count;
+  return file.stripes.get_entries().size() < expected_count;
 }
 
 // Derives the end of the lost history from the newest replicas that have been reported so far.
