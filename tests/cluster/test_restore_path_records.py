@@ -109,8 +109,7 @@ def test_late_replica_without_later_data_does_not_mark_the_file(
     assert_written_byte_count(cluster, "/file", 3)
 
 
-@pytest.mark.parametrize("has_earlier_chmod", [
-    False, mark_xfail(True, "both histories use the same permissions number")])
+@pytest.mark.parametrize("has_earlier_chmod", [False, True])
 def test_late_replica_of_a_new_stripe_keeps_its_private_mode(
         start_cluster: StartCluster, has_earlier_chmod: bool) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
@@ -129,6 +128,21 @@ def test_late_replica_of_a_new_stripe_keeps_its_private_mode(
     start_in_turn(cluster, [late_node])
     result = cluster.run_command("get", "/file", "-", check=False)
     assert result.stdout[MIB:] != "x" or get_mode(cluster) == "600"
+
+
+def test_late_replica_of_a_new_stripe_with_the_mode_of_the_backup_is_adopted(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    client = cluster.start_client()
+    client.write_file("/file", b"", striping={"stripe_count": 2, "stripe_unit": MIB})
+    client.disconnect()
+    set_mode(cluster, 0o664)
+    late_node = restore_without_newest_replica(
+        cluster, "/file", 1, lambda: write_byte(cluster, "/file", MIB))
+    write_byte(cluster, "/file", 0)
+    start_in_turn(cluster, [late_node])
+    assert_written_byte_count(cluster, "/file", 2)
+    assert get_mode(cluster) == "664"
 
 
 @pytest.mark.parametrize("has_uncommitted_write", [False, True])

@@ -72,6 +72,8 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   if (const stored::RestoredStripe& known = find_restored_stripe(restoration, entry.stripe());
       known.has_last_permissions_number()) {
     restored.set_last_permissions_number(known.last_permissions_number());
+  } else if (known.version() == 0 && restoration.has_last_permissions_number()) {
+    restored.set_last_permissions_number(restoration.last_permissions_number());
   }
   restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
   restored.set_used_stripe_count(entry.used_stripe_count());
@@ -115,8 +117,8 @@ bool are_histories_disjoint(const State& state, const File& file,
                             const stored::RestoredStripe& newer) {
   const stored::RestoredStripe& known = find_restored_stripe(restoration, newer.stripe());
   const bool have_permissions_diverged =
-      known.has_last_permissions_number() &&
-      entry.permissions().number() > known.last_permissions_number() &&
+      newer.has_last_permissions_number() &&
+      entry.permissions().number() > newer.last_permissions_number() &&
       !has_same_permissions(state, file, entry.permissions());
   return &restoration == &file.restorations.back() && !restoration.is_truncated() &&
          file.stripes[newer.stripe()].version == known.version() && !have_permissions_diverged &&

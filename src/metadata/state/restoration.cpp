@@ -152,10 +152,14 @@ void record_accepted_loss(stored::Restoration& restoration) {
   }
 }
 
+bool may_get_late_report(const State& state, const File& file) {
+  return !file.restorations.empty() && !state.unreported_server_ids.empty();
+}
+
 // True if a server may yet report a newer replica of `stripe`, which any record would set aside.
 // `file` is forked.
 bool may_adopt_late_replica(const State& state, const File& file, uint32_t stripe) {
-  return !file.restorations.empty() && !state.unreported_server_ids.empty() &&
+  return may_get_late_report(state, file) &&
          file.stripes[stripe].version ==
              find_restored_stripe(file.restorations.back(), stripe).version();
 }
@@ -264,6 +268,10 @@ void RecordApplier::record_new_permissions(File& file) {
       record_.format_version() > 4
           ? advance_permissions_number(previous_number, compute_path_restriction(state_, file))
           : previous_number + 1;
+  if (record_.format_version() > 4 && may_get_late_report(state_, file) &&
+      !file.restorations.back().has_last_permissions_number()) {
+    file.restorations.back().set_last_permissions_number(previous_number);
+  }
   for (const auto& [index, stripe] : file.stripes.get_entries()) {
     if (stripe.version == 0) continue;
     if (record_.format_version() <= 4 || !may_adopt_late_replica(state_, file, index)) {
