@@ -56,9 +56,7 @@ def assert_written_byte_count(cluster: Cluster, path: str, expected_count: int) 
     assert (result.stderr, result.stdout.count("x")) == ("", expected_count)
 
 
-@pytest.mark.parametrize("directory_mode", [
-    0o775, mark_xfail(0o770, "a file without a name records PathRestriction::kOwner")],
-    ids=oct)
+@pytest.mark.parametrize("directory_mode", [0o775, 0o770, 0o700], ids=oct)
 def test_file_that_was_written_in_the_trash_keeps_its_mode(
         start_cluster: StartCluster, directory_mode: int) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
@@ -76,6 +74,31 @@ def test_file_that_was_written_in_the_trash_keeps_its_mode(
     client = cluster.start_client()
     assert client.read_file(PATH) == b"firstsecond"
     assert oct(stat.S_IMODE(client.get_attributes(PATH)["mode"])) == oct(0o660)
+
+
+@pytest.mark.parametrize("directory_mode, later_mode, expected_mode", [
+    (0o775, 0o770, 0o660), (0o775, 0o700, 0o600), (0o770, 0o700, 0o600)], ids=oct)
+def test_write_in_the_trash_keeps_the_restriction_of_the_last_name(
+        start_cluster: StartCluster, directory_mode: int, later_mode: int,
+        expected_mode: int) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    create_project_directory(cluster, directory_mode)
+    cluster.run_command("trash", "set", "/project", "--retention", "7d")
+    client = cluster.start_client()
+    client.write_file(PATH, b"first", mode=0o664)
+    backup_path = take_backup(cluster)
+    mount = cluster.mount()
+    (mount.path / "project").chmod(later_mode)
+    mount.unmount()
+    with client.open_file(PATH, "w") as file:
+        client.remove_file(PATH)
+        file.write(5, b"second")
+    client.disconnect()
+    wait_until_fsck_passes(cluster)
+    restore_cluster(cluster, backup_path)
+    client = cluster.start_client()
+    assert client.read_file(PATH) == b"firstsecond"
+    assert oct(stat.S_IMODE(client.get_attributes(PATH)["mode"])) == oct(expected_mode)
 
 
 @pytest.mark.parametrize("directory_mode", [0o755, 0o750], ids=oct)

@@ -44,7 +44,7 @@ PathRestriction get_restriction(const stored::Attributes& directory, uint32_t fi
 
 PathRestriction compute_path_restriction(const State& state, const File& file) {
   const auto directory_ids = list_link_directories(state, file.id);
-  if (directory_ids.empty() && file.path_checksum == 0) return PathRestriction::kNone;
+  if (directory_ids.empty()) return static_cast<PathRestriction>(file.unlinked_restriction);
   const uint32_t group_id = state.find_inode(file.id)->attributes.group_id();
   PathRestriction weakest = PathRestriction::kOwner;
   for (const FileId directory_id : directory_ids) {

@@ -14,7 +14,7 @@ enum class PathRestriction : uint8_t {
   kOwner = 3,       // One of them admits no group.
 };
 
-// Returns the restriction of the least restricted name of `file`.
+// Returns the restriction of the least restricted name of `file`, or of its last name.
 PathRestriction compute_path_restriction(const State& state, const File& file);
 // Returns 0 if `directory_id` is unrestricted. Otherwise the result changes with each move of it or
 // of an ancestor, and with each change of their search permissions.

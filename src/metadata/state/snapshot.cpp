@@ -88,6 +88,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_hides_lost_ranges(file.hides_lost_ranges);
   message.set_loss_status(file.loss_status);
   message.set_has_new_permissions(file.has_new_permissions);
+  message.set_unlinked_restriction(file.unlinked_restriction);
   message.set_path_checksum(file.path_checksum);
   message.set_permissions_number(file.permissions_number);
   message.set_is_restored(file.is_restored);

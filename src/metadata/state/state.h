@@ -113,6 +113,7 @@ struct File {
   absl::btree_set<LayoutId> aborted_layout_ids;   // Removed, but without an abort record yet.
   pb::LossStatus loss_status = pb::LOSS_UNKNOWN;  // Of the last abort record.
   bool has_new_permissions = false;  // The mode or owner has changed since the last commit.
+  uint8_t unlinked_restriction = 0;  // The PathRestriction at the last removal of its only name.
   uint32_t path_checksum = 0;        // compute_path_checksum() at the last commit, or the creation.
   uint64_t permissions_number = 0;   // See pb::LastPermissions.
   LayoutId only_writer_id = 0;

@@ -80,6 +80,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   file.loss_status = message.loss_status();
   // Up to format version 3, changes of the permissions were not tracked.
   file.has_new_permissions = message.has_new_permissions() || record_.format_version() <= 3;
+  file.unlinked_restriction = static_cast<uint8_t>(message.unlinked_restriction());
   file.path_checksum = message.path_checksum();
   file.permissions_number = message.permissions_number();
   file.announced_end = message.announced_end();

@@ -1,4 +1,5 @@
 // The mutations of inodes and directory entries.
+#include "metadata/state/path_restriction.h"
 #include "metadata/state/record_applier.h"
 
 namespace leasefs::metadata {
@@ -125,6 +126,10 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
                       entry.directory_id());
   }
   ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
+  File* file = find_value(state_.files, inode->get_id());
+  if (file != nullptr && inode->link_count == 1 && record_.format_version() > 4) {
+    file->unlinked_restriction = static_cast<uint8_t>(compute_path_restriction(state_, *file));
+  }
   const UsageUpdate update(state_, inode->get_id());
   if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
@@ -140,8 +145,8 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
     toggle_link(state_, link);
   }
   // The path checksum must not hide a move that is reversed after a backup.
-  if (File* file = find_value(state_.files, inode->get_id())) {
-    file->has_new_permissions |= file->path_checksum != 0;
+  if (file != nullptr) {
+    file->has_new_permissions |= file->path_checksum != 0 || file->unlinked_restriction != 0;
   } else if (inode->is_directory() && record_.format_version() > 4) {
     inode->attributes.set_search_change_count(inode->attributes.search_change_count() + 1);
   }
