@@ -1,4 +1,4 @@
-# A count record makes a late replica without later data diverge (open)
+# A count record makes a late replica without later data diverge
 
 Found by an independent tester, a model. It is a regression of 5294ec4.
 
@@ -8,5 +8,10 @@ incomplete until `accept-loss`. If stripe 1 was used before the backup, or with 
 
 **Cause.** `append_count_record` raises the version of stripe 0. `process_inventory_entry` rejects any replica that is ahead of the
 version at the fork, even if its later records change no byte.
+
+**Fix.** The replica is still set aside, because its versions belong to other records, but the file is not marked if the replica has no
+commit, truncate, growth or abort from after the backup, no other permissions, and no count above the stripes that are known.
+
+**Limit.** The file is still marked if the replica has other permissions than the file, or if the new stripe is reported only after it.
 
 **Test.** `test_late_replica_without_later_data_does_not_mark_the_file`

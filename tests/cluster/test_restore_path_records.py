@@ -10,9 +10,9 @@ import pytest
 from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn, stop_data_servers,
                               take_backup, wait_until_fsck_passes)
 from cluster.test_restore_evidence import StartCluster, restore_cluster
-from cluster.test_restore_lost_evidence import mark_xfail
-from cluster.test_restore_missing_stripes import (create_backup, move_replicas_away,
-                                                  restore_in_turn, write_units)
+from cluster.test_restore_missing_stripes import (assert_incomplete, create_backup,
+                                                  move_replicas_away, restore_in_turn,
+                                                  write_units)
 from cluster.test_restore_permission_records import get_mode, set_mode
 from cluster.test_restore_permissions import write_byte
 from cluster.workloads import MIB
@@ -117,8 +117,7 @@ def test_late_replica_of_a_renamed_file_is_adopted(
     assert_written_byte_count(cluster, PATH, 3)
 
 
-@pytest.mark.parametrize("is_stripe_new", [
-    False, mark_xfail(True, "the count record makes the late replica diverge")])
+@pytest.mark.parametrize("is_stripe_new", [False, True])
 def test_late_replica_without_later_data_does_not_mark_the_file(
         start_cluster: StartCluster, is_stripe_new: bool) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
@@ -130,6 +129,21 @@ def test_late_replica_without_later_data_does_not_mark_the_file(
     write_byte(cluster, "/file", 1)
     start_in_turn(cluster, [late_node])
     assert_written_byte_count(cluster, "/file", 3)
+    wait_until_fsck_passes(cluster)
+
+
+def test_late_replica_with_overwritten_bytes_marks_the_file(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    write_byte(cluster, "/file", 2)
+
+    def write_both_stripes() -> None:
+        write_byte(cluster, "/file", 0)
+        write_byte(cluster, "/file", MIB)
+
+    late_node = restore_without_newest_replica(cluster, "/file", 0, write_both_stripes)
+    write_byte(cluster, "/file", 1)
+    start_in_turn(cluster, [late_node])
+    assert_incomplete(cluster)
 
 
 @pytest.mark.parametrize("has_earlier_chmod", [False, True])

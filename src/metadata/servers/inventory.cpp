@@ -125,7 +125,7 @@ bool are_histories_disjoint(const State& state, const File& file,
          !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
 }
 
-// False if only abort records, which change no byte, have followed the backup.
+// False if only records that change no byte have followed the backup.
 bool may_have_changed_content(const stored::Restoration& restoration,
                               const pb::InventoryEntry& entry,
                               const stored::RestoredStripe& newer) {
@@ -134,6 +134,20 @@ bool may_have_changed_content(const stored::Restoration& restoration,
   return is_layout_unknown || layout_id >= restoration.first_open_layout_id() ||
          newer.has_truncate() || newer.end_offset() > restoration.size() ||
          !newer.uncommitted_ranges().empty();
+}
+
+// True if the later records of `entry` neither change the forked `file` nor show a missing stripe.
+bool is_replica_redundant(const State& state, const File& file,
+                          const stored::Restoration& restoration, const pb::InventoryEntry& entry,
+                          const stored::RestoredStripe& newer) {
+  const auto known_stripe_count = std::ranges::count_if(
+      restoration.stripes(), [](const auto& stripe) { return stripe.version() > 0; });
+  return &restoration == &file.restorations.back() &&
+         !may_have_changed_content(restoration, entry, newer) &&
+         entry.last_aborted_layout_id() < restoration.first_open_layout_id() &&
+         entry.used_stripe_count() <= known_stripe_count &&
+         (entry.permissions().number() == 0 ||
+          has_same_permissions(state, file, entry.permissions()));
 }
 
 pb::ReportInventory::Action keep_replica(Term& term, const File& file, ServerId server_id,
@@ -210,8 +224,11 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   }
   if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
   const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
-  return !is_written && are_histories_disjoint(term.state, *file, *restoration, entry, newer)
-             ? keep(newer)
+  if (!is_written && are_histories_disjoint(term.state, *file, *restoration, entry, newer)) {
+    return keep(newer);
+  }
+  return is_replica_redundant(term.state, *file, *restoration, entry, newer)
+             ? pb::ReportInventory::SET_ASIDE
              : reject();
 }
 
