@@ -144,6 +144,9 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 Open:
 
 - [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
+- [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bug-clock-query-read-latency.md)
+- [A deposed metadata server's stopped clock validates expired tickets (open)](bug-deposed-clock-source.md)
+- [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bug-df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [An unlock writes back each dirty page separately (open)](bug-failed-write-backs-delay-unlock.md)
@@ -158,7 +161,9 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [The blocks that ompio skips after a failed write read as zeros (open)](bug-ompio-skipped-system-calls.md)
 - [The replacement of a hung disk was not used (open)](bug-replacement-of-hung-disk-unused.md)
+- [After a restart, a reassigned copy can return to its full disk and stall (open)](bug-restart-during-reassigned-copy.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
@@ -167,6 +172,7 @@ Open:
 - [A write stalls if two data servers have slow links (open)](bug-two-slow-servers.md)
 - [A rewrite may end before the unannounced writes of a crashed client (open)](bug-unannounced-growth.md)
 - [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bug-undelete-of-old-shared-tree.md)
+- [A data server acknowledges a write notice that it cannot save (open)](bug-unsaved-write-notice.md)
 - [A write-back saves one extent per run of changed bytes (open)](bug-write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:
@@ -176,6 +182,7 @@ Fixed; an entry names any part that remains:
 - [`RWF_APPEND` overwrote a record or left a gap](bug-append-at-cached-size.md)
 - [An unrelated append cleared the mark of a lost tail](bug-append-counted-as-rewrite.md)
 - [An append and a write in one commit restored an unreported loss](bug-append-taken-for-hole.md)
+- [A background commit loses its writes while a failed disk is out of use](bug-background-commit-ends-with-enospc.md)
 - [A damaged etcd member gave old backups](bug-backup-from-stale-etcd-member.md)
 - [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
 - [A server exceeded `capacity` after disks were added](bug-capacity-exceeded-after-added-disks.md)
@@ -184,13 +191,16 @@ Fixed; an entry names any part that remains:
 - [A successful close left an unreported loss](bug-close-preceded-empty-report.md)
 - [A commit failed at once while the disks of both mirrors hung](bug-commit-fails-during-disk-hang.md)
 - [Copies took the space of returned writes](bug-commit-fails-in-rare-seeds.md)
+- [A commit with too few failure domains is repeated without a delay](bug-commit-retries-without-delay.md)
 - [A commit whose only replacement target was full ended in a timeout](bug-commit-waits-for-full-target.md)
 - [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
 - [A data server crashed if a replica was unloaded during a CONFIRM](bug-confirm-uses-unloaded-store.md)
 - [Documents that contradicted each other](bug-contradictions.md)
+- [Copies stay on a full disk after the failed one is replaced](bug-copies-ignore-replacement-disk.md)
 - [Replacement copies overfilled one disk, and the commit timed out](bug-copies-overfill-one-disk.md)
 - [Copies without a source delayed all repairs](bug-copies-without-source-block-repairs.md)
 - [`put` and `get` made a private file readable](bug-copy-widens-permissions.md)
+- [A count record makes a late replica without later data diverge](bug-count-record-sets-late-replica-aside.md)
 - [A daemon detached its successor, and kept a bind mount busy](bug-daemon-affects-other-mounts.md)
 - [A replica with missing segments counted as a mirror](bug-damaged-replica-counted.md)
 - [Programs wrote into the local directory while a dead mount was replaced](bug-dead-mount-replacement.md)
@@ -269,10 +279,12 @@ Fixed; an entry names any part that remains:
 - [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
 - [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
 - [A late mark damaged what was saved after the loss](bug-late-mark.md)
+- [A late replica of a new stripe is adopted without its private mode](bug-late-new-stripe-loses-private-mode.md)
 - [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
 - [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
 - [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
 - [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
+- [`etcd_test` sometimes failed under the sanitizers after all its tests had passed](bug-leak-report-at-exit.md)
 - [A library writer's timeout let a half-written file replace a checkpoint](bug-library-abort-left-no-loss.md)
 - [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
 - [A library call in an exit handler corrupted the heap](bug-library-calls-in-exit-handlers.md)
@@ -308,6 +320,9 @@ Fixed; an entry names any part that remains:
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
 - [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
 - [Open MPI ignored failed reads and writes](bug-ompio-ignores-errors.md)
+- [A refused write of ompio through an interposer left no mark](bug-ompio-interposer.md)
+- [The remainder of a failed Open MPI write read as zeros](bug-ompio-remainder-reads-as-zeros.md)
+- [An Open MPI write after a lost lock left no mark](bug-ompio-write-after-lost-lock.md)
 - [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
@@ -340,6 +355,7 @@ Fixed; an entry names any part that remains:
 - [A segment that was removed under a running server was never repaired](bug-removed-segment.md)
 - [A rename failed beside a killed writer whose writes were saved](bug-rename-beside-killed-writer.md)
 - [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
+- [A rename below a restricted directory makes a late replica diverge after a restore](bug-rename-sets-late-replica-aside.md)
 - [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
 - [The head from a reopened handle counted as a rewrite](bug-reopened-handle-counts-as-rewrite.md)
 - [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
@@ -381,6 +397,7 @@ Fixed; an entry names any part that remains:
 - [A restore changed the order of modification times](bug-restore-reorders-modification-times.md)
 - [A second restore marked a file again after `accept-loss`](bug-restore-repeats-accepted-loss.md)
 - [`get` copied the holes of a restored file with an unreported loss](bug-restore-resets-hole-count.md)
+- [A restore removes group access from a file that was written in the trash](bug-restore-restricts-file-written-in-trash.md)
 - [A restore did not wait for data servers that were added after the backup](bug-restore-skips-added-servers.md)
 - [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
 - [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
@@ -403,6 +420,7 @@ Fixed; an entry names any part that remains:
 - [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
 - [Replacement room on each disk refused writes and drains](bug-room-on-each-disk-refuses-writes.md)
 - [Root kept opening a private file after the squash](bug-root-squash-misses-cached-handles.md)
+- [A scrub logs a deleted replica as damaged](bug-scrub-logs-deleted-replica-as-damaged.md)
 - [A scrub skipped the descriptors of a busy replica](bug-scrub-of-busy-replica.md)
 - [A scrub verified the page cache](bug-scrub-reads-cache.md)
 - [A restart erased what a scrub had found](bug-scrub-result-forgotten.md)
@@ -422,6 +440,7 @@ Fixed; an entry names any part that remains:
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [Another machine's read made a mapping lose its stores](bug-split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
+- [A rank's own pread or pwrite counted as a call of ompio](bug-stale-ompio-address.md)
 - [A rebalance to an isolated target waited silently, and blocked drains](bug-stalled-rebalance-blocks-drain.md)
 - [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
@@ -430,12 +449,14 @@ Fixed; an entry names any part that remains:
 - [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
 - [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
 - [A copy's target in maintenance prevented a repair](bug-target-in-maintenance-blocks-repair.md)
+- [Each restart of a copy's target added another budget of copies](bug-target-restart-exceeds-copy-budget.md)
 - [An interrupted save left `servers.tmp` on a disk](bug-temporary-server-list-remains.md)
 - [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
 - [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
 - [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
 - [A job that restarted within the lease could not rename its new file](bug-truncate-preceded-abort.md)
 - [A rename stayed refused after two handles repeated the lost writes](bug-two-handles-repeat-writes.md)
+- [An uncommitted write to one new stripe hides another, missing stripe in a restore](bug-uncommitted-stripe-hides-missing-stripe.md)
 - [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
 - [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
 - [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
@@ -452,6 +473,7 @@ Fixed; an entry names any part that remains:
 - [The first compressed write at a thread limit aborted the program](bug-worker-start-at-thread-limit.md)
 - [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
 - [Stores into one byte of a sparse file exhausted a quota](bug-write-back-exhausts-quota.md)
+- [Updates of mapped pages stored 240 times the quota](bug-write-back-passes-quota.md)
 - [A crashed writer without a write segment left no unreported loss](bug-writers-without-segments.md)
 - [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
 
