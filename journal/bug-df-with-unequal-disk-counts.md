@@ -5,4 +5,4 @@
 - **Likely cause.** `move_replicas()` in file_size_limit.cpp expects the replicas of the smallest server to move, by the targets' total space. A replica must fit on one disk.
 - **Test.** `test_available_space_with_one_mirror_fits`.
 - **Also,** with two mirrors on five servers with disks of 96, 64 and 64 MiB, it shows 330 MiB, and 301 MiB fit (4 of 4 runs). The cause is unknown.
-  See `test_available_space_fits[20]` in [scenarios.py](reproducers/volumes/scenarios.py).
+  See `test_available_space_fits[20]` in `reproducers/volumes/scenarios.py`.
