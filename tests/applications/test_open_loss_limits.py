@@ -67,8 +67,11 @@ def test_reader_outlives_the_lost_lock_of_another_process(machines: Machines) ->
     path = machines.paths[0] / "file"
     with start_interpreter(path) as holder, start_interpreter(path) as reader:
         execute_successfully(holder, "fcntl.flock(descriptor, fcntl.LOCK_SH)")
+        execute_successfully(reader, "descriptor")  # Its open() must precede the loss.
         with pause_process(machines.mounts[0].process.pid):
             wait_for_lost_transaction(machines, "file")
+        # An fsync() without writes can return before the mount has noticed the expiry.
+        assert execute_line(holder, "os.pread(descriptor, 1, 0)") == "EIO"
         assert execute_line(holder, "os.fsync(descriptor)") == "EIO"
         assert execute_line(reader, "os.pread(descriptor, 1, 0)") == "ok"
 
