@@ -263,3 +263,9 @@ This edit has been applied as `test_df_shows_all_the_space_of_two_disks`.
 | `test_replacement_of_a_failed_disk_restores_redundancy` (`5eb336f`) | Stricter. Both old file counts remain and must pass within the same 15 s. It gains two counts, and reads every file after ds1 is killed |
 | Expected failures must pass in `test_commit_after_disk_failure.py`, `test_copy_budget.py`, `test_restore_path_records.py`, `test_scrub_during_deletions.py` and `test_write_back_stored_bytes.py` | Stricter, with the same bodies |
 | `test_unsaved_write_notices.py` (`a636f1f`) | It only gains a test |
+
+## `test_reader_outlives_the_lost_lock_of_another_process`
+
+This strict expected failure once passed in `.ci/run`. Nothing waited for the reader's `open`, so that probably followed the loss of the lock. It also often failed at the holder's `fsync`,
+which can succeed without writes before the mount has noticed the expiry. `f22e237` waits for the `open` and lets the holder read first; 8 of 8 runs then failed at the reader's assertion.
+An independent reviewer, a model, judged it as strict. Its remark is not applied: the mark also accepts a failure of the holder's assertions.
