@@ -7,3 +7,4 @@
 - **Cause.** `commit_transaction()` consults `extends_timeout` only for timeouts, and the refusal is now `kNoSpace` instead of `kRetryLater`.
 - **Test.** `test_background_commit_waits_for_a_failed_disk`.
 - **Fix.** `extends_timeout` also extends the wait for space.
+- **Cost.** A commit that no call awaits keeps its writes in memory for as long as the space is missing.

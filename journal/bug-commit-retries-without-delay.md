@@ -6,3 +6,4 @@
 - **Cause.** `commit_transaction()` presumes that the server has waited before each `kNoSpace`, but `check_mirror_count()` refuses at once.
 - **Test.** `test_commit_without_enough_failure_domains_is_retried_with_a_delay`.
 - **Fix.** The client waits 200 ms before each repetition.
+- **Cost.** A commit that was refused for lack of space is repeated 200 ms later.

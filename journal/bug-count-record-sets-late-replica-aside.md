@@ -15,3 +15,4 @@ commit, truncate, growth or abort from after the backup, no other permissions, a
 **Limit.** The file is still marked if the replica has other permissions than the file, or if the new stripe is reported only after it.
 
 **Test.** `test_late_replica_without_later_data_does_not_mark_the_file`
+- **Cost.** Not measured. The file is still marked if the replica's permissions differ, or if the new stripe is reported later.

@@ -4,3 +4,4 @@
 - **Cause,** inferred from those stack traces. gRPC ends its detached threads after the last channel has closed, and the program exited meanwhile.
 - **Fix.** The test program waits for those threads before it exits. No report is suppressed.
 - **Test.** None: 112 runs of one test without the fix did not show the report again.
+- **Cost.** The test program exits up to 10 s later.

@@ -5,3 +5,4 @@
 - **Fix.** The mark extends to the end of the `pwrite` or `pwritev`, according to its arguments. Successful calls pay nothing.
 - **What remains.** Only the failed request is marked if the mount may not trace the rank. The later system calls that ompio skips in a noncontiguous write are unknown to the mount. The rename is blocked in both cases.
 - **Test.** `test_no_byte_of_a_failed_ompio_write_reads_as_zero`.
+- **Cost.** Not measured. Only a failed write of ompio reads the caller's arguments.

@@ -13,3 +13,4 @@ written". With directory mode 0755, or with 4a339d2, it is used.
 **Fix.** The replica is adopted if the file has its mode and owner, and no less restricted directories.
 
 **Test.** `test_late_replica_of_a_renamed_file_is_adopted`
+- **Cost.** Not measured. The permissions are compared only when a late replica is reported.
