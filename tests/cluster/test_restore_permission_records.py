@@ -5,6 +5,7 @@ import os
 import stat
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -78,6 +79,10 @@ def test_restore_clears_the_set_group_id_bit_of_a_written_file(
     assert get_mode(cluster) == mode
 
 
+def list_replica_files(cluster: Cluster, node: str) -> set[Path]:
+    return {path for path in cluster.list_disk_files(node) if path.suffix in (".log", ".seg")}
+
+
 def run_with_unreadable_log(cluster: Cluster, node: str) -> None:
     """Runs `node` until it asks the operator to move its only replica away."""
     path, = cluster.get_disk_path(node).glob("*.log")
@@ -106,11 +111,12 @@ def test_sparse_file_with_one_intact_mirror_is_readable_after_a_restore(
     if fault == "older_disk":
         cluster.copy_disk(node)
         start_in_turn(cluster, [node])
-    initial_paths = set(cluster.list_disk_files(node))
+    initial_paths = list_replica_files(cluster, node)
     write_byte(cluster, "/file", MIB)
     wait_until_fsck_passes(cluster)
     stop_data_servers(cluster)
-    paths = set(cluster.list_disk_files(node)) - initial_paths
+    paths = list_replica_files(cluster, node) - initial_paths
+    assert paths
     if fault == "older_disk":
         cluster.restore_disk(node)
     elif fault == "empty_disk":
