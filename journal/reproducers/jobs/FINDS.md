@@ -1,12 +1,13 @@
 # Finds of `jobs`, on 0ba6e3f
 
 Found by an independent tester, a model. The commits under test were 6addcc5, 953d51b, 8a49966 and c602006. The tests in
-`test_mpi_unrecognized_errors.py` and `test_mpi_cleared_marks.py` of `tests/applications` are the scripts: run them with `--runxfail`.
+`test_mpi_unrecognized_errors.py`, `test_mpi_writes_after_loss.py` and `test_mpi_cleared_marks.py` of `tests/applications` are the scripts: run them with `--runxfail`.
 Each has a control as its first parameter, and each find showed in at least 10 of 10 runs. Each link has the cause.
 
 | Find | Promise in docs/posix.md | Control |
 | --- | --- | --- |
 | [An ompio read succeeds without data after the mount has ended](../../bug-ompio-read-after-mount-exit.md) | MPI-IO: a failed blocking read raises `SIGBUS` | No signal; `romio321` |
+| [The writes of ompio after a lost write get no mark](../../bug-ompio-writes-after-loss.md) | MPI-IO: a failed write counts as lost; Unchecked writes | No pause |
 | [A refused write of an instrumented program leaves no mark](../../bug-ompio-instrumented-programs.md) | MPI-IO: a failed write counts as lost | A plain build |
 | [A refused overwrite reads as the older bytes, and data sieving clears its mark](../../bug-ompio-refused-overwrite.md) | Incomplete files: a read stops before a lost byte | A larger quota |
 | [The next shared write clears the mark of a refused one](../../bug-ompio-shared-pointer.md) | The list of programs that ignore errors lacks it | Free space |
