@@ -433,7 +433,8 @@ void add_file_commands(CLI::App& app) {
   add_stored_flag(stat.command, stat.options);
 
   auto accept = add_client_command(
-      app, "accept-loss", "Clear the mark of an incomplete file; its lost bytes then read as zeros",
+      app, "accept-loss",
+      "Clear the mark of an incomplete file; lost bytes then read as zeros or older bytes",
       accept_loss);
   accept.command.add_option("PATH", accept.options.path, "File that you own")->required();
 
