@@ -151,21 +151,30 @@ Open:
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
 - [An unlock writes back each dirty page separately (open)](bug-failed-write-backs-delay-unlock.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
+- [A large collective HDF5 write that exceeds a quota deadlocks (open)](bug-hdf5-quota-deadlock.md)
 - [A server with a hung disk could not be restarted (open)](bug-hung-disk-blocks-restart.md)
 - [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bug-idle-handle-blocks-rename.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
 - [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
 - [Large write calls get `ENOSPC` early on many small disks (open)](bug-large-writes-on-many-disks.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
+- [After a restore, a late report of a new stripe leaves the file incomplete (open)](bug-late-new-stripe-leaves-mark.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [A refused ompio write of an instrumented program leaves no mark (open)](bug-ompio-instrumented-programs.md)
+- [An Open MPI read succeeds without data after the mount has ended (open)](bug-ompio-read-after-mount-exit.md)
+- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (open)](bug-ompio-refused-overwrite.md)
+- [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bug-ompio-shared-pointer.md)
 - [The blocks that ompio skips after a failed write read as zeros (open)](bug-ompio-skipped-system-calls.md)
+- [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bug-ompio-unrecognized.md)
+- [A data server without a running peer clock accepts an expired ticket (open)](bug-peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bug-replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bug-restart-during-reassigned-copy.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
+- [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bug-stale-ompio-address.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bug-truncate-before-missed-renewal.md)
@@ -440,7 +449,6 @@ Fixed; an entry names any part that remains:
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
 - [Another machine's read made a mapping lose its stores](bug-split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
-- [A rank's own pread or pwrite counted as a call of ompio](bug-stale-ompio-address.md)
 - [A rebalance to an isolated target waited silently, and blocked drains](bug-stalled-rebalance-blocks-drain.md)
 - [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)

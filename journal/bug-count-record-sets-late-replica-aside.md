@@ -12,7 +12,7 @@ version at the fork, even if its later records change no byte.
 **Fix.** The replica is still set aside, because its versions belong to other records, but the file is not marked if the replica has no
 commit, truncate, growth or abort from after the backup, no other permissions, and no count above the stripes that are known.
 
-**Limit.** The file is still marked if the replica has other permissions than the file, or if the new stripe is reported only after it.
+**Limit.** The file is still marked if the replica has other permissions than the file, or if the new stripe is [reported only after it](bug-late-new-stripe-leaves-mark.md).
 
 **Test.** `test_late_replica_without_later_data_does_not_mark_the_file`
 - **Cost.** Not measured. The file is still marked if the replica's permissions differ, or if the new stripe is reported later.

@@ -37,8 +37,8 @@ where it saw a count that means the end of the file.
 
 - A failed read raises no signal if the mount may not trace the rank. The signal would also hit its POSIX and ROMIO reads, whose errors the program
   handles. Test: `test_failed_read_of_an_untraced_rank_terminates_the_job`.
-- The mount recognizes neither an Open MPI with built-in components nor a process that it cannot inspect.
-- A collective HDF5 write of 128 MiB that exceeds a quota hangs, as it did before the fix. The cause was not examined.
+- The mount [recognizes](bug-ompio-unrecognized.md) neither an Open MPI with built-in components nor a process that it cannot inspect.
+- A collective HDF5 write of 128 MiB that exceeds a quota [hangs](bug-hdf5-quota-deadlock.md), as it did before the fix.
 
 Tests: `test_mpi_job_without_space_keeps_the_previous_checkpoint`, `test_mpi_call_during_an_outage_succeeds_or_fails_the_job`, and
 `tests/applications/test_mpi_ignored_errors.py`.

@@ -88,7 +88,7 @@ slow disk in 8 of 12 seeds. A queue delay of 15 ms now shows that limit too; 0 o
 refuses I/O at once, not after its lease. The slow-disk scenario takes 10.8 to 10.9 s, as before. On real processes the cost is not measured: the noise of a loaded machine hid it.
 
 **Limit.** Data servers whose clocks stop together confirm each other until their next probe. If all of them stop and are then cut off, their messages equal those of a failover,
-in which I/O must continue. Servers of earlier releases have no READCLOCKS; among only those, the local clock decides while the metadata server is silent.
+in which I/O must continue. Servers of earlier releases have no READCLOCKS; among only those, the local clock decides while the metadata server is silent. [Both are open](bug-peer-clock-limits.md).
 
 **Tests.** `test_data_server_refuses_a_ticket_that_expired_during_its_pause` and the two after it; `ClockPeerTest`.
 
