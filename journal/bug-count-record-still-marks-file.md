@@ -1,0 +1,17 @@
+# A count record on a late replica still marks a changed or open file (open)
+
+Found by an independent tester, a model. Both cases are gaps in 5d00ddf, and remain from the regression of 5294ec4.
+
+**How it shows.** As in [the earlier bug](bug-count-record-sets-late-replica-aside.md), a late replica is ahead only by a count record. The
+file has every committed byte, but is incomplete until `accept-loss` if
+
+1. the stripe was also written after the backup, and the other mirror has reported that commit, or
+2. the file's first writer since the restore has not committed when the late server reports.
+
+`docs/metadata-format.md` promises no mark if the replica's later records change no byte, size or permission.
+
+**Cause.** In case 1, `is_replica_redundant` compares the replica with the backup instead of the version at the fork. In case 2,
+`process_inventory_entry` rejects the replica in the branch for a file that is not forked, which does not call that function.
+
+**Tests.** `test_late_replica_with_only_reported_commits_does_not_mark_the_file`,
+`test_late_replica_without_later_data_does_not_mark_an_open_file`
