@@ -14,9 +14,11 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "fuse/ompio_inspection.h"
 #include "fuse/process_inspection.h"
 #include "fuse/thread_status.h"
 
@@ -40,9 +42,10 @@ bool is_daemon_ending(int daemon_status) {
   return status.is_zombie() || status.get_number("CoreDumping") != 0;
 }
 
-// False if the id of a rank has been reused. Reading the environment needs the lock of the address
-// space, whose holder may be waiting for the dead mount, so a child does it with a timeout.
-bool may_still_be_rank(pid_t process_id) {
+// Inspecting a process needs the lock of its address space, whose holder may be waiting for the
+// dead mount, so a child evaluates `predicate`. Returns nothing after a timeout.
+template <typename Predicate>
+std::optional<bool> evaluate_with_timeout(Predicate predicate) {
   const pid_t child_id = fork();
   if (child_id == 0) {
     sigset_t signals;
@@ -50,11 +53,38 @@ bool may_still_be_rank(pid_t process_id) {
     std::ignore = signal(SIGALRM, SIG_DFL);
     pthread_sigmask(SIG_SETMASK, &signals, nullptr);
     alarm(kRankCheckTimeoutSeconds);
-    _exit(is_mpi_rank(process_id) ? 0 : 1);
+    _exit(predicate() ? 0 : 1);
   }
   int status = 0;
-  if (child_id > 0) waitpid(child_id, &status, 0);
-  return !WIFEXITED(status) || WEXITSTATUS(status) == 0;
+  if (child_id < 0 || waitpid(child_id, &status, 0) < 0 || !WIFEXITED(status)) return std::nullopt;
+  return WEXITSTATUS(status) == 0;
+}
+
+// False if the id of a rank has been reused.
+bool may_still_be_rank(pid_t process_id) {
+  return evaluate_with_timeout([&] { return is_mpi_rank(process_id); }).value_or(true);
+}
+
+// A handle alone does not suffice: it may belong to a mapping, or its RELEASE may be outstanding.
+bool is_ompio_reader(pid_t process_id, dev_t mount_device) {
+  const auto predicate = [&] {
+    return is_mpi_rank(process_id) && has_ompio_library(process_id) &&
+           has_descriptor_on_device(process_id, mount_device);
+  };
+  return evaluate_with_timeout(predicate).value_or(false);
+}
+
+struct HandleCounts {
+  std::atomic<int32_t> total_count;
+  std::array<std::atomic<int32_t>, kProcessIdLimit> by_process_id;
+};
+
+template <typename Predicate>
+void kill_processes(const HandleCounts& counts, Predicate must_kill) {
+  if (counts.total_count == 0) return;
+  for (pid_t process_id = 1; process_id < kProcessIdLimit; ++process_id) {
+    if (counts.by_process_id[process_id] > 0 && must_kill(process_id)) kill(process_id, SIGKILL);
+  }
 }
 
 // The kernel ignores the reply if the request already has one, or needs none.
@@ -67,8 +97,9 @@ void fail_request(int device, const fuse_in_header& request) {
 
 // Only the pages in use take memory.
 struct CrashWatchdog::SharedState {
-  std::atomic<int32_t> total_handle_count;                          // Of ranks' writable handles.
-  std::array<std::atomic<int32_t>, kProcessIdLimit> handle_counts;  // By process id.
+  std::atomic<dev_t> mount_device;
+  HandleCounts writable_handles;   // Of ranks.
+  HandleCounts read_only_handles;  // Of all processes.
   std::array<RequestSlot, kSlotCount> slots;
 };
 
@@ -132,10 +163,15 @@ ssize_t CrashWatchdog::read_request(int device, void* buffer, size_t size) {
   return byte_count;
 }
 
-void CrashWatchdog::change_handle_count(pid_t process_id, int32_t difference) {
+void CrashWatchdog::set_mount_device(dev_t mount_device) {
+  state_->mount_device = mount_device;
+}
+
+void CrashWatchdog::change_handle_count(pid_t process_id, bool is_writable, int32_t difference) {
   if (process_id <= 0 || process_id >= kProcessIdLimit) return;
-  state_->total_handle_count += difference;
-  state_->handle_counts[process_id] += difference;
+  HandleCounts& counts = is_writable ? state_->writable_handles : state_->read_only_handles;
+  counts.total_count += difference;
+  counts.by_process_id[process_id] += difference;
 }
 
 void CrashWatchdog::run_watchdog(int device, int input, int daemon_status) const {
@@ -154,16 +190,19 @@ void CrashWatchdog::run_watchdog(int device, int input, int daemon_status) const
   while (poll(&event, 1, kDaemonCheckIntervalMs) <= 0 && !is_daemon_ending(daemon_status)) {
   }
   kill_writing_ranks();
+  kill_reading_ranks();
   fail_requests_until_exit(device, input);
   _exit(0);
 }
 
 void CrashWatchdog::kill_writing_ranks() const {
-  if (state_->total_handle_count == 0) return;
-  for (pid_t process_id = 1; process_id < kProcessIdLimit; ++process_id) {
-    if (state_->handle_counts[process_id] > 0 && may_still_be_rank(process_id))
-      kill(process_id, SIGKILL);
-  }
+  kill_processes(state_->writable_handles, may_still_be_rank);
+}
+
+void CrashWatchdog::kill_reading_ranks() const {
+  kill_processes(state_->read_only_handles, [this](pid_t process_id) {
+    return is_ompio_reader(process_id, state_->mount_device);
+  });
 }
 
 // `device` is non-blocking. `input` hangs up when the daemon's last thread has exited.

@@ -3,7 +3,8 @@
 // It terminates the MPI ranks that write through the mount. Their calls would fail with ENOTCONN,
 // which Open MPI ignores, and the job would report a file with holes as saved. It keeps /dev/fuse
 // open until it has sent the signals, so no call of a rank returns before that. See
-// journal/incomplete-mark.md.
+// journal/incomplete-mark.md. The same applies to a rank that has loaded ompio and still has a
+// read-only descriptor, because its MPI_File_read would succeed without data.
 //
 // It then fails the kernel's requests until the daemon has exited. A thread that invalidates pages
 // waits uninterruptibly for their write-back, and would keep the daemon and the connection alive.
@@ -36,8 +37,13 @@ class CrashWatchdog {
   void stop_process();
 
   // Call them for each writable handle of an MPI rank. They ignore an id of 0. Thread-safe.
-  void add_writer(pid_t process_id) { change_handle_count(process_id, 1); }
-  void remove_writer(pid_t process_id) { change_handle_count(process_id, -1); }
+  void add_writer(pid_t process_id) { change_handle_count(process_id, true, 1); }
+  void remove_writer(pid_t process_id) { change_handle_count(process_id, true, -1); }
+  // The same for each read-only handle of any process. Only the watchdog inspects that process.
+  void add_reader(pid_t process_id) { change_handle_count(process_id, false, 1); }
+  void remove_reader(pid_t process_id) { change_handle_count(process_id, false, -1); }
+  // Call it with the st_dev of the mount, after start_process() and before the first request.
+  void set_mount_device(dev_t mount_device);
 
   // Like read(), but the kernel also stores the request's id where the watchdog finds it, so that
   // no kill can separate the two steps. Thread-safe.
@@ -47,9 +53,10 @@ class CrashWatchdog {
   struct SharedState;
   class SlotReference;
 
-  void change_handle_count(pid_t process_id, int32_t difference);
+  void change_handle_count(pid_t process_id, bool is_writable, int32_t difference);
   [[noreturn]] void run_watchdog(int device, int input, int daemon_status) const;
   void kill_writing_ranks() const;
+  void kill_reading_ranks() const;
   void fail_requests_until_exit(int device, int input) const;
 
   SharedState* state_ = nullptr;  // Never unmapped: exiting threads release their slots in it.

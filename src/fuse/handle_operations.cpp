@@ -95,6 +95,8 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
     if (is_mpi_rank(request.get_thread_id())) handle.rank_process_id = handle.opening_process_id;
   }
   file_system.crash_watchdog.add_writer(handle.rank_process_id);
+  if (!handle.is_writable) handle.reading_process_id = get_process_id(request.get_thread_id());
+  file_system.crash_watchdog.add_reader(handle.reading_process_id);
   file_system.unreleased_handles.add_handle(handle, request.get_thread_id());
   Status status = check_reading_open(request, message, attributes);
   if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
@@ -291,6 +293,7 @@ void close_handle(FileSystem& file_system, FuseHandle& handle) {
   }
   file_system.context.release(handle.file);
   file_system.crash_watchdog.remove_writer(handle.rank_process_id);
+  file_system.crash_watchdog.remove_reader(handle.reading_process_id);
   file_system.unreleased_handles.remove_handle(handle);
   file_system.open_files.remove_handle(handle);
 }

@@ -99,6 +99,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
   device = root.device;
   file_system.unreleased_handles.set_mount(options.mount_point, root.device);
+  file_system.crash_watchdog.set_mount_device(root.device);
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);
   RealRuntime& runtime = file_system.context.get_runtime();

@@ -99,6 +99,10 @@ bool is_wrapper_return_address(pid_t thread_id, const SystemCall& call, uintptr_
 
 }  // namespace
 
+bool has_ompio_library(pid_t thread_id) {
+  return find_code(thread_id, kOmpioLibrary).has_value();
+}
+
 CallOrigin find_call_origin(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (call && std::ranges::count(kOmpioCallNumbers, call->number) == 0) return CallOrigin::kOther;

@@ -18,6 +18,9 @@ enum class CallOrigin : uint8_t {
   kOmpio,
 };
 
+// May block.
+bool has_ompio_library(pid_t thread_id);
+
 // The thread must be waiting for the reply to a READ or WRITE request. May block.
 CallOrigin find_call_origin(pid_t thread_id);
 

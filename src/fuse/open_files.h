@@ -72,6 +72,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::atomic<pid_t> opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
   bool is_synchronous = false;                // O_SYNC or O_DSYNC.
   pid_t rank_process_id = 0;                  // The same process if it is an MPI rank, or 0.
+  pid_t reading_process_id = 0;               // The opener of a read-only handle, or 0.
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
   std::atomic<bool> is_flushed = false;  // A close() has followed its last write.

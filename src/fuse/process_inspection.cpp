@@ -43,15 +43,21 @@ int read_exit_status(pid_t thread_id) {
 }
 
 // `directory` lists the descriptors of a process. Returns nothing if the caller may not read it.
-std::optional<bool> has_descriptor(const std::filesystem::path& directory, FileIdentity file) {
+template <typename Predicate>
+std::optional<bool> has_matching_descriptor(const std::filesystem::path& directory,
+                                            Predicate matches) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
     const Result<FileIdentity> identity = get_cached_identity(entry->path().c_str());
-    if (identity && *identity == file) return true;
+    if (identity && matches(*identity)) return true;
   }
   if (error == std::errc::permission_denied) return std::nullopt;
   return false;
+}
+
+std::optional<bool> has_descriptor(const std::filesystem::path& directory, FileIdentity file) {
+  return has_matching_descriptor(directory, [&](FileIdentity other) { return other == file; });
 }
 
 }  // namespace
@@ -119,6 +125,12 @@ pid_t get_process_id(pid_t thread_id) {
 bool has_process_exited(pid_t process_id) {
   const ThreadStatus status = ThreadStatus::read_thread(process_id);
   return status.is_empty() || status.is_zombie();
+}
+
+bool has_descriptor_on_device(pid_t process_id, dev_t device) {
+  return has_matching_descriptor(fmt::format("/proc/{}/fd", process_id),
+                                 [&](FileIdentity file) { return file.device == device; })
+      .value_or(false);
 }
 
 std::vector<pid_t> list_ancestry(pid_t thread_id) {

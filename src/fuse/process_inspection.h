@@ -46,6 +46,9 @@ pid_t get_process_id(pid_t thread_id);
 // Also true for a zombie.
 bool has_process_exited(pid_t process_id);
 
+// False if the descriptors of the process are hidden. Sends no request to a mount.
+bool has_descriptor_on_device(pid_t process_id, dev_t device);
+
 // Returns the thread's process and then its ancestors, as far as /proc shows them.
 std::vector<pid_t> list_ancestry(pid_t thread_id);
 

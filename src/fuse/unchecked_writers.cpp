@@ -13,27 +13,25 @@ namespace {
 // Beyond it, the shortest ranges are dropped, so that a repetition of every write leaves none.
 constexpr size_t kMaxFailedRangeCount = 1024;
 
-bool is_error_ignored(const Request& request, const DirectWrite& write, const Error& error) {
-  // After kDataLost, every fsync() of the handle fails. ompio never uses O_APPEND.
-  if (error.code == ErrorCode::kDataLost || (write.flags & O_APPEND) != 0) return false;
+// Returns kOther if the write needs no mark.
+CallOrigin find_write_origin(const Request& request, const DirectWrite& write) {
+  if ((write.flags & O_APPEND) != 0) return CallOrigin::kOther;  // ompio never uses it.
   // The thread of an abandoned request has left its call, and may have repeated the write.
   const ActiveRequest& active_request = ActiveRequest::get_current();
-  if (request.must_restart() || active_request.is_abandoned()) return false;
+  if (request.must_restart() || active_request.is_abandoned()) return CallOrigin::kOther;
   announce_blocking();
-  return find_call_origin(request.get_thread_id()) != CallOrigin::kOther &&
-         !active_request.is_abandoned();
+  const CallOrigin origin = find_call_origin(request.get_thread_id());
+  return active_request.is_abandoned() ? CallOrigin::kOther : origin;
 }
 
 // Returns false if no metadata server has confirmed the mark yet.
-Task<bool> mark_failed_write(client::File& file, ByteRange range) {
+Task<bool> mark_failed_write(client::File& file, ByteRange range, CallOrigin origin) {
   RangeSet ranges;
   ranges.add_range(range);
-  const Status status = co_await file.report_lost_ranges(std::move(ranges));
+  // Any other caller may handle the error, and rely on the older bytes.
+  const bool hides_older_bytes = origin == CallOrigin::kOmpio;
+  const Status status = co_await file.report_lost_ranges(std::move(ranges), hides_older_bytes);
   co_return status&& file.get_attributes().is_incomplete();
-}
-
-Task<bool> is_marked_incomplete(client::File& file) {
-  co_return file.get_attributes().is_incomplete();
 }
 
 }  // namespace
@@ -47,12 +45,14 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
     handle.failed_write_ranges.remove_range(range);
     return;
   }
-  // A handle that has lost only a lock leaves no mark, also after the lock's release.
-  if (has_error(status, ErrorCode::kDataLost) && !request.must_restart() &&
-      !request.get_file_system().context.run_task(is_marked_incomplete(*handle.file))) {
-    signal_ignored_write_error(request.get_thread_id());
+  // A handle that has lost writes or a lock gets no new layout, which a mark of `range` would need.
+  // An earlier mark does not suffice, because another writer can clear it.
+  if (has_error(status, ErrorCode::kDataLost)) {
+    if (!request.must_restart()) signal_ignored_write_error(request.get_thread_id());
+    return;
   }
-  if (!is_error_ignored(request, write, status.error())) return;
+  const CallOrigin origin = find_write_origin(request, write);
+  if (origin == CallOrigin::kOther) return;
   // The kernel sends no further request of the call, and ompio does not repeat a short write.
   const ByteRange call_range = extend_to_call_end(request.get_thread_id(), range);
   const ByteRange lost_range = ActiveRequest::get_current().is_abandoned() ? range : call_range;
@@ -62,7 +62,8 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
     handle.failed_write_ranges.remove_shortest_ranges(kMaxFailedRangeCount);
     handle.has_failed_writes = true;
   }
-  if (!request.get_file_system().context.run_task(mark_failed_write(*handle.file, lost_range))) {
+  if (!request.get_file_system().context.run_task(
+          mark_failed_write(*handle.file, lost_range, origin))) {
     handle.has_unconfirmed_mark = true;
   }
 }

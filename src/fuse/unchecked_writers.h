@@ -11,8 +11,9 @@ namespace leasefs::fuse {
 void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
                          const Status& status);
 
-// Call it before the reply to a WRITE request that is refused because of a lost lock. It sends
-// SIGBUS if ompio may have made the call. A mark could make the next lock holder's file incomplete.
+// Call it before the reply to a WRITE request that is refused because of a lost lock or write. It
+// sends SIGBUS if ompio may have made the call. A mark could make the next lock holder's file
+// incomplete.
 void signal_ignored_write_error(pid_t thread_id);
 
 // For fsync(), after its commit. Fails once if `handle` has not repeated such a write and the file

@@ -47,9 +47,7 @@ def write_until_enospc(path: Path) -> None:
                     raise
 
 
-@pytest.mark.parametrize("quota_mib", [100, pytest.param(1, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="data sieving reads the older bytes of the marked range and writes them back"))])
+@pytest.mark.parametrize("quota_mib", [100, 1])
 def test_collective_write_of_other_blocks_preserves_the_mark_of_a_refused_write(
         start_cluster: Callable[..., Cluster], program: Path, quota_mib: int) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)

@@ -14,10 +14,7 @@ from support.processes import pause_process, wait_until
 BLOCK_SIZE = 4096
 
 
-# Not strict: the commit by age can save the header before the pause.
-@pytest.mark.parametrize("has_pause", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="a write that fails with kDataLost on a marked file gets neither a mark nor SIGBUS"))])
+@pytest.mark.parametrize("has_pause", [False, True])
 def test_ompio_write_after_a_lost_write_is_saved_or_marked(
         start_cluster: Callable[..., Cluster], tmp_path: Path, has_pause: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease=f"{LEASE_SECONDS}s")

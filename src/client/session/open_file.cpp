@@ -250,10 +250,10 @@ class OpenFile final : public File {
     for (const WritePiece& piece : pieces) {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
     }
-    return report_lost_ranges(std::move(ranges));
+    return report_lost_ranges(std::move(ranges), /*hides_older_bytes=*/false);
   }
 
-  Task<Status> report_lost_ranges(RangeSet ranges) override {
+  Task<Status> report_lost_ranges(RangeSet ranges, bool hides_older_bytes) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     if (ranges.is_empty()) co_return Status();
     const ByteRange range = ranges.get_ranges().front().get_hull(ranges.get_ranges().back());
@@ -261,8 +261,9 @@ class OpenFile final : public File {
       co_return make_error(ErrorCode::kFileTooLarge, "the lost ranges end at {}, above {}",
                            range.end, kMaxFileSize);
     }
-    const Status status = co_await run_on_handle<Status>(
-        [&](Handle& handle) { return report_ranges(handle.get_layout(), range, ranges); });
+    const Status status = co_await run_on_handle<Status>([&](Handle& handle) {
+      return report_ranges(handle.get_layout(), range, ranges, hides_older_bytes);
+    });
     const Layout& layout = handle_->get_layout();
     if (status || is_closed_ || layout.get_ticket().empty()) co_return status;
     // A handle that has lost writes or locks gets no new layout. The metadata server then takes the
@@ -390,13 +391,19 @@ class OpenFile final : public File {
   }
 
   // The report needs a writable ticket and a stamp, as a write to `hull` would.
-  Task<Status> report_ranges(Layout& layout, ByteRange hull, RangeSet ranges) {
+  Task<Status> report_ranges(Layout& layout, ByteRange hull, RangeSet ranges,
+                             bool hides_older_bytes) {
     Backoff backoff = layout.create_backoff();
     std::optional<Stamp> stamp;
     while (!layout.permits(hull, pb::IOMODE_WRITE) || !(stamp = layout.take_stamps(1))) {
       CO_RETURN_IF_ERROR(co_await layout.request_segment(hull, hull, pb::IOMODE_WRITE, backoff));
     }
-    session_.get_loss_reporter().report_ranges(layout, std::move(ranges), *stamp);
+    std::vector<pb::LostWrite> writes;
+    if (hides_older_bytes) {  // The reporter clips the write to `ranges`.
+      *writes.emplace_back().mutable_range() = encode_range(hull);
+      writes.back().set_stamp(stamp->time);
+    }
+    session_.get_loss_reporter().report_ranges(layout, std::move(ranges), *stamp, writes);
     co_return co_await session_.get_loss_reporter().wait_until_reported();
   }
 

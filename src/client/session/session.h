@@ -110,7 +110,9 @@ class File {
 
   // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
   virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
-  virtual Task<Status> report_lost_ranges(RangeSet ranges) = 0;
+  // With `hides_older_bytes`, reads of the earlier content of `ranges` fail too, provided that the
+  // handle can get a stamp for them.
+  virtual Task<Status> report_lost_ranges(RangeSet ranges, bool hides_older_bytes) = 0;
 
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
