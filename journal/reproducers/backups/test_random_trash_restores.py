@@ -38,6 +38,7 @@ class ModelFile:
     last_restriction: int = 0
     content: bytes = b""
     written_restriction: int | None = None
+    trash_directories: list[int] = dataclasses.field(default_factory=list)
     operations: list[str] = dataclasses.field(default_factory=list)
 
     def get_restriction(self) -> int:
@@ -85,6 +86,7 @@ class Workload:
         if not file.directories:
             self.cluster.run_command("undelete", f"/{file.name}/{file.last_directory}/file")
             file.directories.add(file.last_directory)
+            file.trash_directories.pop()
             return "undelete"
         source = self.generator.choice(sorted(file.directories))
         path, target_path = (self.root / f"{file.name}/{index}/file" for index in (source, target))
@@ -104,6 +106,7 @@ class Workload:
                 path.unlink()
             file.last_directory, file.last_restriction = source, file.get_restriction()
             file.directories = file.directories - {source}
+            file.trash_directories.append(source)
         if descriptor is not None:
             self.append_bytes(file, descriptor)
         return f"{name}:{source}"
@@ -120,7 +123,8 @@ def test_restore_restricts_exactly_the_exposed_files(
     workload.run_operations(FILE_COUNT * 2)
     backup_path = take_backup(cluster)
     backup_files = [dataclasses.replace(file, restrictions=list(file.restrictions),
-                                        directories=set(file.directories))
+                                        directories=set(file.directories),
+                                        trash_directories=list(file.trash_directories))
                     for file in workload.files]
     for file in workload.files:
         file.written_restriction = None
@@ -138,7 +142,7 @@ def test_restore_restricts_exactly_the_exposed_files(
         path = f"{file.name}/{directory}/file"
         if not backup_file.directories:
             cluster.run_command("undelete", "/" + path)
-            backup_file.directories.add(directory)
+            backup_file.directories.update(backup_file.trash_directories)
         expected_mode = 0o644
         if (file.written_restriction or 0) > backup_file.get_restriction():
             expected_mode &= ~EXPOSED_MODE_BITS[file.written_restriction]

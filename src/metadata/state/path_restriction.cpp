@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the time of a commit. Ignoring further names can only overestimate the restriction.
 constexpr size_t kMaxLinkDirectoryCount = 64;
+// Bounds the time of an adoption. Further trash entries count as unrestricted.
+constexpr size_t kMaxTrashEntryCount = 64;
 // Lower permission numbers carry no restriction.
 constexpr uint64_t kMinRestrictionNumber = uint64_t{1} << 40;
 constexpr uint64_t kRestrictionMask = 3;
@@ -38,6 +40,62 @@ PathRestriction get_restriction(const stored::Attributes& directory, uint32_t fi
   if ((directory.mode() & S_IXGRP) == 0) return PathRestriction::kOwner;
   return directory.group_id() == file_group_id ? PathRestriction::kFileGroup
                                                : PathRestriction::kOtherGroup;
+}
+
+// Returns the weakest restriction of the directories that were removed from `path` after `entry`,
+// any of which `undelete` may restore above it, or kNone if the trash has none.
+PathRestriction compute_removed_directory_restriction(const State& state,
+                                                      const stored::TrashEntry& entry,
+                                                      std::string_view path, uint32_t group_id) {
+  const auto& index = state.trash.get_path_index();
+  std::optional<PathRestriction> weakest;
+  size_t entry_count = 0;
+  for (auto key = index.lower_bound({path, entry.entry_id()});
+       key != index.end() && key->first == path; ++key) {
+    if (++entry_count > kMaxTrashEntryCount) return PathRestriction::kNone;
+    const Inode& removed = *state.find_inode(state.trash.find_entry(key->second)->file_id());
+    if (!removed.is_directory()) continue;
+    weakest = std::min(weakest.value_or(PathRestriction::kOwner),
+                       get_restriction(removed.attributes, group_id));
+  }
+  return weakest.value_or(PathRestriction::kNone);
+}
+
+// Returns the restriction that `entry` would have after an `undelete` to its former path.
+PathRestriction compute_undelete_restriction(const State& state, const stored::TrashEntry& entry) {
+  const uint32_t group_id = state.find_inode(entry.file_id())->attributes.group_id();
+  const std::string_view path = entry.path();
+  const Inode* directory = state.find_inode(kRootId);
+  PathRestriction strictest = get_restriction(directory->attributes, group_id);
+  for (size_t start = 1, end = path.find('/', start); end != std::string_view::npos;
+       start = end + 1, end = path.find('/', start)) {
+    const std::string name(path.substr(start, end - start));
+    const FileId* child_id = directory != nullptr ? find_value(directory->entries, name) : nullptr;
+    directory = child_id != nullptr ? state.find_inode(*child_id) : nullptr;
+    strictest = std::max(strictest, directory != nullptr && directory->is_directory()
+                                        ? get_restriction(directory->attributes, group_id)
+                                        : compute_removed_directory_restriction(
+                                              state, entry, path.substr(0, end), group_id));
+  }
+  return strictest;
+}
+
+// Like compute_path_restriction(), but a file that is only in the trash has the restriction of its
+// least restricted entry, because its directories may have changed since the removal.
+PathRestriction compute_reachable_restriction(const State& state, const File& file) {
+  if (state.find_inode(file.id)->link_count > 0 || !state.trash.has_inode(file.id)) {
+    return compute_path_restriction(state, file);
+  }
+  const auto& index = state.trash.get_inode_index();
+  PathRestriction weakest = PathRestriction::kOwner;
+  size_t entry_count = 0;
+  for (auto key = index.lower_bound({file.id, 0}); key != index.end() && key->first == file.id;
+       ++key) {
+    if (++entry_count > kMaxTrashEntryCount) return PathRestriction::kNone;
+    const stored::TrashEntry& entry = *state.trash.find_entry(key->second);
+    weakest = std::min(weakest, compute_undelete_restriction(state, entry));
+  }
+  return weakest;
 }
 
 }  // namespace
@@ -98,7 +156,7 @@ uint64_t advance_permissions_number(uint64_t number, PathRestriction restriction
 uint32_t compute_exposed_mode_bits(const State& state, const File& file, uint64_t number) {
   if (number < kMinRestrictionNumber) return 0;
   const auto recorded = static_cast<PathRestriction>(number & kRestrictionMask);
-  if (recorded <= compute_path_restriction(state, file)) return 0;
+  if (recorded <= compute_reachable_restriction(state, file)) return 0;
   return recorded == PathRestriction::kFileGroup ? S_IRWXO : S_IRWXG | S_IRWXO;
 }
 

@@ -27,7 +27,8 @@ void count_search_change(const Inode& inode, stored::Attributes& attributes);
 // Returns a number above `number` that carries `restriction`.
 uint64_t advance_permissions_number(uint64_t number, PathRestriction restriction);
 // Returns the mode bits that `file` must lose for bytes that were written under the permissions
-// with `number`, because its present directories admit more users.
+// with `number`, because its present directories admit more users. For a file that is only in the
+// trash, those are the directories into which `undelete` would return it.
 uint32_t compute_exposed_mode_bits(const State& state, const File& file, uint64_t number);
 
 }  // namespace leasefs::metadata

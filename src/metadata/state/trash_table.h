@@ -17,6 +17,7 @@ class TrashTable {
   // The second member of each is an entry id.
   using PathKey = std::pair<std::string_view, uint64_t>;
   using ExpiryKey = std::pair<int64_t, uint64_t>;
+  using InodeKey = std::pair<FileId, uint64_t>;
   using Entries = absl::btree_map<uint64_t, std::shared_ptr<const stored::TrashEntry>>;
 
   // Returns false if the entry's id is in use.
@@ -32,6 +33,7 @@ class TrashTable {
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] const absl::btree_set<PathKey>& get_path_index() const { return path_index_; }
   [[nodiscard]] const absl::btree_set<ExpiryKey>& get_expiry_index() const { return expiry_index_; }
+  [[nodiscard]] const absl::btree_set<InodeKey>& get_inode_index() const { return inode_index_; }
 
   // Nanoseconds by directory id. The deepest one above a removed name applies; 0 means no trash.
   absl::btree_map<FileId, int64_t> retention_times;
@@ -40,7 +42,7 @@ class TrashTable {
   Entries entries_;  // Shared, so that `path_index_` is also valid in a copy.
   absl::btree_set<PathKey> path_index_;
   absl::btree_set<ExpiryKey> expiry_index_;
-  absl::btree_set<std::pair<FileId, uint64_t>> inode_index_;
+  absl::btree_set<InodeKey> inode_index_;
 };
 
 }  // namespace leasefs::metadata
