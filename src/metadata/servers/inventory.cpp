@@ -54,6 +54,41 @@ bool is_abort_accepted(const stored::Restoration& restoration, const pb::Invento
          entry.last_committed_layout_id() / kRestoreIdGap > accepted_id / kRestoreIdGap;
 }
 
+// Returns the number of the last restore that a record of `entry` follows, or 0. Within one
+// history, it does not decrease with the version. `restoration` is any of the file's.
+uint64_t compute_history_number(const stored::Restoration& restoration,
+                                const pb::InventoryEntry& entry) {
+  const uint64_t number =
+      std::max(entry.last_committed_layout_id(), entry.last_aborted_layout_id()) / kRestoreIdGap;
+  if (entry.truncate().epoch() == 0) return number;
+  // A file's epochs count only the restores since its creation.
+  const uint64_t sum =
+      (restoration.first_id() / kRestoreIdGap) + get_generation(entry.truncate().epoch());
+  return std::max(number, sum - std::min<uint64_t>(sum, get_generation(restoration.first_epoch())));
+}
+
+// Returns the last id that can follow restore `history_number`. No layout has it.
+uint64_t make_history_id(uint64_t history_number) {
+  return ((history_number + 1) * kRestoreIdGap) - 1;
+}
+
+// Returns the history number of the replica that `known` describes. It is a lower bound unless
+// has_history_id() is true.
+uint64_t get_history_number(const stored::RestoredStripe& known) {
+  return known.last_aborted_layout_id() / kRestoreIdGap;
+}
+
+bool has_history_id(const stored::RestoredStripe& known) {
+  return known.last_aborted_layout_id() == make_history_id(get_history_number(known));
+}
+
+// Makes the whole file a hidden lost range. Unlike MarkDiverged, it does not fork the file, so the
+// stripes that are reported later are still adopted.
+void mark_stripe_diverged(stored::RestoredStripe& restored) {
+  restored.set_has_abort(true);
+  restored.set_last_aborted_layout_id(make_history_id(get_history_number(restored)));
+}
+
 stored::RestoredStripe describe_newer_replica(const stored::Restoration& restoration,
                                               const Stripe& stripe,
                                               const pb::InventoryEntry& entry) {
@@ -75,11 +110,49 @@ stored::RestoredStripe describe_newer_replica(const stored::Restoration& restora
   } else if (known.version() == 0 && restoration.has_last_permissions_number()) {
     restored.set_last_permissions_number(restoration.last_permissions_number());
   }
-  restored.set_last_aborted_layout_id(entry.last_aborted_layout_id());
+  restored.set_last_aborted_layout_id(
+      restored.has_abort() ? entry.last_aborted_layout_id()
+                           : make_history_id(compute_history_number(restoration, entry)));
   restored.set_used_stripe_count(entry.used_stripe_count());
   if (entry.has_visible_bytes()) restored.set_visible_bytes(entry.visible_bytes());
   add_uncommitted_ranges(restoration, stripe, entry, restored);
   return restored;
+}
+
+// For a file that is not forked. True if `entry` and the adopted replica of its stripe belong to
+// different histories, and the one of the later history has no higher version.
+bool conflicts_with_adopted_replica(const File& file, const pb::InventoryEntry& entry) {
+  const stored::Restoration& restoration = file.restorations.back();
+  const stored::RestoredStripe& known = find_restored_stripe(restoration, entry.stripe());
+  if (known.version() == 0) return false;
+  const uint64_t number = compute_history_number(restoration, entry);
+  if (number < get_history_number(known)) return entry.version() >= known.version();
+  return number > get_history_number(known) && has_history_id(known) &&
+         entry.version() <= known.version();
+}
+
+// True if the last restoration of `file`, which is not forked, has adopted a replica of `stripe`
+// that has no record from after the previous restoration.
+bool has_adopted_late_replica(const File& file, uint32_t stripe) {
+  if (file.restorations.size() < 2) return false;
+  const stored::RestoredStripe& known = find_restored_stripe(file.restorations.back(), stripe);
+  return known.version() > 0 && has_history_id(known) &&
+         get_history_number(known) < file.restorations.rbegin()[1].first_id() / kRestoreIdGap;
+}
+
+// For a file that is not forked. True if `entry` is ahead, and its adoption needs a mark.
+bool may_supersede_other_history(const File& file, const pb::InventoryEntry& entry) {
+  const stored::Restoration& restoration = file.restorations.back();
+  const stored::RestoredStripe& known = find_restored_stripe(restoration, entry.stripe());
+  if (known.has_abort() && has_history_id(known)) return true;
+  if (file.restorations.size() < 2) return false;
+  const stored::Restoration& previous = file.restorations.rbegin()[1];
+  if (find_missed_restoration(file, entry) == &previous) {
+    // A stripe without a version gets no record of a truncate.
+    return find_restored_stripe(previous, entry.stripe()).version() == 0;
+  }
+  return has_adopted_late_replica(file, entry.stripe()) &&
+         compute_history_number(restoration, entry) == previous.first_id() / kRestoreIdGap;
 }
 
 // For a file that is not forked. Returns nullopt if `entry` adds nothing.
@@ -87,7 +160,11 @@ std::optional<stored::RestoredStripe> merge_entry(const File& file, ServerId ser
                                                   const pb::InventoryEntry& entry) {
   const stored::Restoration& restoration = file.restorations.back();
   const Stripe& stripe = file.stripes[entry.stripe()];
-  if (entry.version() > stripe.version) return describe_newer_replica(restoration, stripe, entry);
+  if (entry.version() > stripe.version) {
+    stored::RestoredStripe newer = describe_newer_replica(restoration, stripe, entry);
+    if (may_supersede_other_history(file, entry)) mark_stripe_diverged(newer);
+    return newer;
+  }
   if (entry.version() < stripe.get_trimmed_version()) return std::nullopt;
   stored::RestoredStripe known = find_restored_stripe(restoration, entry.stripe());
   known.set_stripe(entry.stripe());
@@ -110,19 +187,50 @@ bool has_same_permissions(const State& state, const File& file,
          compute_exposed_mode_bits(state, file, permissions.number()) == 0;
 }
 
-// True if the two histories of a forked file have only committed to different stripes, and have not
-// both recorded new permissions that differ.
-bool are_histories_disjoint(const State& state, const File& file,
-                            const stored::Restoration& restoration, const pb::InventoryEntry& entry,
-                            const stored::RestoredStripe& newer) {
-  const stored::RestoredStripe& known = find_restored_stripe(restoration, newer.stripe());
+// True if neither history of `restoration` has truncated the file, `newer` has only commits, and
+// the histories have not both recorded new permissions that differ.
+bool are_histories_compatible(const State& state, const File& file,
+                              const stored::Restoration& restoration,
+                              const pb::InventoryEntry& entry,
+                              const stored::RestoredStripe& newer) {
   const bool have_permissions_diverged =
       newer.has_last_permissions_number() &&
       entry.permissions().number() > newer.last_permissions_number() &&
       !has_same_permissions(state, file, entry.permissions());
-  return &restoration == &file.restorations.back() && !restoration.is_truncated() &&
-         file.stripes[newer.stripe()].version == known.version() && !have_permissions_diverged &&
-         !newer.has_truncate() && !newer.has_abort() && newer.uncommitted_ranges().empty();
+  return !restoration.is_truncated() && !have_permissions_diverged && !newer.has_truncate() &&
+         !newer.has_abort() && newer.uncommitted_ranges().empty();
+}
+
+// True if the two histories of a forked `restoration` are compatible, and have only committed to
+// different stripes.
+bool are_histories_disjoint(const State& state, const File& file,
+                            const stored::Restoration& restoration, const pb::InventoryEntry& entry,
+                            const stored::RestoredStripe& newer) {
+  return file.stripes[newer.stripe()].version ==
+             find_restored_stripe(restoration, newer.stripe()).version() &&
+         are_histories_compatible(state, file, restoration, entry, newer);
+}
+
+// True if `entry`, which is ahead of the fork of `restoration`, may have been adopted between the
+// backup and the last restore. `file` is not forked since that restore.
+bool may_have_been_adopted(const State& state, const File& file,
+                           const stored::Restoration& restoration, const pb::InventoryEntry& entry,
+                           const stored::RestoredStripe& newer) {
+  if (&restoration + 1 != &file.restorations.back()) return false;
+  if (!has_adopted_late_replica(file, entry.stripe())) {
+    return are_histories_disjoint(state, file, restoration, entry, newer);
+  }
+  return entry.version() <= file.stripes[entry.stripe()].version ||
+         are_histories_compatible(state, file, restoration, entry, newer);
+}
+
+// True if the metadata has seen the version of `entry` on this server: a record is trimmed only
+// once every writable replica has it.
+bool is_version_confirmed(const File& file, ServerId server_id, const pb::InventoryEntry& entry) {
+  const StripePlacement stripe = file.placement.stripes[entry.stripe()];
+  const ReplicaPlacement* replica = find_replica(stripe, server_id);
+  return replica != nullptr && replica->state == pb::REPLICA_IN_SYNC &&
+         entry.version() == file.stripes[entry.stripe()].get_trimmed_version();
 }
 
 // False if only records that change no byte have followed the backup.
@@ -136,12 +244,14 @@ bool may_have_changed_content(const stored::Restoration& restoration,
          !newer.uncommitted_ranges().empty();
 }
 
-// True if the later records of `entry` neither change the forked `file` nor show a missing stripe.
+// True if the later records of `entry` neither change `file` nor show a missing stripe.
 bool is_replica_redundant(const State& state, const File& file,
                           const stored::Restoration& restoration, const pb::InventoryEntry& entry,
                           const stored::RestoredStripe& newer) {
-  const auto known_stripe_count = std::ranges::count_if(
-      restoration.stripes(), [](const auto& stripe) { return stripe.version() > 0; });
+  const auto known_stripe_count =
+      file.is_restored
+          ? std::ssize(file.stripes.get_entries())
+          : std::ranges::count_if(restoration.stripes(), &stored::RestoredStripe::version);
   return &restoration == &file.restorations.back() &&
          !may_have_changed_content(restoration, entry, newer) &&
          entry.last_aborted_layout_id() < restoration.first_open_layout_id() &&
@@ -190,6 +300,24 @@ pb::ReportInventory::Action reject_replica(Term& term, const File& file, ServerI
   return pb::ReportInventory::SET_ASIDE;
 }
 
+// For a file that is not forked.
+pb::ReportInventory::Action reject_conflicting_replica(Term& term, const File& file,
+                                                       ServerId server_id,
+                                                       const pb::InventoryEntry& entry) {
+  spdlog::error(
+      "file {} has diverged: {} has version {} of stripe {}, and an earlier restore separates it "
+      "from the adopted replica. That replica is set aside, and the file is incomplete",
+      file.id, term.state.get_server(server_id).name(), entry.version(), entry.stripe());
+  stored::RestoredStripe known = find_restored_stripe(file.restorations.back(), entry.stripe());
+  mark_stripe_diverged(known);
+  // The change names a server of the placement, so that it adds no replica.
+  const StripePlacement stripe = file.placement.stripes[entry.stripe()];
+  pb::InventoryEntry key;
+  key.set_stripe(entry.stripe());
+  keep_replica(term, file, stripe.replicas.front().server_id, key, known);
+  return pb::ReportInventory::SET_ASIDE;
+}
+
 }  // namespace
 
 void mark_file_diverged(Term& term, const File& file, uint64_t end_offset) {
@@ -215,17 +343,27 @@ pb::ReportInventory::Action process_inventory_entry(Term& term, ServerId server_
   if (restoration == nullptr) return entry.version() > stripe.version ? reject() : keep({});
   // A writer may have relied on the size and the bytes that it saw.
   const bool is_written = may_have_uncommitted_batches(*file);
-  if (file->is_restored && restoration == &file->restorations.back()) {
+  const bool is_last_restoration = restoration == &file->restorations.back();
+  if (file->is_restored && is_last_restoration) {
+    if (conflicts_with_adopted_replica(*file, entry)) {
+      return is_written ? reject() : reject_conflicting_replica(term, *file, server_id, entry);
+    }
     if (!is_written) return keep(merge_entry(*file, server_id, entry));
-    return entry.version() > stripe.version ? reject() : keep({});
-  }
-  if (entry.version() <= find_restored_stripe(*restoration, entry.stripe()).version()) {
+    if (entry.version() <= stripe.version) return keep({});
+  } else if (entry.version() <= find_restored_stripe(*restoration, entry.stripe()).version()) {
     return keep({});
   }
   if (restoration->is_emptied()) return pb::ReportInventory::REMOVE;
   const stored::RestoredStripe newer = describe_newer_replica(*restoration, stripe, entry);
-  if (!is_written && are_histories_disjoint(term.state, *file, *restoration, entry, newer)) {
-    return keep(newer);
+  if (is_last_restoration) {
+    if (!is_written && are_histories_disjoint(term.state, *file, *restoration, entry, newer)) {
+      return keep(newer);
+    }
+  } else if (is_version_confirmed(*file, server_id, entry)) {
+    return keep({});
+  } else if (file->is_restored && !is_written &&
+             may_have_been_adopted(term.state, *file, *restoration, entry, newer)) {
+    return keep(merge_entry(*file, server_id, entry));
   }
   return is_replica_redundant(term.state, *file, *restoration, entry, newer)
              ? pb::ReportInventory::SET_ASIDE
