@@ -67,8 +67,8 @@ bool is_temporary(std::string_view name) {
   if (!name.ends_with(kTemporarySuffix)) return false;
   name.remove_suffix(kTemporarySuffix.size());
   return name == kIdentityName || name == kKeyPoliciesName || name == kServerListName ||
-         name == kWriteNoticesName || name.starts_with(SegmentPool::kSparePrefix) ||
-         ReplicaKey::parse_log_name(name);
+         name == kWriteNoticesName || name == kReservedNoticesName ||
+         name.starts_with(SegmentPool::kSparePrefix) || ReplicaKey::parse_log_name(name);
 }
 
 }  // namespace

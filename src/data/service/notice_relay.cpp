@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "data/disk/directory.h"
 #include "data/service/message_file.h"
 
 namespace leasefs::data {
@@ -76,40 +75,51 @@ Task<> NoticeRelay::update_disk(DiskPointer disk, DiskState& state) {
   if (state.loaded_disk.lock() != disk) {
     Result<Notices> loaded = co_await load_notices(disk);
     if (!loaded) co_return;
-    for (const auto& [key, loaded_end] : *loaded) {
-      uint64_t& announced_end = notices_[key];
-      announced_end = std::max(announced_end, loaded_end);
-    }
+    merge_notices(*loaded);
     state.loaded_disk = disk;
+    state.reserve = ReservedMessageFile(kReservedNoticesName);
     state.saved_notices = std::move(*loaded);
     // The file is corrupt, or of another cluster.
     if (disk->has_notice_file() && state.saved_notices->empty()) state.saved_notices.reset();
   }
-  while (state.saved_notices != notices_) {
-    state.saved_notices.reset();
-    Notices notices = notices_;
-    const Status status = co_await save_notices(disk, notices);
-    if (!status && !state.has_save_failed) {
-      spdlog::warn("cannot save {} write notices in {}: {}", notices.size(), disk->get_path(),
-                   status.error().message);
-    }
-    state.has_save_failed = !status;
-    if (!status) co_return;
-    state.saved_notices = std::move(notices);
+  if (!state.reserve.is_loaded()) {
+    const Result<std::string> body = co_await state.reserve.load_message(disk->get_storage());
+    if (body) merge_notices(parse_notices(*body));
   }
+  Notices notices;
+  do {
+    notices = notices_;
+    co_await update_files(disk, state, notices);
+  } while (notices != notices_);
+}
+
+Task<> NoticeRelay::update_files(DiskPointer disk, DiskState& state, const Notices& notices) {
+  Status status;
+  if (state.saved_notices != notices) {
+    state.saved_notices.reset();
+    status = co_await save_notices(disk, notices);
+    if (status) state.saved_notices = notices;
+  }
+  co_await state.reserve.allocate_file(disk->get_storage());
+  std::string content = status ? std::string() : serialize_notices(notices);
+  const Status reserve_status =
+      co_await state.reserve.save_message(disk->get_storage(), std::move(content));
+  if (!status && !state.has_save_failed) {
+    spdlog::warn("cannot save {} write notices in {}: {}; using the file '{}'", notices.size(),
+                 disk->get_path(), status.error().message, kReservedNoticesName);
+  }
+  if (!status && !reserve_status && !state.has_reserve_failed) {
+    spdlog::error("a restart would lose write notices of {}: {}", disk->get_path(),
+                  reserve_status.error().message);
+  }
+  state.has_save_failed = !status;
+  state.has_reserve_failed = !status && !reserve_status;
 }
 
 Task<Result<NoticeRelay::Notices>> NoticeRelay::load_notices(DiskPointer disk) {
-  Notices notices;
-  if (!disk->has_notice_file()) co_return notices;
+  if (!disk->has_notice_file()) co_return Notices();
   CO_ASSIGN_OR_RETURN(const std::string body, co_await load_message_file(disk, kWriteNoticesName));
-  pb::StoredNotices stored;
-  if (stored.ParseFromString(body) && stored.cluster_id() == disks_.get_identity().cluster_id()) {
-    for (const pb::ForwardNotices::Notice& notice : stored.notices()) {
-      notices[{notice.layout_id(), notice.announced_transaction()}] = notice.announced_end();
-    }
-  }
-  co_return notices;
+  co_return parse_notices(body);
 }
 
 Task<Status> NoticeRelay::save_notices(DiskPointer disk, const Notices& notices) {
@@ -118,10 +128,33 @@ Task<Status> NoticeRelay::save_notices(DiskPointer disk, const Notices& notices)
     const Status status = co_await disk->get_storage().get_disk().remove_file(kWriteNoticesName);
     co_return has_error(status, ErrorCode::kNotFound) ? Status() : status;
   }
+  co_return co_await save_message_file(disk, kWriteNoticesName, serialize_notices(notices));
+}
+
+void NoticeRelay::merge_notices(const Notices& notices) {
+  for (const auto& [key, loaded_end] : notices) {
+    uint64_t& announced_end = notices_[key];
+    announced_end = std::max(announced_end, loaded_end);
+  }
+}
+
+NoticeRelay::Notices NoticeRelay::parse_notices(const std::string& body) const {
+  Notices notices;
+  pb::StoredNotices stored;
+  if (stored.ParseFromString(body) && stored.cluster_id() == disks_.get_identity().cluster_id()) {
+    for (const pb::ForwardNotices::Notice& notice : stored.notices()) {
+      notices[{notice.layout_id(), notice.announced_transaction()}] = notice.announced_end();
+    }
+  }
+  return notices;
+}
+
+std::string NoticeRelay::serialize_notices(const Notices& notices) const {
+  if (notices.empty()) return "";
   pb::StoredNotices stored;
   stored.set_cluster_id(disks_.get_identity().cluster_id());
   encode_notices(notices, stored);
-  co_return co_await save_message_file(disk, kWriteNoticesName, stored.SerializeAsString());
+  return stored.SerializeAsString();
 }
 
 }  // namespace leasefs::data

@@ -351,6 +351,10 @@ class ReturningDiskTest : public DamageTest {
     simulator_.run_for(30s);
     for (const size_t host : {0, 1}) EXPECT_TRUE(has_bytes(read_content(host), content_));
     EXPECT_NE(hosts_[0].disk.has_file(kLogName), hosts_[0].disks.get_disk(1).has_file(kLogName));
+    // The removal of the other copy is not synced, and only the remaining one is to be checked.
+    for (const size_t index : {0, 1}) {
+      get_value(simulator_.run_task(hosts_[0].disks.get_disk(index).sync_directory()));
+    }
     expect_intact_replica();
   }
 };
