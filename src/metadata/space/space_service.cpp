@@ -488,18 +488,30 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
   return absent_target_id;
 }
 
+bool SpaceService::is_replacement_syncing(const File& file, ServerId server_id) const {
+  const auto is_syncing = [&](const ReplicaPlacement& replica) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    return replica.server_id != server_id && replica.state == pb::REPLICA_SYNCING &&
+           server.is_up() && !server.report.is_full();
+  };
+  return std::ranges::any_of(file.placement.stripes.find_stripes(server_id), [&](uint32_t stripe) {
+    const StripePlacement placement = file.placement.stripes[stripe];
+    return std::ranges::count_if(placement.replicas, is_syncing) >= file.mirror_count;
+  });
+}
+
 bool SpaceService::move_replicas(const Layout& layout, ServerId server_id,
                                  uint64_t required_bytes) {
   const File& file = term_.state.files.at(layout.file_id);
   const std::optional<ServerId> target_id = find_move_target(file, server_id, required_bytes);
-  if (!target_id) return false;
+  if (!target_id) return is_replacement_syncing(file, server_id);
   if (!servers_.get_server(*target_id).is_up()) return true;
   const uint64_t epoch = file.placement.epoch;
   pb::LayoutError::Request report;
   report.set_server_id(server_id);
   report.set_is_full(true);
   std::ignore = repair_.reject_server(layout, report);  // The epoch tells the outcome.
-  return file.placement.epoch != epoch;
+  return file.placement.epoch != epoch || is_replacement_syncing(file, server_id);
 }
 
 }  // namespace leasefs::metadata

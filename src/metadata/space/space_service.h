@@ -79,7 +79,9 @@ class SpaceService {
   void start_commit_round();
   [[nodiscard]] std::optional<ServerId> find_move_target(const File& file, ServerId server_id,
                                                          uint64_t required_bytes) const;
-  // Returns true if the file's placement has changed, or can once a server is back.
+  // True if a full set of other servers is copying one of the stripes that the server has.
+  [[nodiscard]] bool is_replacement_syncing(const File& file, ServerId server_id) const;
+  // Returns true if the file's placement has changed, or can once a server is back or a copy ends.
   bool move_replicas(const Layout& layout, ServerId server_id, uint64_t required_bytes);
 
   Term& term_;

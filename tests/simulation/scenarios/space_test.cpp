@@ -247,6 +247,26 @@ TEST_P(SpaceTest, GrantsSurviveRestartOfAllDataServers) {
   fill_concurrently([&] { interrupt_power_of_data_servers(); });
 }
 
+TEST_P(SpaceTest, WriteWaitsWhileTheLastInSyncReplicaLeavesAFullDisk) {
+  Writer& writer = open_writer("/file", 1);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, kMiB)), is_ok());
+  simulator.run_for(2s);
+  for (const auto& machine : cluster.get_data_machines()) {
+    SimulatedDisk& disk = machine->get_disk();
+    if (disk.get_used_bytes() >= kMiB) {
+      disk.get_options().capacity_bytes = 64 * kKiB;  // Still full without the replica.
+    } else {
+      disk.get_options().bytes_per_second = 300 * kKiB;
+    }
+  }
+  simulator.run_for(1500ms);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, kMiB, 2 * kMiB), 60s), is_ok());
+  for (const auto& machine : cluster.get_data_machines()) {
+    machine->get_disk().get_options().bytes_per_second = 0;
+  }
+  expect_saved(writer);
+}
+
 TEST_P(SpaceTest, ServersThatAreDownGrantOnlyTheirFreeSpace) {
   Writer& writer = open_writer("/file");
   ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 4 * kKiB), 1s), is_ok());
