@@ -269,3 +269,35 @@ This edit has been applied as `test_df_shows_all_the_space_of_two_disks`.
 This strict expected failure once passed in `.ci/run`. Nothing waited for the reader's `open`, so that probably followed the loss of the lock. It also often failed at the holder's `fsync`,
 which can succeed without writes before the mount has noticed the expiry. `f22e237` waits for the `open` and lets the holder read first; 8 of 8 runs then failed at the reader's assertion.
 An independent reviewer, a model, judged it as strict. Its remark is not applied: the mark also accepts a failure of the holder's assertions.
+
+## Changes from `0ba6e3f` to `9f66d21`, and those of `97983c5` and `92c9c7e`
+
+An independent reviewer, a model, read each changed line of the existing tests. It ran the two seed-dependent unit tests with 30 seeds, with and without the notice reserve.
+
+### Loosened
+
+This edit has been applied.
+
+| Change | What it now misses | Smallest edit |
+| --- | --- | --- |
+| `GarbageOnLargeDiskIsFreedEachMinute` limits the log to 16 MiB, not the disk to 24 MiB (`97983c5`) | The old bound was wrong: 17 of 30 seeds exceed it without the reserve, by up to 40 MiB of a spare segment and preallocated blocks, while the log has 13 MiB. But the new assertion trusts the server's own counter, so it misses segments that stay on the disk | Also limit the disk to 16 MiB after 30 idle seconds. All 30 seeds then use at most 5.1 MiB |
+
+### Accepted
+
+| Change | Verdict |
+| --- | --- |
+| `ReturningDiskTest` syncs both directories before the power loss (`97983c5`) | The old test was wrong: 10 of 30 seeds fail with and without the reserve, and none with the sync. The power loss undid the removal of the damaged copy. In the seed that was traced, the first read after the start then gave a checksum error, and a read 300 ms later the right bytes, with the mirror still down. No data is lost and no wrong byte is returned. No test asserts that recovery in this sequence |
+| Three limits on the bytes of a simulated disk leave out `write-notices-reserve` (`97983c5`) | As strict. The limits are unchanged, and only that name is exempt, not its temporary file |
+| `test_relayed_notice_survives_a_restart_of_mirrors_with_full_disks` loses its expected-failure mark (`97983c5`) | Stricter. It did not wait for the reserve before it filled the disks, and now does. In 12 runs, the file preceded the end of `wait_until_healthy` by only 55 to 97 ms |
+| `space_test.cpp` (`92c9c7e`) | It only gains a test |
+| `test_restart_removes_temporary_message_files` waits for the server list (`6a13e6c`) | Stricter: a new save can no longer replace the test's `servers.tmp`. It checks three fixed names, so the reserve's temporary file cannot fail it. No test checks that a start removes that file |
+| `test_sparse_file_with_one_intact_mirror_is_readable_after_a_restore` moves only `.log` and `.seg` files (`524613f`) | As strict. The old set could include a late `servers`, which is no replica. The mark of two cases would also accept a failure of the new `assert paths`, but three unmarked cases share it |
+| Five cases of three MPI test files lose their expected-failure marks (`6015485`) | Stricter, with the same bodies. `READ_ONLY_PROGRAM` only gains a command |
+
+### Changed by the reviewer
+
+`test_available_space_with_one_mirror_fits[disk_counts1]` was a strict expected failure, and passed in 11 of 11 runs with `92c9c7e`: 361 to 369 MiB fit where `df` shows 360 MiB, against 245 MiB before.
+With a margin of 1 MiB it cannot be required to pass, so its mark is now not strict. The assertion is the same. Nobody else has reviewed this change.
+
+By reading, the reserve adds no race to another system test. Copies of a running server's directory ignore `*.tmp` or follow a delay of 3 s, and comparisons of directory listings
+select replica files or follow long writes.

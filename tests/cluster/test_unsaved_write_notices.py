@@ -35,6 +35,7 @@ def test_relayed_notice_survives_a_restart_of_mirrors_with_full_disks(
         pytest.skip("mounting a tmpfs needs root")
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="8s")
     limit_disk_sizes(cluster, 128 << 20, request.addfinalizer)
+    wait_for_reserves(cluster)
     writer = cluster.start_client("writer")
     writer.write_file("/state", b"old")
     file = writer.open_file("/new", "w")

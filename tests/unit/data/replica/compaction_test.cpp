@@ -175,6 +175,9 @@ TEST_F(BusyCompactionTest, GarbageOnLargeDiskIsFreedEachMinute) {
   overwrite_bytes(70, 1s);
   // The size of the log. Spare segments and preallocated blocks depend on the random latencies.
   EXPECT_LT(get_state(0).heartbeat.used_bytes(), 16 * kMiB);
+  // An idle server releases both, so a segment that was never removed would exceed this limit.
+  simulator_.run_for(30s);
+  EXPECT_LT(hosts_[0].disk.get_used_bytes(), 16 * kMiB);
   EXPECT_TRUE(has_bytes(read_content(0), content_));
 }
 
