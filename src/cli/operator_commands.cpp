@@ -101,7 +101,10 @@ Result<ClusterStatus> wait_until_done(
   std::pair<uint64_t, uint64_t> last_counters;
   auto last_progress_time = Clock::now();
   while (true) {
+    const auto request_time = Clock::now();
     ASSIGN_OR_RETURN(auto status, admin_client.get_status());
+    // The wait for a metadata server is no evidence of an obstacle.
+    last_progress_time += Clock::now() - request_time;
     const Progress progress = measure(status);
     if (progress.is_done) return status;
     const uint64_t copied_bytes = sum_copied_bytes(status);

@@ -3,16 +3,12 @@
 import os
 import time
 
-import pytest
-
 from cluster.test_operator_procedures import StartCluster
 from cluster.workloads import MIB
 
 OUTAGE_SECONDS = 6  # Exceeds the 5 s for which `drain --wait` tolerates an obstacle.
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the outage counts as time in which the drain was blocked")
 def test_waiting_drain_outlasts_a_metadata_outage(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     file = cluster.start_client().open_file("/file", "w")  # Its replicas wait for move_delay.
