@@ -145,6 +145,7 @@ Open:
 
 - [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
 - [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bug-clock-query-read-latency.md)
+- [A count record on a late replica still marks a changed or open file (open)](bug-count-record-still-marks-file.md)
 - [A deposed metadata server's stopped clock validates expired tickets (open)](bug-deposed-clock-source.md)
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bug-df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
@@ -164,8 +165,7 @@ Open:
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
 - [A refused ompio write of an instrumented program leaves no mark (open)](bug-ompio-instrumented-programs.md)
-- [An Open MPI read succeeds without data after the mount has ended (open)](bug-ompio-read-after-mount-exit.md)
-- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (open)](bug-ompio-refused-overwrite.md)
+- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)](bug-ompio-refused-overwrite.md)
 - [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bug-ompio-shared-pointer.md)
 - [The blocks that ompio skips after a failed write read as zeros (open)](bug-ompio-skipped-system-calls.md)
 - [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bug-ompio-unrecognized.md)
@@ -174,6 +174,7 @@ Open:
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bug-restart-during-reassigned-copy.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
+- [A second restore of one backup replaces a commit with a replica of the older history (open)](bug-second-restore-prefers-older-history.md)
 - [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bug-stale-ompio-address.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
 - [syncfs commits nothing (open)](bug-syncfs.md)
@@ -229,6 +230,7 @@ Fixed; an entry names any part that remains:
 - [A drain deleted a source that it could not read](bug-drain-of-unreadable-source.md)
 - [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
 - [A drain fills one disk of its target, and `--wait` hangs](bug-drain-to-fragmented-disks-hangs.md)
+- [`drain --wait` fails after a metadata outage](bug-drain-wait-after-metadata-outage.md)
 - [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
 - [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
 - [A drain waited silently for a stripe without a source](bug-drain-without-source.md)
@@ -320,7 +322,9 @@ Fixed; an entry names any part that remains:
 - [`munmap` ended a later record lock](bug-munmap-ends-later-lock.md)
 - [`mv` replaced a link to a directory](bug-mv-replaces-link-to-directory.md)
 - [A directory listed as empty, and calls failed after they had taken effect](bug-name-races.md)
+- [A restore sets aside every replica of a stripe that was adopted after the backup](bug-next-restore-sets-adopted-stripe-aside.md)
 - [A sequential write after a truncate sent no notice](bug-no-notice-after-truncate.md)
+- [A write failed with ENOSPC while its stripe was leaving a full disk](bug-no-space-during-replacement.md)
 - [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
 - [A delayed notice outlived a truncate](bug-notice-after-truncate.md)
 - [A tail that was lost in a metadata outage needed no rewrite](bug-notice-lost-in-outage.md)
@@ -330,13 +334,16 @@ Fixed; an entry names any part that remains:
 - [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
 - [Open MPI ignored failed reads and writes](bug-ompio-ignores-errors.md)
 - [A refused write of ompio through an interposer left no mark](bug-ompio-interposer.md)
+- [An Open MPI read succeeded without data after the mount had ended](bug-ompio-read-after-mount-exit.md)
 - [The remainder of a failed Open MPI write read as zeros](bug-ompio-remainder-reads-as-zeros.md)
 - [An Open MPI write after a lost lock left no mark](bug-ompio-write-after-lost-lock.md)
+- [The writes of ompio after a lost write got no mark](bug-ompio-writes-after-loss.md)
 - [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
 - [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
 - [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
 - [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
 - [A library client's own rename committed nothing](bug-own-rename-committed-nothing.md)
+- [A page fault of a mapped buffer blocked the library's `mmap`](bug-page-fault-blocks-library.md)
 - [A store of one byte in eight counted as a rewrite](bug-partial-store-counted-as-rewrite.md)
 - [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
 - [After a `chmod` and a restore, a write set the late replica of another stripe aside](bug-permission-records-set-late-replica-aside.md)
@@ -399,6 +406,7 @@ Fixed; an entry names any part that remains:
 - [A restore marked intact files if data servers had joined during an upgrade](bug-restore-marks-files-after-early-join.md)
 - [A restore marked an intact file whose writer was killed](bug-restore-marks-intact-file.md)
 - [Disks that were replaced before the backup marked intact files](bug-restore-misdates-disk-replacement.md)
+- [A restore compares a trashed file with an outdated path restriction](bug-restore-misjudges-trashed-file.md)
 - [After a restore, a partly deleted file read as zeros (open for files of earlier releases)](bug-restore-of-partly-deleted-file.md)
 - [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
