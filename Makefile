@@ -72,7 +72,7 @@ test-applications: build-all release-libraries
 
 soak: build-all release-libraries
 	$(BUILD_DIRECTORY)/bin/metadata_test --gtest_also_run_disabled_tests --gtest_filter='*Headroom*'
-	$(PYTEST) --soak tests/cluster tests/history
+	$(PYTEST) --soak tests/cluster tests/history tests/applications/test_bounce_buffers.py
 	$(PYTHON) spec/check_model.py --large
 	$(BUILD_DIRECTORY)/bin/leasefs_simulate --seed $(SOAK_FIRST_SEED) --count $(SOAK_SEED_COUNT)
 	$(PYTHON) tests/simulation/mutants/run_mutants.py

@@ -1,6 +1,7 @@
 """Library calls whose buffer maps a file that the client writes, while its pages are evicted."""
 
 import os
+from pathlib import Path
 
 import pytest
 
@@ -47,16 +48,32 @@ os._exit(library.leasefs_close(file))
 """
 
 
-@pytest.mark.parametrize("call_name", CALLS)
-def test_buffer_may_be_evicted_during_a_call(cluster: Cluster, call_name: str) -> None:
-    root = cluster.mount().path
+def run_calls(cluster: Cluster, root: Path, call_name: str, duration: float) -> None:
     for name in ("file", "other"):
         (root / name).write_bytes(os.urandom(1 << 20))
     prefix, suffix = WRITE_FROM_EVICTED_MAPPING.split(WRITE)
     caller = start_script(prefix + UNCOMMITTED_WRITE + CALLS[call_name] + suffix,
                           LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so", root / "file",
-                          RACE_DURATION, env=cluster.environment)
+                          duration, env=cluster.environment)
     assert caller.wait() == 0
+
+
+@pytest.mark.parametrize("call_name", CALLS)
+def test_buffer_may_be_evicted_during_a_call(cluster: Cluster, call_name: str) -> None:
+    run_calls(cluster, cluster.mount().path, call_name, RACE_DURATION)
+
+
+@pytest.mark.parametrize("call_name", ["append", "other_file"])
+def test_first_commit_needs_no_lock_of_a_waiting_page_fault(
+        cluster: Cluster, call_name: str, is_soak: bool) -> None:
+    """The library's threads call mmap() mostly during the first commits of a process."""
+    if not is_soak:
+        pytest.skip("the race needs hundreds of processes; use --soak")
+    root = cluster.mount().path
+    for _ in range(300):
+        run_calls(cluster, root, call_name, 0.1)
+        for name in ("file", "other"):
+            (root / name).unlink()
 
 
 @pytest.mark.parametrize("function_name", ["leasefs_pwrite", "leasefs_append", "leasefs_pread"])

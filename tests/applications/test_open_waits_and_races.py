@@ -46,7 +46,7 @@ def evict_pages():
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         time.sleep(0.001)
 threading.Thread(target=evict_pages, daemon=True).start()
-deadline = time.monotonic() + int(sys.argv[3])
+deadline = time.monotonic() + float(sys.argv[3])
 while time.monotonic() < deadline:
     signal.alarm(8)  # Below the lease, whose expiry ends the deadlock.
     assert library.leasefs_pwrite(file, buffer, size, 0) == size
