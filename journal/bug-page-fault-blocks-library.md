@@ -5,6 +5,6 @@
   The mount reads that page only after the library has answered LAYOUTFLUSH. A first fault releases the lock before it waits; we infer that the stall is the repeated fault after an eviction, which does not.
 - **Tried.** An allocation at the start of each thread, so that its malloc arena exists. The I/O threads then blocked instead: 18 of 2,211 processes stalled, against 7 of 590 before.
 - **Fix.** `prefault_buffer` reads one byte of each page, as it did for buffers below 1 MiB. None of 1,654 processes stalled.
-- **Cost.** One access per page in place of one system call per buffer.
+- **Cost.** One access per page in place of one system call per buffer. It is part of the [library's figures](fix-costs.md#the-library).
 - **Test.** `test_first_commit_needs_no_lock_of_a_waiting_page_fault`, in the soak tests, because it needs hundreds of processes.
 - **Remaining.** The kernel can also repeat an ordinary fault with that lock held, inside or outside a library call. No run has shown it.

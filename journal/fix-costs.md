@@ -21,3 +21,14 @@ The likely cause is the round trips for [stopped clocks](bug-stopped-clocks.md).
 Loopback hides round trips, so this does not show the cost of the added requests:
 three in place of one for a size that another machine has changed ([kernel-size](bug-kernel-size.md)), and two to four more for a lock on such a file.
 Each entry names its own cost. Nothing was measured behind a delay or on separate machines.
+
+## The library
+
+The same machine type and servers, with `leasefs bench checkpoint --clients 32 --size 4G` and no mount:
+
+| | 8280f62 | 1a5b6bc |
+| --- | --- | --- |
+| Stall, segmented | 2.43, 2.61, 2.53 s | 2.64, 2.47, 2.66 s |
+| Processor time of a whole run | 33.6, 34.7, 32.5 s | 35.5, 35.3, 35.4 s |
+
+The stalls' ranges overlap, and a run takes 5% more processor time.
