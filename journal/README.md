@@ -160,10 +160,14 @@ Open:
 - [Large write calls get `ENOSPC` early on many small disks (open)](bug-large-writes-on-many-disks.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
 - [After a restore, a late report of a new stripe leaves the file incomplete (open)](bug-late-new-stripe-leaves-mark.md)
+- [A restore of a later backup prefers a replica from before the previous restore (open)](bug-later-backup-adopts-older-history.md)
 - [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
+- [An untraced rank's own append gets SIGBUS after a lost write (open)](bug-ompio-append-after-loss.md)
+- [An ompio read after `umount -f` succeeds without data (open)](bug-ompio-forced-unmount.md)
+- [A refused write hides committed bytes that ompio was not to change (open)](bug-ompio-hidden-saved-bytes.md)
 - [A refused ompio write of an instrumented program leaves no mark (open)](bug-ompio-instrumented-programs.md)
 - [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)](bug-ompio-refused-overwrite.md)
 - [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bug-ompio-shared-pointer.md)
@@ -174,6 +178,7 @@ Open:
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bug-restart-during-reassigned-copy.md)
 - [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
 - [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
+- [A restore narrows the mode of a trashed file whose directory was renamed (open)](bug-restore-narrows-file-of-renamed-directory.md)
 - [A second restore of one backup replaces a commit with a replica of the older history (open)](bug-second-restore-prefers-older-history.md)
 - [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bug-stale-ompio-address.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)

@@ -26,4 +26,5 @@ stored in `last_aborted_layout_id`, which no release reads without `has_abort`, 
   commits that only this replica had cannot be detected. A mark for every such replica would hit each mirror that was merely down.
 
 **Tests.** `test_second_restore_of_a_backup_keeps_a_commit_from_after_the_first`. Expected to fail:
-`test_later_history_replaces_an_adopted_replica`, `test_replica_of_the_later_history_is_noticed_after_a_change`
+`test_later_history_replaces_an_adopted_replica`, `test_replica_of_the_later_history_is_noticed_after_a_change`,
+`test_commit_of_the_older_history_is_kept_or_reported`
