@@ -4,7 +4,7 @@ import pytest
 
 from cluster.restores import restore_backup, start_in_turn, stop_data_servers, take_backup
 from cluster.test_restore_evidence import StartCluster
-from cluster.test_restore_missing_stripes import create_backup
+from cluster.test_restore_missing_stripes import create_backup, move_replicas_away
 from cluster.test_restore_stale_and_late_mirrors import (
     assert_intact_or_incomplete, commit_byte, mark_racy_xfail, restore_without_server,
     write_units_with_stale_mirror)
@@ -17,12 +17,12 @@ def start_all_data_servers(cluster: Cluster, late_node: str, is_late_node_first:
                                   key=lambda node: (node == late_node) != is_late_node_first))
 
 
-def restore_later_backup(cluster: Cluster) -> str:
+def restore_later_backup(cluster: Cluster, earlier_units: list[int]) -> str:
     """Restores a backup from after the first restore, and leaves the data servers stopped.
 
     Returns the server that has missed the first restore. Stripe 0 has commits in both histories.
     """
-    backup_path = create_backup(cluster, [0, 1])
+    backup_path = create_backup(cluster, earlier_units)
     late_node = write_units_with_stale_mirror(cluster, [4, 8, 12])
     restore_without_server(cluster, backup_path, late_node)
     commit_byte(cluster, MIB + 1)
@@ -54,7 +54,25 @@ def test_commit_of_the_older_history_is_kept_or_reported(
 def test_restore_of_a_later_backup_keeps_the_latest_commit(
         start_cluster: StartCluster, is_late_node_first: bool) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1)
-    late_node = restore_later_backup(cluster)
+    late_node = restore_later_backup(cluster, [0, 1])
     start_all_data_servers(cluster, late_node, is_late_node_first)
     cluster.run_command("accept-loss", "/file", check=False)
     assert cluster.run_command("get", "/file", "-").stdout[:2] == "xx"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the first change drops the history of the adopted replica")
+def test_commit_after_a_later_backup_is_noticed_after_a_change(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1)
+    late_node = restore_later_backup(cluster, [0, 1, 2, 3])
+    last_node, *other_mirrors = [
+        node for node in cluster.list_nodes("ds")
+        if node != late_node and any(cluster.get_disk_path(node).glob("*-0.log"))]
+    move_replicas_away(cluster, other_mirrors, stripe=0)
+    start_in_turn(cluster, [node for node in cluster.list_nodes("ds") if node != last_node])
+    is_readable = cluster.run_command("get", "/file", "-", check=False).returncode == 0
+    if is_readable:
+        commit_byte(cluster, MIB + 2)
+    start_in_turn(cluster, [last_node])
+    assert_intact_or_incomplete(cluster, 9 + is_readable)

@@ -17,9 +17,8 @@ not modes.
   that were read fit the documented mark for a missing mirror of a new stripe; they were not all traced.
 - After a first restore by 0ba6e3f (seed 3) or 8280f62 (seed 7) and an upgrade, the next three restores marked or changed no file. The
   restore by 8280f62 itself left 13 files with wrong contents, which the later checks leave out.
+- `../backups/test_random_trash_restores.py`, seeds 100 to 103: all 240 files match its model.
 
 ## Leads
 
-- By the code, the first find loses the latest commit without a mark if the file is changed between the two reports. With eight servers
-  and drained mirrors, the test of that passed. With two servers, it did not finish in time.
 - `record_accepted_loss` may store a history id as `accepted_layout_id`, which would hide an accepted abort of another stripe.
