@@ -48,7 +48,10 @@ void record_write_result(const Request& request, FuseHandle& handle, const Direc
   // A handle that has lost writes or a lock gets no new layout, which a mark of `range` would need.
   // An earlier mark does not suffice, because another writer can clear it.
   if (has_error(status, ErrorCode::kDataLost)) {
-    if (!request.must_restart()) signal_ignored_write_error(request.get_thread_id());
+    const bool may_be_ompio = (write.flags & O_APPEND) == 0;
+    if (may_be_ompio && !request.must_restart()) {
+      signal_ignored_write_error(request.get_thread_id());
+    }
     return;
   }
   const CallOrigin origin = find_write_origin(request, write);

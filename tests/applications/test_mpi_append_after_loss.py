@@ -14,15 +14,11 @@ from support.processes import pause_process, wait_until
 
 APPENDING_PROGRAM = PROGRAM.replace("O_RDWR | O_CREAT", "O_WRONLY | O_APPEND | O_CREAT")
 LINE_CAPACITY = 4096
-# Not strict: the commit by age can save the first line before the pause.
-SIGNALED_APPEND = pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="the path that sends SIGBUS does not check O_APPEND")
 
 
 @pytest.mark.parametrize("launcher", [
     pytest.param([], id="traced"),
-    pytest.param(UNTRACING_LAUNCHER, id="untraced", marks=[needs_root, SIGNALED_APPEND])])
+    pytest.param(UNTRACING_LAUNCHER, id="untraced", marks=needs_root)])
 def test_append_of_a_rank_after_a_lost_write_raises_no_signal(
         start_cluster: Callable[..., Cluster], tmp_path: Path, launcher: list[str]) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease=f"{LEASE_SECONDS}s")
