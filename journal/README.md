@@ -165,7 +165,6 @@ Open:
 - [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
 - [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [An untraced rank's own append gets SIGBUS after a lost write (open)](bug-ompio-append-after-loss.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bug-ompio-forced-unmount.md)
 - [A refused write hides committed bytes that ompio was not to change (open)](bug-ompio-hidden-saved-bytes.md)
 - [A refused ompio write of an instrumented program leaves no mark (open)](bug-ompio-instrumented-programs.md)
@@ -337,6 +336,7 @@ Fixed; an entry names any part that remains:
 - [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
 - [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
+- [An untraced rank's own append gets SIGBUS after a lost write](bug-ompio-append-after-loss.md)
 - [Open MPI ignored failed reads and writes](bug-ompio-ignores-errors.md)
 - [A refused write of ompio through an interposer left no mark](bug-ompio-interposer.md)
 - [An Open MPI read succeeded without data after the mount had ended](bug-ompio-read-after-mount-exit.md)

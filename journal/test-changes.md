@@ -301,3 +301,15 @@ With a margin of 1 MiB it cannot be required to pass, so its mark is now not str
 
 By reading, the reserve adds no race to another system test. Copies of a running server's directory ignore `*.tmp` or follow a delay of 3 s, and comparisons of directory listings
 select replica files or follow long writes.
+
+## Changes from `6015485` to `e961c70`
+
+Two independent reviewers, both models, read these changes and wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| Expected failures must pass (`53317be`, `56802c8`, `88c44bf`) | Stricter |
+| `test_second_restore_of_a_backup_keeps_a_commit_from_after_the_first` (`56802c8`) | Stricter: both start orders, a restart, and the content after `accept-loss` |
+| The model of `test_random_trash_restores.py`, a reproducer (`53317be`) | The old model was not wrong; the documented rule changed. The new one compares exactly, but expects a needless narrowing in 3 of 960 files |
+| `run_calls` is extracted in `test_bounce_buffers.py` (`e961c70`) | As strict |
+| The mark of `test_available_space_with_one_mirror_fits` is no longer strict (`84c8f02`) | Justified, because the case now passes by 1 to 9 MiB. No test would notice a return to the old result; the proposed check that 95% of the space fits was not added |
