@@ -145,6 +145,7 @@ Open:
 
 - [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
 - [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bug-clock-query-read-latency.md)
+- [A cold start can hang if one etcd member has data from before a restore (open)](bug-cold-start-with-foreign-member.md)
 - [A count record on a late replica still marks a changed or open file (open)](bug-count-record-still-marks-file.md)
 - [A deposed metadata server's stopped clock validates expired tickets (open)](bug-deposed-clock-source.md)
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bug-df-with-unequal-disk-counts.md)

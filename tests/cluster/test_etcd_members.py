@@ -146,7 +146,8 @@ def test_one_failed_trial_run_does_not_cost_an_intact_directory(cluster, work_di
 
 
 @pytest.mark.parametrize("arrival", ["beside_quorum", "in_cold_start"])
-def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_directory, arrival):
+def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
+        cluster, work_directory, request, arrival):
     files = ExpectedFiles(cluster).write_files(count=1)
     for _ in range(2):  # Raises the Raft term of the old log.
         cluster.kill_nodes(*cluster.list_nodes())
@@ -165,6 +166,15 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_d
 
     if arrival == "in_cold_start":
         cluster.kill_nodes(*cluster.list_nodes())
+        try:
+            cluster.start_all_nodes()
+        except AssertionError as error:
+            # Only this hang is expected; see journal/bug-cold-start-with-foreign-member.md.
+            if "is still starting" in str(error) and any(
+                    "cluster ID mismatch" in cluster.read_log(node) for node in ("etcd0", "etcd1")):
+                request.node.add_marker(pytest.mark.xfail(
+                    strict=False, reason="a member of the old cluster counts towards the quorum"))
+            raise
     verify_with_all_nodes(cluster, files)
     assert list(cluster.get_disk_path("etcd2").glob("member.cluster-*/wal/*.wal"))
     cluster.kill_nodes("etcd0")
