@@ -5,4 +5,5 @@
   The other member of the restored cluster logs `cannot start yet`, and waits for a quorum that those two cannot form.
 - **Cause.** Not traced. By the logs, the start order gave the old member a turn that the waiting member needed. `is_log_foreign` also needs a quorum, so the old member never steps back.
 - **Tried.** Nothing. Stopping all members and starting the old one last gives the order of the passing case `beside_quorum`; that was not tried on a hung cluster.
-- **Test.** That case counts as an expected failure only if the start times out with a cluster ID mismatch. Every other failure still fails it.
+- **Test.** That case counts as an expected failure only if an etcd member's start times out, and the logs show a waiting member and a cluster ID mismatch.
+  An independent reviewer, a model, noted that it would also accept this hang in every run.

@@ -170,8 +170,9 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
             cluster.start_all_nodes()
         except AssertionError as error:
             # Only this hang is expected; see journal/bug-cold-start-with-foreign-member.md.
-            if "is still starting" in str(error) and any(
-                    "cluster ID mismatch" in cluster.read_log(node) for node in ("etcd0", "etcd1")):
+            logs = cluster.read_log("etcd0") + cluster.read_log("etcd1")
+            if (re.search(r"etcd\d is still starting", str(error))
+                    and "cluster ID mismatch" in logs and "cannot start yet: etcd at" in logs):
                 request.node.add_marker(pytest.mark.xfail(
                     strict=False, reason="a member of the old cluster counts towards the quorum"))
             raise
