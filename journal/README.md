@@ -143,361 +143,361 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
-- [The aborts of several clients share the limit of 128 ranges (open)](bug-aborts-share-range-limit.md)
-- [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bug-clock-query-read-latency.md)
-- [A cold start can hang if one etcd member has data from before a restore (open)](bug-cold-start-with-foreign-member.md)
-- [A count record on a late replica still marks a changed or open file (open)](bug-count-record-still-marks-file.md)
-- [A deposed metadata server's stopped clock validates expired tickets (open)](bug-deposed-clock-source.md)
-- [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bug-df-with-unequal-disk-counts.md)
-- [A drain that did not fit its rack filled the rack (open)](bug-drain-ignores-failure-domains.md)
-- [With one etcd machine dead, a restart of a second member stops the cluster (open)](bug-etcd-restart-with-dead-member.md)
-- [An unlock writes back each dirty page separately (open)](bug-failed-write-backs-delay-unlock.md)
-- [HDF5 deadlocks if a write fails during its close (open)](bug-hdf5-close-deadlock.md)
-- [A large collective HDF5 write that exceeds a quota deadlocks (open)](bug-hdf5-quota-deadlock.md)
-- [A server with a hung disk could not be restarted (open)](bug-hung-disk-blocks-restart.md)
-- [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bug-idle-handle-blocks-rename.md)
-- [A client without most data servers, and a long read under commits, time out (open)](bug-isolated-client-and-long-reads.md)
-- [Open: what the kernel decides without the mount](bug-kernel-caches-open.md)
-- [Large write calls get `ENOSPC` early on many small disks (open)](bug-large-writes-on-many-disks.md)
-- [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bug-last-mapped-page.md)
-- [After a restore, a late report of a new stripe leaves the file incomplete (open)](bug-late-new-stripe-leaves-mark.md)
-- [A restore of a later backup prefers a replica from before the previous restore (open)](bug-later-backup-adopts-older-history.md)
-- [Writes at a memory limit abort the program (open)](bug-library-at-memory-limit.md)
-- [Three cases that space grants do not cover (open)](bug-limits-of-space-grants.md)
-- [A modified client passes a byte quota (open)](bug-modified-client-passes-quota.md)
-- [Limits of a mount that FUSE imposes (open)](bug-mount-limits-open.md)
-- [An ompio read after `umount -f` succeeds without data (open)](bug-ompio-forced-unmount.md)
-- [A refused write hides committed bytes that ompio was not to change (open)](bug-ompio-hidden-saved-bytes.md)
-- [A refused ompio write of an instrumented program leaves no mark (open)](bug-ompio-instrumented-programs.md)
-- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)](bug-ompio-refused-overwrite.md)
-- [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bug-ompio-shared-pointer.md)
-- [The blocks that ompio skips after a failed write read as zeros (open)](bug-ompio-skipped-system-calls.md)
-- [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bug-ompio-unrecognized.md)
-- [A data server without a running peer clock accepts an expired ticket (open)](bug-peer-clock-limits.md)
-- [The replacement of a hung disk was not used (open)](bug-replacement-of-hung-disk-unused.md)
-- [After a restart, a reassigned copy can return to its full disk and stall (open)](bug-restart-during-reassigned-copy.md)
-- [A restore misses a disk that was replaced under an earlier release (open)](bug-restore-after-old-disk-replacement.md)
-- [A restore marks an intact sparse file that lacks one mirror (open)](bug-restore-marks-sparse-file-with-one-mirror.md)
-- [A restore narrows the mode of a trashed file whose directory was renamed (open)](bug-restore-narrows-file-of-renamed-directory.md)
-- [A second restore of one backup replaces a commit with a replica of the older history (open)](bug-second-restore-prefers-older-history.md)
-- [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bug-stale-ompio-address.md)
-- [A node acts on a stopped clock until its next message (partly fixed)](bug-stopped-clocks.md)
-- [syncfs commits nothing (open)](bug-syncfs.md)
-- [A truncate directly after a writer's power loss does not end its loss (open)](bug-truncate-before-missed-renewal.md)
-- [A write stalls if two data servers have slow links (open)](bug-two-slow-servers.md)
-- [A rewrite may end before the unannounced writes of a crashed client (open)](bug-unannounced-growth.md)
-- [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bug-undelete-of-old-shared-tree.md)
-- [A data server acknowledges a write notice that it cannot save (open)](bug-unsaved-write-notice.md)
-- [A write-back saves one extent per run of changed bytes (open)](bug-write-back-omits-unchanged-bytes.md)
+- [The aborts of several clients share the limit of 128 ranges (open)](bugs/aborts-share-range-limit.md)
+- [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bugs/clock-query-read-latency.md)
+- [A cold start can hang if one etcd member has data from before a restore (open)](bugs/cold-start-with-foreign-member.md)
+- [A count record on a late replica still marks a changed or open file (open)](bugs/count-record-still-marks-file.md)
+- [A deposed metadata server's stopped clock validates expired tickets (open)](bugs/deposed-clock-source.md)
+- [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bugs/df-with-unequal-disk-counts.md)
+- [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
+- [With one etcd machine dead, a restart of a second member stops the cluster (open)](bugs/etcd-restart-with-dead-member.md)
+- [An unlock writes back each dirty page separately (open)](bugs/failed-write-backs-delay-unlock.md)
+- [HDF5 deadlocks if a write fails during its close (open)](bugs/hdf5-close-deadlock.md)
+- [A large collective HDF5 write that exceeds a quota deadlocks (open)](bugs/hdf5-quota-deadlock.md)
+- [A server with a hung disk could not be restarted (open)](bugs/hung-disk-blocks-restart.md)
+- [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bugs/idle-handle-blocks-rename.md)
+- [A client without most data servers, and a long read under commits, time out (open)](bugs/isolated-client-and-long-reads.md)
+- [Open: what the kernel decides without the mount](bugs/kernel-caches-open.md)
+- [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
+- [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bugs/last-mapped-page.md)
+- [After a restore, a late report of a new stripe leaves the file incomplete (open)](bugs/late-new-stripe-leaves-mark.md)
+- [A restore of a later backup prefers a replica from before the previous restore (open)](bugs/later-backup-adopts-older-history.md)
+- [Writes at a memory limit abort the program (open)](bugs/library-at-memory-limit.md)
+- [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
+- [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
+- [Limits of a mount that FUSE imposes (open)](bugs/mount-limits-open.md)
+- [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
+- [A refused write hides committed bytes that ompio was not to change (open)](bugs/ompio-hidden-saved-bytes.md)
+- [A refused ompio write of an instrumented program leaves no mark (open)](bugs/ompio-instrumented-programs.md)
+- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)](bugs/ompio-refused-overwrite.md)
+- [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bugs/ompio-shared-pointer.md)
+- [The blocks that ompio skips after a failed write read as zeros (open)](bugs/ompio-skipped-system-calls.md)
+- [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bugs/ompio-unrecognized.md)
+- [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
+- [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
+- [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
+- [A restore misses a disk that was replaced under an earlier release (open)](bugs/restore-after-old-disk-replacement.md)
+- [A restore marks an intact sparse file that lacks one mirror (open)](bugs/restore-marks-sparse-file-with-one-mirror.md)
+- [A restore narrows the mode of a trashed file whose directory was renamed (open)](bugs/restore-narrows-file-of-renamed-directory.md)
+- [A second restore of one backup replaces a commit with a replica of the older history (open)](bugs/second-restore-prefers-older-history.md)
+- [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bugs/stale-ompio-address.md)
+- [A node acts on a stopped clock until its next message (partly fixed)](bugs/stopped-clocks.md)
+- [syncfs commits nothing (open)](bugs/syncfs.md)
+- [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
+- [A write stalls if two data servers have slow links (open)](bugs/two-slow-servers.md)
+- [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
+- [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bugs/undelete-of-old-shared-tree.md)
+- [A data server acknowledges a write notice that it cannot save (open)](bugs/unsaved-write-notice.md)
+- [A write-back saves one extent per run of changed bytes (open)](bugs/write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:
 
-- [An abandoned copy blocked writes for a minute](bug-abandoned-copy-session.md)
-- [An append after a timed-out `ftruncate` left a gap of zeros](bug-append-after-late-truncate.md)
-- [`RWF_APPEND` overwrote a record or left a gap](bug-append-at-cached-size.md)
-- [An unrelated append cleared the mark of a lost tail](bug-append-counted-as-rewrite.md)
-- [An append and a write in one commit restored an unreported loss](bug-append-taken-for-hole.md)
-- [A background commit loses its writes while a failed disk is out of use](bug-background-commit-ends-with-enospc.md)
-- [A damaged etcd member gave old backups](bug-backup-from-stale-etcd-member.md)
-- [`metadata backup` replaced a link or a FIFO](bug-backup-replaces-link-or-pipe.md)
-- [A server exceeded `capacity` after disks were added](bug-capacity-exceeded-after-added-disks.md)
-- [Preallocation exceeded `capacity`](bug-capacity-exceeded.md)
-- [A forward step of the wall clock emptied the trash](bug-clock-step-empties-trash.md)
-- [A successful close left an unreported loss](bug-close-preceded-empty-report.md)
-- [A commit failed at once while the disks of both mirrors hung](bug-commit-fails-during-disk-hang.md)
-- [Copies took the space of returned writes](bug-commit-fails-in-rare-seeds.md)
-- [A commit with too few failure domains is repeated without a delay](bug-commit-retries-without-delay.md)
-- [A commit whose only replacement target was full ended in a timeout](bug-commit-waits-for-full-target.md)
-- [Some values of a data server's configuration were misread](bug-configuration-values-misread.md)
-- [A data server crashed if a replica was unloaded during a CONFIRM](bug-confirm-uses-unloaded-store.md)
-- [Documents that contradicted each other](bug-contradictions.md)
-- [Copies stay on a full disk after the failed one is replaced](bug-copies-ignore-replacement-disk.md)
-- [Replacement copies overfilled one disk, and the commit timed out](bug-copies-overfill-one-disk.md)
-- [Copies without a source delayed all repairs](bug-copies-without-source-block-repairs.md)
-- [`put` and `get` made a private file readable](bug-copy-widens-permissions.md)
-- [A count record makes a late replica without later data diverge](bug-count-record-sets-late-replica-aside.md)
-- [A daemon detached its successor, and kept a bind mount busy](bug-daemon-affects-other-mounts.md)
-- [A replica with missing segments counted as a mirror](bug-damaged-replica-counted.md)
-- [Programs wrote into the local directory while a dead mount was replaced](bug-dead-mount-replacement.md)
-- [A server whose only disk was dead counted as a mirror](bug-dead-single-disk.md)
-- [One deep or private directory ended `fsck` and `du`](bug-deep-or-private-directory-ends-fsck.md)
-- [A write after a deletion during grace gave `ENOSPC` or `EDQUOT`](bug-deletion-during-grace-frees-no-space.md)
-- [The end of a detached mount misjudged two kinds of file](bug-detached-mount-end.md)
-- [`df` showed more than fits beside another client's open file](bug-df-beside-another-writer.md)
-- [The space that `df` showed did not fit into one file](bug-df-has-no-margin.md)
-- [`df` showed the space of a drain's queued copies as available](bug-df-ignores-queued-copies.md)
-- [`df` showed more than fits into a file if the servers' free space differs](bug-df-ignores-unequal-free-space.md)
-- [`df` miscounts the replacement reserve for the files of its own mount](bug-df-subtracts-the-reserve-of-a-closed-file.md)
-- [Stores into a mapping vanished, failed, or undid a truncate or a write](bug-discarded-stores.md)
-- [Different damage on each mirror lost the whole stripe](bug-disjoint-damage.md)
-- [`drain --wait` failed for a problem that did not block the drain](bug-drain-fails-for-unrelated-problem.md)
-- [A drain filled one disk of its target](bug-drain-fills-disk.md)
-- [A drain deleted a source that it could not read](bug-drain-of-unreadable-source.md)
-- [A drain's limit could not be lifted, and its wait outlived the server](bug-drain-options.md)
-- [A drain fills one disk of its target, and `--wait` hangs](bug-drain-to-fragmented-disks-hangs.md)
-- [`drain --wait` fails after a metadata outage](bug-drain-wait-after-metadata-outage.md)
-- [A drain waited for a server in maintenance without a reason](bug-drain-waits-for-maintenance.md)
-- [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bug-drain-waits-silently-for-target.md)
-- [A drain waited silently for a stripe without a source](bug-drain-without-source.md)
-- [A mirror with an empty disk superseded the absent, intact one](bug-emptied-mirror-replaces-absent-one.md)
-- [An empty disk counted as a mirror of uncommitted writes](bug-empty-disk-before-first-commit.md)
-- [A write to an empty file timed out if both its mirrors had just stopped](bug-empty-file-keeps-down-mirrors.md)
-- [An empty path named the root](bug-empty-path-names-root.md)
-- [A crash after an earlier expiry left no unreported loss](bug-empty-report-preceded-reopen.md)
-- [A write right after a removal gave `ENOSPC`](bug-enospc-after-unlink.md)
-- [A file that entered a quota took the room of uncommitted writes](bug-entering-file-ignores-grants.md)
-- [Error messages printed the control characters of names](bug-error-prints-control-characters.md)
-- [An interrupted rejoin blocked the move of an etcd member](bug-etcd-abandoned-learner.md)
-- [One flipped bit on the etcd leader stopped every metadata server](bug-etcd-damaged-database.md)
-- [A rollback brought the exemption of `etcd init` back](bug-etcd-exemption-in-snapshot.md)
-- [One failed start erased an intact etcd directory](bug-etcd-failed-start-erases-directory.md)
-- [`etcd init` on an empty member lost closed files](bug-etcd-init-on-empty-member.md)
-- [An etcd member from before a restore stopped the restored cluster](bug-etcd-member-from-before-restore.md)
-- [A moved etcd member and its old machine displaced each other](bug-etcd-moved-member.md)
-- [A data server acknowledged the batches of the previous owner of its address](bug-exchanged-addresses.md)
-- [A process exited with 0 before its commit](bug-exit-before-commit.md)
-- [The expiry of an idle mount discarded the lost ranges of an abort](bug-expiry-discarded-lost-ranges.md)
-- [A failover ended the wait for a removed file](bug-failover-ends-wait-for-deletion.md)
-- [A background commit that had taken effect was reported as lost](bug-false-loss-after-background-commit.md)
-- [A replaced data server accepted a ticket after its recall](bug-fence-misses-replaced-server.md)
-- [The first append waited for a lease after a refused grant](bug-first-append-waits-for-a-fence.md)
-- [Three tests that failed intermittently](bug-flaky-tests.md)
-- [Another cluster's key file revoked this cluster's key](bug-foreign-key-file-revokes-own-key.md)
-- [The child of a fork during the log handler hung](bug-fork-during-log-handler.md)
-- [`fsck` ended without a report if a stopped server was not yet marked as down](bug-fsck-aborts-on-unreachable-server.md)
-- [`fsck` counted a stale replica of a deleted file as its data](bug-fsck-counts-stale-replica.md)
-- [After a restore, fsck listed intact files like deleted ones](bug-fsck-lists-moved-files-as-lost.md)
-- [`fsck` passed a file without replicas in the trash or behind a link](bug-fsck-skips-trash-and-links.md)
-- [fsync succeeded although another descriptor's commit had failed](bug-fsync-of-other-descriptor.md)
-- [Gaps in the first protection against lost checkpoints](bug-gaps-in-loss-protection.md)
-- [`get --json FILE /dev/stdout` appended JSON to the content](bug-get-json-beside-content.md)
-- [`get` replaced its destination before the copy was saved](bug-get-replaces-before-saving.md)
-- [`get FILE /dev/stdout` replaced the job's log](bug-get-replaces-standard-output.md)
-- [Servers that were down granted space without a limit](bug-grants-of-down-servers.md)
-- [A restore set aside the replicas of a file that grew during a rolling upgrade](bug-growth-in-upgrade-rejects-replicas.md)
-- [The record of a growth misled the inventory after a restore](bug-growth-record-misleads-inventory.md)
-- [Growth restored a loss that a rewrite had ended](bug-growth-restored-loss.md)
-- [A handover for one client locked out all others](bug-handover-locks-out-clients.md)
-- [Handover offers delay commits](bug-handover-offers-stall-commits.md)
-- [Hard links passed a hard limit](bug-hard-links-pass-quota.md)
-- [The update of a committed header counted as a rewrite](bug-header-update-counted-as-rewrite.md)
-- [A hidden `RWF_NOAPPEND` appended](bug-hidden-no-append-flag.md)
-- [Holes counted as data in repairs and rebalances](bug-holes-count-as-data.md)
-- [A read failed as corrupt while the only intact mirror's disk hung](bug-hung-disk-reads-as-corrupt.md)
-- [Without free inodes, `write` succeeded and `close` failed](bug-inode-exhaustion.md)
-- [An interrupted `put -` emptied its destination](bug-interrupted-put-empties-destination.md)
-- [An invalid compressed block was committed](bug-invalid-compressed-block.md)
-- [An inventory erased the mark of a mount that had outlived a restore](bug-inventory-erases-mark.md)
-- [A new replica that could not reach its sources failed commits](bug-isolated-copy-target.md)
-- [A metadata server that reached only etcd stayed active](bug-isolated-metadata-server.md)
-- [The repair of a closed file never left a target that could not reach its source](bug-isolated-target-of-closed-files.md)
-- [A sole writer without any data server outlasted its timeout](bug-isolated-writer-never-times-out.md)
-- [The kernel's cached size went back, or missed a commit](bug-kernel-size.md)
-- [A mount that was killed with its watchdog could not exit](bug-killed-mount-cannot-exit.md)
-- [A late mark damaged what was saved after the loss](bug-late-mark.md)
-- [A late replica of a new stripe is adopted without its private mode](bug-late-new-stripe-loses-private-mode.md)
-- [A late copy of a drain request undid the undrain](bug-late-operator-request.md)
-- [The late release of a closed descriptor ended the next descriptor's lock](bug-late-release-ends-next-lock.md)
-- [A killed process's truncate or unlink removed the next job's file](bug-late-request-of-killed-caller.md)
-- [After a restore, a late server's root squash overrode its later removal](bug-late-squash-overrides-later-change.md)
-- [`etcd_test` sometimes failed under the sanitizers after all its tests had passed](bug-leak-report-at-exit.md)
-- [A library writer's timeout let a half-written file replace a checkpoint](bug-library-abort-left-no-loss.md)
-- [The library aborted its program at a limit on descriptors or threads](bug-library-aborts-at-resource-limit.md)
-- [A library call in an exit handler corrupted the heap](bug-library-calls-in-exit-handlers.md)
-- [Library calls changed errno](bug-library-changed-errno.md)
-- [Loading the library again after dlclose aborted the program](bug-library-reload.md)
-- [The library reported a size that an eviction took back](bug-library-size-taken-back.md)
-- [`LINK/` named another tree](bug-link-with-trailing-slash.md)
-- [The listing of a data directory omitted a file on any error](bug-listing-omits-file.md)
-- [A lock broke the file lease of its own caller](bug-lock-breaks-file-lease.md)
-- [A lock outlived its process after an outage](bug-lock-outlives-process.md)
-- [A waiting `flock` returned errno 512](bug-lock-wait-errno-512.md)
-- [A lost lock failed readers that had never locked (open on mounts)](bug-lost-lock-fails-other-readers.md)
-- [A lost overwrite read as the older bytes](bug-lost-overwrite.md)
-- [Strided patterns evicted lost writes with exact stamps](bug-lost-pattern-stamps.md)
-- [Stores that were lost with a lock marked nothing](bug-lost-stores-under-lock.md)
-- [A file with a lost tail was copied without an error](bug-lost-tail.md)
-- [`quota set` returned before the writers knew a lower limit](bug-lowered-limit-not-awaited.md)
-- [A buffer that mapped the same file deadlocked the library](bug-mapped-buffer-deadlock.md)
-- [After `umount -f -l`, a file with lost stores replaced another](bug-mapping-holder-is-unknown.md)
-- [A merge from an unreachable mirror blocked commits](bug-merge-from-unreachable-mirror.md)
-- [A mirror that returned during a copy round counted as its source](bug-mirror-returns-during-copy.md)
-- [Two replicas in one failure domain counted as two mirrors](bug-mirrors-in-one-domain.md)
-- [Some arguments meant something else than they said](bug-misleading-command-arguments.md)
-- [`munmap` ended a later record lock](bug-munmap-ends-later-lock.md)
-- [`mv` replaced a link to a directory](bug-mv-replaces-link-to-directory.md)
-- [A directory listed as empty, and calls failed after they had taken effect](bug-name-races.md)
-- [A restore sets aside every replica of a stripe that was adopted after the backup](bug-next-restore-sets-adopted-stripe-aside.md)
-- [A sequential write after a truncate sent no notice](bug-no-notice-after-truncate.md)
-- [A write failed with ENOSPC while its stripe was leaving a full disk](bug-no-space-during-replacement.md)
-- [A Latin-1 directory name gave `EINVAL` below its quota](bug-non-utf8-quota-directory.md)
-- [A delayed notice outlived a truncate](bug-notice-after-truncate.md)
-- [A tail that was lost in a metadata outage needed no rewrite](bug-notice-lost-in-outage.md)
-- [An old disk of the last mirror was trusted, and `status` showed no degraded stripe](bug-old-disk-of-last-mirror.md)
-- [An old link's entry blocked `undelete` of a tree](bug-old-link-blocks-undelete.md)
-- [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bug-old-mount-reads-lost-bytes.md)
-- [`undelete` misjudged the directories of entries that 8280f62 made](bug-old-trash-entries-misjudge-directories.md)
-- [An untraced rank's own append gets SIGBUS after a lost write](bug-ompio-append-after-loss.md)
-- [Open MPI ignored failed reads and writes](bug-ompio-ignores-errors.md)
-- [A refused write of ompio through an interposer left no mark](bug-ompio-interposer.md)
-- [An Open MPI read succeeded without data after the mount had ended](bug-ompio-read-after-mount-exit.md)
-- [The remainder of a failed Open MPI write read as zeros](bug-ompio-remainder-reads-as-zeros.md)
-- [An Open MPI write after a lost lock left no mark](bug-ompio-write-after-lost-lock.md)
-- [The writes of ompio after a lost write got no mark](bug-ompio-writes-after-loss.md)
-- [On a full cluster, one server failure lost the writes to a file with one stripe](bug-one-stripe-file-has-no-replacement.md)
-- [An open file ignored the quota that it had entered](bug-open-writer-ignores-new-quota.md)
-- [Overwrites after an extension passed a quota](bug-overwrites-after-extension-pass-quota.md)
-- [Overwrites passed a quota once another writer had committed a hole](bug-overwrites-beside-committed-hole.md)
-- [A library client's own rename committed nothing](bug-own-rename-committed-nothing.md)
-- [A page fault of a mapped buffer blocked the library's `mmap`](bug-page-fault-blocks-library.md)
-- [A store of one byte in eight counted as a rewrite](bug-partial-store-counted-as-rewrite.md)
-- [A per-user key listed other users' clients and jobs](bug-per-user-key-lists-clients.md)
-- [After a `chmod` and a restore, a write set the late replica of another stripe aside](bug-permission-records-set-late-replica-aside.md)
-- [Steps that plan wide files were far longer than intended](bug-planning-steps-are-too-long.md)
-- [A purge moved the charge of a deleted file to another quota](bug-purge-moves-charge-to-other-quota.md)
-- [`put FILE DIRECTORY` followed a local link](bug-put-follows-local-link.md)
-- [`put` copied the holes of a crashed writer as zeros](bug-put-ignores-seek-error.md)
-- [`put` left its temporary file](bug-put-leaves-temporary-file.md)
-- [The end of a mount suspected finished files, and finished unfinished ones](bug-queued-release.md)
-- [Under a byte quota, saved data counted as a hole](bug-quota-counts-data-as-hole.md)
-- [A read during a rewrite returned zeros](bug-read-during-rewrite.md)
-- [A data server reported read errors after they had ended](bug-read-error-outlives-repair.md)
-- [A short read touched its whole buffer](bug-read-touched-whole-buffer.md)
-- [A rebalance succeeded while its new server was down and empty](bug-rebalance-ends-at-target-restart.md)
-- [A rebalance ended with an unbalanced cluster](bug-rebalance-ends-unbalanced.md)
-- [A rebalance hardly used a larger new server](bug-rebalance-ignores-large-server.md)
-- [A rebalance moved one replica back and forth without end](bug-rebalance-oscillates.md)
-- [A rebalance left overwritten sparse files in place](bug-rebalance-skips-sparse-files.md)
-- [A rebalance never ends if the emptiest server takes no replica](bug-rebalance-to-full-target-never-ends.md)
-- [Answering a recall lost writes at the segment limit](bug-recall-at-segment-limit.md)
-- [The recall of a client during grace missed a layout that closed meanwhile](bug-recall-during-reclaim.md)
-- [A recall revoked a holder whose commit was delayed](bug-recall-revokes-delayed-holder.md)
-- [A relative path named, and removed, another file](bug-relative-path-names-other-entry.md)
-- [A removed directory was charged to no quota](bug-removed-directory-leaves-quota.md)
-- [A segment that was removed under a running server was never repaired](bug-removed-segment.md)
-- [A rename failed beside a killed writer whose writes were saved](bug-rename-beside-killed-writer.md)
-- [A rename within one directory gave `EXDEV`](bug-rename-in-one-directory-gives-exdev.md)
-- [A rename below a restricted directory makes a late replica diverge after a restore](bug-rename-sets-late-replica-aside.md)
-- [An open descriptor got EACCES after a lease expiry](bug-reopen-checks-mode.md)
-- [The head from a reopened handle counted as a rewrite](bug-reopened-handle-counts-as-rewrite.md)
-- [A repeated unlock succeeded and kept the lock](bug-repeated-unlock-keeps-lock.md)
-- [Repeated writes between lost ranges kept a rename refused](bug-repeated-writes-in-gaps.md)
-- [The library's documented recovery ended in a refused rename](bug-repeated-writes-refused-rename.md)
-- [The room for a replacement was too small](bug-replacement-room-is-too-small.md)
-- [No room was kept to replace a server of a reopened or idle file](bug-replacement-space-of-idle-files.md)
-- [Replicas that had copied from no mirror superseded both](bug-replacements-without-source.md)
-- [The growth limit of one replica bounded the grants of a whole server](bug-replica-growth-limits-all-grants.md)
-- [One unlink was executed twice](bug-request-of-forgotten-client.md)
-- [A resize of a mapped file stalled the whole mount](bug-resize-probe-stall.md)
-- [A restart of the target blocked its rebuild](bug-restart-during-rebuild.md)
-- [A restart of all targets of a stalled merge blocked commits](bug-restart-during-stalled-merge.md)
-- [After a restore, a stripe on absent disks read as zeros](bug-restore-absent-disks.md)
-- [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bug-restore-adopted-attributes.md)
-- [After a restore, a stripe on a removed disk read as zeros](bug-restore-after-disk-removal.md)
-- [After a restore, a stripe on a replaced disk read as zeros](bug-restore-after-disk-replacement.md)
-- [A restore served old bytes after a change of a failure domain](bug-restore-after-domain-change.md)
-- [A restore after an upgrade cut a file off](bug-restore-after-upgrade-shrinks-file.md)
-- [A restore changed the modification time of an unwritten file](bug-restore-changes-time-of-unwritten-file.md)
-- [A restore deleted the newest replicas](bug-restore-deletes-newer-replicas.md)
-- [A restore dropped the late mark of an evicted mount](bug-restore-drops-late-mark.md)
-- [A second restore dropped the mark of a lost stripe after an append](bug-restore-drops-mark-after-append.md)
-- [A restore dropped the mark of a failed write-back](bug-restore-drops-mark-of-lost-stores.md)
-- [A restore dropped the mark of a lost tail or overwrite](bug-restore-drops-mark-without-holes.md)
-- [A restore dropped the mark of an incomplete file](bug-restore-incomplete-mark.md)
-- [A restore kept the set-group-ID bit of a written file](bug-restore-keeps-set-group-id.md)
-- [A restore kept uncommitted data for ever](bug-restore-keeps-uncommitted-data.md)
-- [A restore deleted the data of servers that started late](bug-restore-late-servers.md)
-- [A restore's mark ended at the size in the backup](bug-restore-mark-ends-at-backup-size.md)
-- [A restore marked a file that was rewritten after an upgrade](bug-restore-marks-file-rewritten-after-upgrade.md)
-- [A restore marked intact files if data servers had joined during an upgrade](bug-restore-marks-files-after-early-join.md)
-- [A restore marked an intact file whose writer was killed](bug-restore-marks-intact-file.md)
-- [Disks that were replaced before the backup marked intact files](bug-restore-misdates-disk-replacement.md)
-- [A restore compares a trashed file with an outdated path restriction](bug-restore-misjudges-trashed-file.md)
-- [After a restore, a partly deleted file read as zeros (open for files of earlier releases)](bug-restore-of-partly-deleted-file.md)
-- [A disk from before a restore overrode later commits](bug-restore-old-disk.md)
-- [A restore purged a file that had been undeleted](bug-restore-purges-undeleted-file.md)
-- [A restore set aside every replica of a file that was open before an upgrade](bug-restore-rejects-file-open-during-upgrade.md)
-- [A restore changed the order of modification times](bug-restore-reorders-modification-times.md)
-- [A second restore marked a file again after `accept-loss`](bug-restore-repeats-accepted-loss.md)
-- [`get` copied the holes of a restored file with an unreported loss](bug-restore-resets-hole-count.md)
-- [A restore removes group access from a file that was written in the trash](bug-restore-restricts-file-written-in-trash.md)
-- [A restore did not wait for data servers that were added after the backup](bug-restore-skips-added-servers.md)
-- [A restore did not wait for servers that had been undrained](bug-restore-skips-undrained-servers.md)
-- [The steps of a restore did not end in a cluster with a trash](bug-restore-steps-omit-trash.md)
-- [A restore silently lost truncates and the last commits](bug-restore-truncates-and-commits.md)
-- [A restore undid a `chmod` if one stripe was lost](bug-restore-undoes-chmod-after-stripe-loss.md)
-- [A restore undid a `chmod` from before or during an upgrade](bug-restore-undoes-chmod-during-upgrade.md)
-- [A restore undid a `chmod` and kept the later bytes](bug-restore-undoes-chmod.md)
-- [A restore undid the `chmod` of a directory and kept the later bytes of its files](bug-restore-undoes-directory-chmod.md)
-- [A restore undid a truncate that raised the size](bug-restore-undoes-growth.md)
-- [A restore brought a revoked key back](bug-restore-undoes-key-revocation.md)
-- [After a restore, a replica that failed to load counted as empty](bug-restore-unreadable-replica.md)
-- [After a restore, a stripe with only unreadable mirrors read as zeros](bug-restore-with-unreadable-mirrors.md)
-- [After a restore, the wall clock alone expired the trash](bug-restored-trash-expires-by-wall-clock.md)
-- [A process that resumed counted as a mirror of files that it lacked](bug-resumed-server-skips-listing.md)
-- [Of two copies on one server, the intact one was deleted](bug-returning-disk.md)
-- [A daemon detached a successor with its device number](bug-reused-device-number.md)
-- [A rewrite counted although it ended before known lost ranges](bug-rewrite-ended-before-lost-ranges.md)
-- [`rm -r` followed a new link out of its tree](bug-rm-follows-new-symlink.md)
-- [`rm -rf` stopped at a file that had vanished](bug-rm-force-stops-at-vanished-file.md)
-- [A failed asynchronous write, or a refused `open`, truncated the file](bug-rollback-truncates.md)
-- [Replacement room on each disk refused writes and drains](bug-room-on-each-disk-refuses-writes.md)
-- [Root kept opening a private file after the squash](bug-root-squash-misses-cached-handles.md)
-- [A scrub logs a deleted replica as damaged](bug-scrub-logs-deleted-replica-as-damaged.md)
-- [A scrub skipped the descriptors of a busy replica](bug-scrub-of-busy-replica.md)
-- [A scrub verified the page cache](bug-scrub-reads-cache.md)
-- [A restart erased what a scrub had found](bug-scrub-result-forgotten.md)
-- [A second scrub passed an unreadable file](bug-second-scrub-passes.md)
-- [`timeout leasefs put` left its temporary file](bug-second-signal-leaves-temporary-file.md)
-- [A restart undid the repair of a short segment](bug-short-segment.md)
-- [Short shortages of space added up to the timeout](bug-short-space-shortages-add-up.md)
-- [A rate-limited drain held up repairs](bug-slow-drain-delays-repair.md)
-- [A file stayed on a server whose link was nearly dead](bug-slow-server-link.md)
-- [Clients behind one slow uplink saved nothing](bug-slow-uplink-livelock.md)
-- [A disk that is too small for a replica counts as its reserve](bug-small-disk-counts-as-reserve.md)
-- [A create gave `ENOSPC` just after a snapshot](bug-snapshot-peak-refuses-creates.md)
-- [A snapshot of a running data server took its name during a failover](bug-snapshot-takes-server-name.md)
-- [Spares kept too much room](bug-spare-room-is-miscounted.md)
-- [A spare without room failed writes that had room](bug-spare-without-room-fails-writes.md)
-- [The drain of a sparse file gave writers ENOSPC](bug-sparse-drain-takes-free-space.md)
-- [Opening a sparse file gave ENOSPC on a nearly empty cluster](bug-sparse-file-reserves-all-space.md)
-- [Another machine's read made a mapping lose its stores](bug-split-write-back.md)
-- [The rest of a killed process's write extended the next job's file](bug-split-write-of-killed-caller.md)
-- [A rebalance to an isolated target waited silently, and blocked drains](bug-stalled-rebalance-blocks-drain.md)
-- [A metadata server that outlived a restore continued its old state](bug-standby-outlives-restore.md)
-- [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bug-stat-answers.md)
-- [`status` counted a restarted server as a mirror of batches that it had lost](bug-status-misses-batches-of-wide-files.md)
-- [`status` missed a disk that had just been replaced](bug-status-misses-replaced-disk.md)
-- [Status ignored stripes before their first commit](bug-status-uncommitted-stripes.md)
-- [A write to one stripe never got the last resort](bug-suspicion-suppresses-failure-report.md)
-- [A copy's target in maintenance prevented a repair](bug-target-in-maintenance-blocks-repair.md)
-- [Each restart of a copy's target added another budget of copies](bug-target-restart-exceeds-copy-budget.md)
-- [An interrupted save left `servers.tmp` on a disk](bug-temporary-server-list-remains.md)
-- [A recall revoked a client that its own throttle had paused](bug-throttle-pause-revokes-holder.md)
-- [`top` showed other users' calls to a per-user key](bug-top-shows-other-users-calls.md)
-- [A trash entry counted toward the quota of another name's directory](bug-trash-entry-charged-to-other-quota.md)
-- [A job that restarted within the lease could not rename its new file](bug-truncate-preceded-abort.md)
-- [A rename stayed refused after two handles repeated the lost writes](bug-two-handles-repeat-writes.md)
-- [An uncommitted write to one new stripe hides another, missing stripe in a restore](bug-uncommitted-stripe-hides-missing-stripe.md)
-- [`undelete` put private files into another user's directory](bug-undelete-exposes-private-files.md)
-- [`undelete` guessed from paths which directory had held an entry](bug-undelete-guesses-directories.md)
-- [`undelete --id` restored another run's files](bug-undelete-id-restores-later-tree.md)
-- [`undelete --to` made a moved directory count as the former one](bug-undelete-identifies-moved-directory.md)
-- [`undelete --to` answered "use --to"](bug-undelete-refuses-chosen-target.md)
-- [An unlock without a lock committed nothing](bug-unlock-without-lock.md)
-- [A server stored replicas below the mount point of its absent disk](bug-unmounted-data-disk.md)
-- [A checkpoint with lost writes replaced the last good one](bug-unreported-loss.md)
-- [Commands exited with 0 although their output was not written](bug-unwritten-output-exits-with-zero.md)
-- [A mount crashed after `fallocate` or `copy_file_range` and a last `close`](bug-use-after-reply.md)
-- [The watchdog waited for a caller that waited for the dead mount](bug-watchdog-waits-for-caller.md)
-- [A data server's restart with a wide written file deposed one metadata server after another](bug-wide-file-resync-deposes-leaders.md)
-- [Many wide files deposed one metadata server after another](bug-wide-files-depose-leaders.md)
-- [The first compressed write at a thread limit aborted the program](bug-worker-start-at-thread-limit.md)
-- [The error of a write-back reached the wrong descriptors](bug-write-back-error-of-other-descriptor.md)
-- [Stores into one byte of a sparse file exhausted a quota](bug-write-back-exhausts-quota.md)
-- [Updates of mapped pages stored 240 times the quota](bug-write-back-passes-quota.md)
-- [A crashed writer without a write segment left no unreported loss](bug-writers-without-segments.md)
-- [Unwritten stripes got data on drained or removed servers](bug-writes-on-drained-servers.md)
+- [An abandoned copy blocked writes for a minute](bugs/abandoned-copy-session.md)
+- [An append after a timed-out `ftruncate` left a gap of zeros](bugs/append-after-late-truncate.md)
+- [`RWF_APPEND` overwrote a record or left a gap](bugs/append-at-cached-size.md)
+- [An unrelated append cleared the mark of a lost tail](bugs/append-counted-as-rewrite.md)
+- [An append and a write in one commit restored an unreported loss](bugs/append-taken-for-hole.md)
+- [A background commit loses its writes while a failed disk is out of use](bugs/background-commit-ends-with-enospc.md)
+- [A damaged etcd member gave old backups](bugs/backup-from-stale-etcd-member.md)
+- [`metadata backup` replaced a link or a FIFO](bugs/backup-replaces-link-or-pipe.md)
+- [A server exceeded `capacity` after disks were added](bugs/capacity-exceeded-after-added-disks.md)
+- [Preallocation exceeded `capacity`](bugs/capacity-exceeded.md)
+- [A forward step of the wall clock emptied the trash](bugs/clock-step-empties-trash.md)
+- [A successful close left an unreported loss](bugs/close-preceded-empty-report.md)
+- [A commit failed at once while the disks of both mirrors hung](bugs/commit-fails-during-disk-hang.md)
+- [Copies took the space of returned writes](bugs/commit-fails-in-rare-seeds.md)
+- [A commit with too few failure domains is repeated without a delay](bugs/commit-retries-without-delay.md)
+- [A commit whose only replacement target was full ended in a timeout](bugs/commit-waits-for-full-target.md)
+- [Some values of a data server's configuration were misread](bugs/configuration-values-misread.md)
+- [A data server crashed if a replica was unloaded during a CONFIRM](bugs/confirm-uses-unloaded-store.md)
+- [Documents that contradicted each other](bugs/contradictions.md)
+- [Copies stay on a full disk after the failed one is replaced](bugs/copies-ignore-replacement-disk.md)
+- [Replacement copies overfilled one disk, and the commit timed out](bugs/copies-overfill-one-disk.md)
+- [Copies without a source delayed all repairs](bugs/copies-without-source-block-repairs.md)
+- [`put` and `get` made a private file readable](bugs/copy-widens-permissions.md)
+- [A count record makes a late replica without later data diverge](bugs/count-record-sets-late-replica-aside.md)
+- [A daemon detached its successor, and kept a bind mount busy](bugs/daemon-affects-other-mounts.md)
+- [A replica with missing segments counted as a mirror](bugs/damaged-replica-counted.md)
+- [Programs wrote into the local directory while a dead mount was replaced](bugs/dead-mount-replacement.md)
+- [A server whose only disk was dead counted as a mirror](bugs/dead-single-disk.md)
+- [One deep or private directory ended `fsck` and `du`](bugs/deep-or-private-directory-ends-fsck.md)
+- [A write after a deletion during grace gave `ENOSPC` or `EDQUOT`](bugs/deletion-during-grace-frees-no-space.md)
+- [The end of a detached mount misjudged two kinds of file](bugs/detached-mount-end.md)
+- [`df` showed more than fits beside another client's open file](bugs/df-beside-another-writer.md)
+- [The space that `df` showed did not fit into one file](bugs/df-has-no-margin.md)
+- [`df` showed the space of a drain's queued copies as available](bugs/df-ignores-queued-copies.md)
+- [`df` showed more than fits into a file if the servers' free space differs](bugs/df-ignores-unequal-free-space.md)
+- [`df` miscounts the replacement reserve for the files of its own mount](bugs/df-subtracts-the-reserve-of-a-closed-file.md)
+- [Stores into a mapping vanished, failed, or undid a truncate or a write](bugs/discarded-stores.md)
+- [Different damage on each mirror lost the whole stripe](bugs/disjoint-damage.md)
+- [`drain --wait` failed for a problem that did not block the drain](bugs/drain-fails-for-unrelated-problem.md)
+- [A drain filled one disk of its target](bugs/drain-fills-disk.md)
+- [A drain deleted a source that it could not read](bugs/drain-of-unreadable-source.md)
+- [A drain's limit could not be lifted, and its wait outlived the server](bugs/drain-options.md)
+- [A drain fills one disk of its target, and `--wait` hangs](bugs/drain-to-fragmented-disks-hangs.md)
+- [`drain --wait` fails after a metadata outage](bugs/drain-wait-after-metadata-outage.md)
+- [A drain waited for a server in maintenance without a reason](bugs/drain-waits-for-maintenance.md)
+- [`drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason](bugs/drain-waits-silently-for-target.md)
+- [A drain waited silently for a stripe without a source](bugs/drain-without-source.md)
+- [A mirror with an empty disk superseded the absent, intact one](bugs/emptied-mirror-replaces-absent-one.md)
+- [An empty disk counted as a mirror of uncommitted writes](bugs/empty-disk-before-first-commit.md)
+- [A write to an empty file timed out if both its mirrors had just stopped](bugs/empty-file-keeps-down-mirrors.md)
+- [An empty path named the root](bugs/empty-path-names-root.md)
+- [A crash after an earlier expiry left no unreported loss](bugs/empty-report-preceded-reopen.md)
+- [A write right after a removal gave `ENOSPC`](bugs/enospc-after-unlink.md)
+- [A file that entered a quota took the room of uncommitted writes](bugs/entering-file-ignores-grants.md)
+- [Error messages printed the control characters of names](bugs/error-prints-control-characters.md)
+- [An interrupted rejoin blocked the move of an etcd member](bugs/etcd-abandoned-learner.md)
+- [One flipped bit on the etcd leader stopped every metadata server](bugs/etcd-damaged-database.md)
+- [A rollback brought the exemption of `etcd init` back](bugs/etcd-exemption-in-snapshot.md)
+- [One failed start erased an intact etcd directory](bugs/etcd-failed-start-erases-directory.md)
+- [`etcd init` on an empty member lost closed files](bugs/etcd-init-on-empty-member.md)
+- [An etcd member from before a restore stopped the restored cluster](bugs/etcd-member-from-before-restore.md)
+- [A moved etcd member and its old machine displaced each other](bugs/etcd-moved-member.md)
+- [A data server acknowledged the batches of the previous owner of its address](bugs/exchanged-addresses.md)
+- [A process exited with 0 before its commit](bugs/exit-before-commit.md)
+- [The expiry of an idle mount discarded the lost ranges of an abort](bugs/expiry-discarded-lost-ranges.md)
+- [A failover ended the wait for a removed file](bugs/failover-ends-wait-for-deletion.md)
+- [A background commit that had taken effect was reported as lost](bugs/false-loss-after-background-commit.md)
+- [A replaced data server accepted a ticket after its recall](bugs/fence-misses-replaced-server.md)
+- [The first append waited for a lease after a refused grant](bugs/first-append-waits-for-a-fence.md)
+- [Three tests that failed intermittently](bugs/flaky-tests.md)
+- [Another cluster's key file revoked this cluster's key](bugs/foreign-key-file-revokes-own-key.md)
+- [The child of a fork during the log handler hung](bugs/fork-during-log-handler.md)
+- [`fsck` ended without a report if a stopped server was not yet marked as down](bugs/fsck-aborts-on-unreachable-server.md)
+- [`fsck` counted a stale replica of a deleted file as its data](bugs/fsck-counts-stale-replica.md)
+- [After a restore, fsck listed intact files like deleted ones](bugs/fsck-lists-moved-files-as-lost.md)
+- [`fsck` passed a file without replicas in the trash or behind a link](bugs/fsck-skips-trash-and-links.md)
+- [fsync succeeded although another descriptor's commit had failed](bugs/fsync-of-other-descriptor.md)
+- [Gaps in the first protection against lost checkpoints](bugs/gaps-in-loss-protection.md)
+- [`get --json FILE /dev/stdout` appended JSON to the content](bugs/get-json-beside-content.md)
+- [`get` replaced its destination before the copy was saved](bugs/get-replaces-before-saving.md)
+- [`get FILE /dev/stdout` replaced the job's log](bugs/get-replaces-standard-output.md)
+- [Servers that were down granted space without a limit](bugs/grants-of-down-servers.md)
+- [A restore set aside the replicas of a file that grew during a rolling upgrade](bugs/growth-in-upgrade-rejects-replicas.md)
+- [The record of a growth misled the inventory after a restore](bugs/growth-record-misleads-inventory.md)
+- [Growth restored a loss that a rewrite had ended](bugs/growth-restored-loss.md)
+- [A handover for one client locked out all others](bugs/handover-locks-out-clients.md)
+- [Handover offers delay commits](bugs/handover-offers-stall-commits.md)
+- [Hard links passed a hard limit](bugs/hard-links-pass-quota.md)
+- [The update of a committed header counted as a rewrite](bugs/header-update-counted-as-rewrite.md)
+- [A hidden `RWF_NOAPPEND` appended](bugs/hidden-no-append-flag.md)
+- [Holes counted as data in repairs and rebalances](bugs/holes-count-as-data.md)
+- [A read failed as corrupt while the only intact mirror's disk hung](bugs/hung-disk-reads-as-corrupt.md)
+- [Without free inodes, `write` succeeded and `close` failed](bugs/inode-exhaustion.md)
+- [An interrupted `put -` emptied its destination](bugs/interrupted-put-empties-destination.md)
+- [An invalid compressed block was committed](bugs/invalid-compressed-block.md)
+- [An inventory erased the mark of a mount that had outlived a restore](bugs/inventory-erases-mark.md)
+- [A new replica that could not reach its sources failed commits](bugs/isolated-copy-target.md)
+- [A metadata server that reached only etcd stayed active](bugs/isolated-metadata-server.md)
+- [The repair of a closed file never left a target that could not reach its source](bugs/isolated-target-of-closed-files.md)
+- [A sole writer without any data server outlasted its timeout](bugs/isolated-writer-never-times-out.md)
+- [The kernel's cached size went back, or missed a commit](bugs/kernel-size.md)
+- [A mount that was killed with its watchdog could not exit](bugs/killed-mount-cannot-exit.md)
+- [A late mark damaged what was saved after the loss](bugs/late-mark.md)
+- [A late replica of a new stripe is adopted without its private mode](bugs/late-new-stripe-loses-private-mode.md)
+- [A late copy of a drain request undid the undrain](bugs/late-operator-request.md)
+- [The late release of a closed descriptor ended the next descriptor's lock](bugs/late-release-ends-next-lock.md)
+- [A killed process's truncate or unlink removed the next job's file](bugs/late-request-of-killed-caller.md)
+- [After a restore, a late server's root squash overrode its later removal](bugs/late-squash-overrides-later-change.md)
+- [`etcd_test` sometimes failed under the sanitizers after all its tests had passed](bugs/leak-report-at-exit.md)
+- [A library writer's timeout let a half-written file replace a checkpoint](bugs/library-abort-left-no-loss.md)
+- [The library aborted its program at a limit on descriptors or threads](bugs/library-aborts-at-resource-limit.md)
+- [A library call in an exit handler corrupted the heap](bugs/library-calls-in-exit-handlers.md)
+- [Library calls changed errno](bugs/library-changed-errno.md)
+- [Loading the library again after dlclose aborted the program](bugs/library-reload.md)
+- [The library reported a size that an eviction took back](bugs/library-size-taken-back.md)
+- [`LINK/` named another tree](bugs/link-with-trailing-slash.md)
+- [The listing of a data directory omitted a file on any error](bugs/listing-omits-file.md)
+- [A lock broke the file lease of its own caller](bugs/lock-breaks-file-lease.md)
+- [A lock outlived its process after an outage](bugs/lock-outlives-process.md)
+- [A waiting `flock` returned errno 512](bugs/lock-wait-errno-512.md)
+- [A lost lock failed readers that had never locked (open on mounts)](bugs/lost-lock-fails-other-readers.md)
+- [A lost overwrite read as the older bytes](bugs/lost-overwrite.md)
+- [Strided patterns evicted lost writes with exact stamps](bugs/lost-pattern-stamps.md)
+- [Stores that were lost with a lock marked nothing](bugs/lost-stores-under-lock.md)
+- [A file with a lost tail was copied without an error](bugs/lost-tail.md)
+- [`quota set` returned before the writers knew a lower limit](bugs/lowered-limit-not-awaited.md)
+- [A buffer that mapped the same file deadlocked the library](bugs/mapped-buffer-deadlock.md)
+- [After `umount -f -l`, a file with lost stores replaced another](bugs/mapping-holder-is-unknown.md)
+- [A merge from an unreachable mirror blocked commits](bugs/merge-from-unreachable-mirror.md)
+- [A mirror that returned during a copy round counted as its source](bugs/mirror-returns-during-copy.md)
+- [Two replicas in one failure domain counted as two mirrors](bugs/mirrors-in-one-domain.md)
+- [Some arguments meant something else than they said](bugs/misleading-command-arguments.md)
+- [`munmap` ended a later record lock](bugs/munmap-ends-later-lock.md)
+- [`mv` replaced a link to a directory](bugs/mv-replaces-link-to-directory.md)
+- [A directory listed as empty, and calls failed after they had taken effect](bugs/name-races.md)
+- [A restore sets aside every replica of a stripe that was adopted after the backup](bugs/next-restore-sets-adopted-stripe-aside.md)
+- [A sequential write after a truncate sent no notice](bugs/no-notice-after-truncate.md)
+- [A write failed with ENOSPC while its stripe was leaving a full disk](bugs/no-space-during-replacement.md)
+- [A Latin-1 directory name gave `EINVAL` below its quota](bugs/non-utf8-quota-directory.md)
+- [A delayed notice outlived a truncate](bugs/notice-after-truncate.md)
+- [A tail that was lost in a metadata outage needed no rewrite](bugs/notice-lost-in-outage.md)
+- [An old disk of the last mirror was trusted, and `status` showed no degraded stripe](bugs/old-disk-of-last-mirror.md)
+- [An old link's entry blocked `undelete` of a tree](bugs/old-link-blocks-undelete.md)
+- [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bugs/old-mount-reads-lost-bytes.md)
+- [`undelete` misjudged the directories of entries that 8280f62 made](bugs/old-trash-entries-misjudge-directories.md)
+- [An untraced rank's own append gets SIGBUS after a lost write](bugs/ompio-append-after-loss.md)
+- [Open MPI ignored failed reads and writes](bugs/ompio-ignores-errors.md)
+- [A refused write of ompio through an interposer left no mark](bugs/ompio-interposer.md)
+- [An Open MPI read succeeded without data after the mount had ended](bugs/ompio-read-after-mount-exit.md)
+- [The remainder of a failed Open MPI write read as zeros](bugs/ompio-remainder-reads-as-zeros.md)
+- [An Open MPI write after a lost lock left no mark](bugs/ompio-write-after-lost-lock.md)
+- [The writes of ompio after a lost write got no mark](bugs/ompio-writes-after-loss.md)
+- [On a full cluster, one server failure lost the writes to a file with one stripe](bugs/one-stripe-file-has-no-replacement.md)
+- [An open file ignored the quota that it had entered](bugs/open-writer-ignores-new-quota.md)
+- [Overwrites after an extension passed a quota](bugs/overwrites-after-extension-pass-quota.md)
+- [Overwrites passed a quota once another writer had committed a hole](bugs/overwrites-beside-committed-hole.md)
+- [A library client's own rename committed nothing](bugs/own-rename-committed-nothing.md)
+- [A page fault of a mapped buffer blocked the library's `mmap`](bugs/page-fault-blocks-library.md)
+- [A store of one byte in eight counted as a rewrite](bugs/partial-store-counted-as-rewrite.md)
+- [A per-user key listed other users' clients and jobs](bugs/per-user-key-lists-clients.md)
+- [After a `chmod` and a restore, a write set the late replica of another stripe aside](bugs/permission-records-set-late-replica-aside.md)
+- [Steps that plan wide files were far longer than intended](bugs/planning-steps-are-too-long.md)
+- [A purge moved the charge of a deleted file to another quota](bugs/purge-moves-charge-to-other-quota.md)
+- [`put FILE DIRECTORY` followed a local link](bugs/put-follows-local-link.md)
+- [`put` copied the holes of a crashed writer as zeros](bugs/put-ignores-seek-error.md)
+- [`put` left its temporary file](bugs/put-leaves-temporary-file.md)
+- [The end of a mount suspected finished files, and finished unfinished ones](bugs/queued-release.md)
+- [Under a byte quota, saved data counted as a hole](bugs/quota-counts-data-as-hole.md)
+- [A read during a rewrite returned zeros](bugs/read-during-rewrite.md)
+- [A data server reported read errors after they had ended](bugs/read-error-outlives-repair.md)
+- [A short read touched its whole buffer](bugs/read-touched-whole-buffer.md)
+- [A rebalance succeeded while its new server was down and empty](bugs/rebalance-ends-at-target-restart.md)
+- [A rebalance ended with an unbalanced cluster](bugs/rebalance-ends-unbalanced.md)
+- [A rebalance hardly used a larger new server](bugs/rebalance-ignores-large-server.md)
+- [A rebalance moved one replica back and forth without end](bugs/rebalance-oscillates.md)
+- [A rebalance left overwritten sparse files in place](bugs/rebalance-skips-sparse-files.md)
+- [A rebalance never ends if the emptiest server takes no replica](bugs/rebalance-to-full-target-never-ends.md)
+- [Answering a recall lost writes at the segment limit](bugs/recall-at-segment-limit.md)
+- [The recall of a client during grace missed a layout that closed meanwhile](bugs/recall-during-reclaim.md)
+- [A recall revoked a holder whose commit was delayed](bugs/recall-revokes-delayed-holder.md)
+- [A relative path named, and removed, another file](bugs/relative-path-names-other-entry.md)
+- [A removed directory was charged to no quota](bugs/removed-directory-leaves-quota.md)
+- [A segment that was removed under a running server was never repaired](bugs/removed-segment.md)
+- [A rename failed beside a killed writer whose writes were saved](bugs/rename-beside-killed-writer.md)
+- [A rename within one directory gave `EXDEV`](bugs/rename-in-one-directory-gives-exdev.md)
+- [A rename below a restricted directory makes a late replica diverge after a restore](bugs/rename-sets-late-replica-aside.md)
+- [An open descriptor got EACCES after a lease expiry](bugs/reopen-checks-mode.md)
+- [The head from a reopened handle counted as a rewrite](bugs/reopened-handle-counts-as-rewrite.md)
+- [A repeated unlock succeeded and kept the lock](bugs/repeated-unlock-keeps-lock.md)
+- [Repeated writes between lost ranges kept a rename refused](bugs/repeated-writes-in-gaps.md)
+- [The library's documented recovery ended in a refused rename](bugs/repeated-writes-refused-rename.md)
+- [The room for a replacement was too small](bugs/replacement-room-is-too-small.md)
+- [No room was kept to replace a server of a reopened or idle file](bugs/replacement-space-of-idle-files.md)
+- [Replicas that had copied from no mirror superseded both](bugs/replacements-without-source.md)
+- [The growth limit of one replica bounded the grants of a whole server](bugs/replica-growth-limits-all-grants.md)
+- [One unlink was executed twice](bugs/request-of-forgotten-client.md)
+- [A resize of a mapped file stalled the whole mount](bugs/resize-probe-stall.md)
+- [A restart of the target blocked its rebuild](bugs/restart-during-rebuild.md)
+- [A restart of all targets of a stalled merge blocked commits](bugs/restart-during-stalled-merge.md)
+- [After a restore, a stripe on absent disks read as zeros](bugs/restore-absent-disks.md)
+- [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bugs/restore-adopted-attributes.md)
+- [After a restore, a stripe on a removed disk read as zeros](bugs/restore-after-disk-removal.md)
+- [After a restore, a stripe on a replaced disk read as zeros](bugs/restore-after-disk-replacement.md)
+- [A restore served old bytes after a change of a failure domain](bugs/restore-after-domain-change.md)
+- [A restore after an upgrade cut a file off](bugs/restore-after-upgrade-shrinks-file.md)
+- [A restore changed the modification time of an unwritten file](bugs/restore-changes-time-of-unwritten-file.md)
+- [A restore deleted the newest replicas](bugs/restore-deletes-newer-replicas.md)
+- [A restore dropped the late mark of an evicted mount](bugs/restore-drops-late-mark.md)
+- [A second restore dropped the mark of a lost stripe after an append](bugs/restore-drops-mark-after-append.md)
+- [A restore dropped the mark of a failed write-back](bugs/restore-drops-mark-of-lost-stores.md)
+- [A restore dropped the mark of a lost tail or overwrite](bugs/restore-drops-mark-without-holes.md)
+- [A restore dropped the mark of an incomplete file](bugs/restore-incomplete-mark.md)
+- [A restore kept the set-group-ID bit of a written file](bugs/restore-keeps-set-group-id.md)
+- [A restore kept uncommitted data for ever](bugs/restore-keeps-uncommitted-data.md)
+- [A restore deleted the data of servers that started late](bugs/restore-late-servers.md)
+- [A restore's mark ended at the size in the backup](bugs/restore-mark-ends-at-backup-size.md)
+- [A restore marked a file that was rewritten after an upgrade](bugs/restore-marks-file-rewritten-after-upgrade.md)
+- [A restore marked intact files if data servers had joined during an upgrade](bugs/restore-marks-files-after-early-join.md)
+- [A restore marked an intact file whose writer was killed](bugs/restore-marks-intact-file.md)
+- [Disks that were replaced before the backup marked intact files](bugs/restore-misdates-disk-replacement.md)
+- [A restore compares a trashed file with an outdated path restriction](bugs/restore-misjudges-trashed-file.md)
+- [After a restore, a partly deleted file read as zeros (open for files of earlier releases)](bugs/restore-of-partly-deleted-file.md)
+- [A disk from before a restore overrode later commits](bugs/restore-old-disk.md)
+- [A restore purged a file that had been undeleted](bugs/restore-purges-undeleted-file.md)
+- [A restore set aside every replica of a file that was open before an upgrade](bugs/restore-rejects-file-open-during-upgrade.md)
+- [A restore changed the order of modification times](bugs/restore-reorders-modification-times.md)
+- [A second restore marked a file again after `accept-loss`](bugs/restore-repeats-accepted-loss.md)
+- [`get` copied the holes of a restored file with an unreported loss](bugs/restore-resets-hole-count.md)
+- [A restore removes group access from a file that was written in the trash](bugs/restore-restricts-file-written-in-trash.md)
+- [A restore did not wait for data servers that were added after the backup](bugs/restore-skips-added-servers.md)
+- [A restore did not wait for servers that had been undrained](bugs/restore-skips-undrained-servers.md)
+- [The steps of a restore did not end in a cluster with a trash](bugs/restore-steps-omit-trash.md)
+- [A restore silently lost truncates and the last commits](bugs/restore-truncates-and-commits.md)
+- [A restore undid a `chmod` if one stripe was lost](bugs/restore-undoes-chmod-after-stripe-loss.md)
+- [A restore undid a `chmod` from before or during an upgrade](bugs/restore-undoes-chmod-during-upgrade.md)
+- [A restore undid a `chmod` and kept the later bytes](bugs/restore-undoes-chmod.md)
+- [A restore undid the `chmod` of a directory and kept the later bytes of its files](bugs/restore-undoes-directory-chmod.md)
+- [A restore undid a truncate that raised the size](bugs/restore-undoes-growth.md)
+- [A restore brought a revoked key back](bugs/restore-undoes-key-revocation.md)
+- [After a restore, a replica that failed to load counted as empty](bugs/restore-unreadable-replica.md)
+- [After a restore, a stripe with only unreadable mirrors read as zeros](bugs/restore-with-unreadable-mirrors.md)
+- [After a restore, the wall clock alone expired the trash](bugs/restored-trash-expires-by-wall-clock.md)
+- [A process that resumed counted as a mirror of files that it lacked](bugs/resumed-server-skips-listing.md)
+- [Of two copies on one server, the intact one was deleted](bugs/returning-disk.md)
+- [A daemon detached a successor with its device number](bugs/reused-device-number.md)
+- [A rewrite counted although it ended before known lost ranges](bugs/rewrite-ended-before-lost-ranges.md)
+- [`rm -r` followed a new link out of its tree](bugs/rm-follows-new-symlink.md)
+- [`rm -rf` stopped at a file that had vanished](bugs/rm-force-stops-at-vanished-file.md)
+- [A failed asynchronous write, or a refused `open`, truncated the file](bugs/rollback-truncates.md)
+- [Replacement room on each disk refused writes and drains](bugs/room-on-each-disk-refuses-writes.md)
+- [Root kept opening a private file after the squash](bugs/root-squash-misses-cached-handles.md)
+- [A scrub logs a deleted replica as damaged](bugs/scrub-logs-deleted-replica-as-damaged.md)
+- [A scrub skipped the descriptors of a busy replica](bugs/scrub-of-busy-replica.md)
+- [A scrub verified the page cache](bugs/scrub-reads-cache.md)
+- [A restart erased what a scrub had found](bugs/scrub-result-forgotten.md)
+- [A second scrub passed an unreadable file](bugs/second-scrub-passes.md)
+- [`timeout leasefs put` left its temporary file](bugs/second-signal-leaves-temporary-file.md)
+- [A restart undid the repair of a short segment](bugs/short-segment.md)
+- [Short shortages of space added up to the timeout](bugs/short-space-shortages-add-up.md)
+- [A rate-limited drain held up repairs](bugs/slow-drain-delays-repair.md)
+- [A file stayed on a server whose link was nearly dead](bugs/slow-server-link.md)
+- [Clients behind one slow uplink saved nothing](bugs/slow-uplink-livelock.md)
+- [A disk that is too small for a replica counts as its reserve](bugs/small-disk-counts-as-reserve.md)
+- [A create gave `ENOSPC` just after a snapshot](bugs/snapshot-peak-refuses-creates.md)
+- [A snapshot of a running data server took its name during a failover](bugs/snapshot-takes-server-name.md)
+- [Spares kept too much room](bugs/spare-room-is-miscounted.md)
+- [A spare without room failed writes that had room](bugs/spare-without-room-fails-writes.md)
+- [The drain of a sparse file gave writers ENOSPC](bugs/sparse-drain-takes-free-space.md)
+- [Opening a sparse file gave ENOSPC on a nearly empty cluster](bugs/sparse-file-reserves-all-space.md)
+- [Another machine's read made a mapping lose its stores](bugs/split-write-back.md)
+- [The rest of a killed process's write extended the next job's file](bugs/split-write-of-killed-caller.md)
+- [A rebalance to an isolated target waited silently, and blocked drains](bugs/stalled-rebalance-blocks-drain.md)
+- [A metadata server that outlived a restore continued its old state](bugs/standby-outlives-restore.md)
+- [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bugs/stat-answers.md)
+- [`status` counted a restarted server as a mirror of batches that it had lost](bugs/status-misses-batches-of-wide-files.md)
+- [`status` missed a disk that had just been replaced](bugs/status-misses-replaced-disk.md)
+- [Status ignored stripes before their first commit](bugs/status-uncommitted-stripes.md)
+- [A write to one stripe never got the last resort](bugs/suspicion-suppresses-failure-report.md)
+- [A copy's target in maintenance prevented a repair](bugs/target-in-maintenance-blocks-repair.md)
+- [Each restart of a copy's target added another budget of copies](bugs/target-restart-exceeds-copy-budget.md)
+- [An interrupted save left `servers.tmp` on a disk](bugs/temporary-server-list-remains.md)
+- [A recall revoked a client that its own throttle had paused](bugs/throttle-pause-revokes-holder.md)
+- [`top` showed other users' calls to a per-user key](bugs/top-shows-other-users-calls.md)
+- [A trash entry counted toward the quota of another name's directory](bugs/trash-entry-charged-to-other-quota.md)
+- [A job that restarted within the lease could not rename its new file](bugs/truncate-preceded-abort.md)
+- [A rename stayed refused after two handles repeated the lost writes](bugs/two-handles-repeat-writes.md)
+- [An uncommitted write to one new stripe hides another, missing stripe in a restore](bugs/uncommitted-stripe-hides-missing-stripe.md)
+- [`undelete` put private files into another user's directory](bugs/undelete-exposes-private-files.md)
+- [`undelete` guessed from paths which directory had held an entry](bugs/undelete-guesses-directories.md)
+- [`undelete --id` restored another run's files](bugs/undelete-id-restores-later-tree.md)
+- [`undelete --to` made a moved directory count as the former one](bugs/undelete-identifies-moved-directory.md)
+- [`undelete --to` answered "use --to"](bugs/undelete-refuses-chosen-target.md)
+- [An unlock without a lock committed nothing](bugs/unlock-without-lock.md)
+- [A server stored replicas below the mount point of its absent disk](bugs/unmounted-data-disk.md)
+- [A checkpoint with lost writes replaced the last good one](bugs/unreported-loss.md)
+- [Commands exited with 0 although their output was not written](bugs/unwritten-output-exits-with-zero.md)
+- [A mount crashed after `fallocate` or `copy_file_range` and a last `close`](bugs/use-after-reply.md)
+- [The watchdog waited for a caller that waited for the dead mount](bugs/watchdog-waits-for-caller.md)
+- [A data server's restart with a wide written file deposed one metadata server after another](bugs/wide-file-resync-deposes-leaders.md)
+- [Many wide files deposed one metadata server after another](bugs/wide-files-depose-leaders.md)
+- [The first compressed write at a thread limit aborted the program](bugs/worker-start-at-thread-limit.md)
+- [The error of a write-back reached the wrong descriptors](bugs/write-back-error-of-other-descriptor.md)
+- [Stores into one byte of a sparse file exhausted a quota](bugs/write-back-exhausts-quota.md)
+- [Updates of mapped pages stored 240 times the quota](bugs/write-back-passes-quota.md)
+- [A crashed writer without a write segment left no unreported loss](bugs/writers-without-segments.md)
+- [Unwritten stripes got data on drained or removed servers](bugs/writes-on-drained-servers.md)
 
 ## Superseded decisions
 

@@ -33,4 +33,4 @@ probe hides an error as large as its round trip. An only writer competes with no
 grant, which the reply carries, and a commit after its last stamp, which the metadata server checks. So one process that
 writes its own files survives a live migration, and small files pay for no probe.
 
-No probe can verify the stamps of an ended term, so the data servers do: [bug-stopped-clocks.md](bug-stopped-clocks.md).
+No probe can verify the stamps of an ended term, so the data servers do: [bug-stopped-clocks.md](bugs/stopped-clocks.md).

@@ -14,7 +14,7 @@ buffer is full, so a checkpoint that waits for the servers does not commit each 
 
 No caller waits for such a commit, so a timeout would only destroy data. Commits and batches are therefore repeated while the lease
 holds, until a call has waited for them for the operation timeout. That call may take up to twice the timeout. A repeated commit
-[keeps its request id](bug-false-loss-after-background-commit.md).
+[keeps its request id](bugs/false-loss-after-background-commit.md).
 
 `syncfs` cannot be used. Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk` servers. A flag for other servers has been proposed, and
 the kernel at hand (7.3, protocol 7.46) does not offer it in INIT.

@@ -17,9 +17,9 @@ three times each after a warm-up. Every checkpoint was verified. `leasefs bench 
 
 By the medians, `stat` is 10% slower and a run takes 10% more processor time. The stalls' ranges overlap. Reads of small files are 66% slower by the medians and 31% by the best runs;
 both commits have slow runs, whose cause was not examined. At eaed11e, before the data servers checked each other's clocks, the medians were 29% apart.
-The likely cause is the round trips for [stopped clocks](bug-stopped-clocks.md).
+The likely cause is the round trips for [stopped clocks](bugs/stopped-clocks.md).
 Loopback hides round trips, so this does not show the cost of the added requests:
-three in place of one for a size that another machine has changed ([kernel-size](bug-kernel-size.md)), and two to four more for a lock on such a file.
+three in place of one for a size that another machine has changed ([kernel-size](bugs/kernel-size.md)), and two to four more for a lock on such a file.
 Each entry names its own cost. Nothing was measured behind a delay or on separate machines.
 
 ## The library

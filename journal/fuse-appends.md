@@ -122,4 +122,4 @@ The only writer skips the look at its flags, which would cost it 9%. If a second
 request followed the other record. Holding the layout as for `O_APPEND` would make the second opener of every checkpoint wait for a
 barrier. Such a request now counts as ambiguous if the call has enough buffers to have been split there.
 
-That shortcut trusted a cached size and is gone; see [bug-append-at-cached-size.md](bug-append-at-cached-size.md).
+That shortcut trusted a cached size and is gone; see [bug-append-at-cached-size.md](bugs/append-at-cached-size.md).

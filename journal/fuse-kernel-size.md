@@ -169,4 +169,4 @@ not between data writes; HDF5 also seeks to the end, which commits the machine's
 A `stat` during a growing `fallocate` missed another machine's commit. I suspected the client's view, but `strace` showed the
 right size in the reply: Linux 7.3 substitutes its cached size during that call. The source of 6.12 does not. The mount now sends
 a barrier before such a reply. A first resize that starts between the reply and its use could still hide a commit;
-[bug-kernel-size.md](bug-kernel-size.md) closes that for open files.
+[bug-kernel-size.md](bugs/kernel-size.md) closes that for open files.

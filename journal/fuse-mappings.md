@@ -49,7 +49,7 @@ page. If the other threads died meanwhile, that thread kept the device open and 
 
 | Option | Verdict |
 | --- | --- |
-| Invalidate by opening the file from a thread without descriptors | Needs the permission to open it and a reachable mount point. [Added later](bug-killed-mount-cannot-exit.md), for a watchdog that is killed too. |
+| Invalidate by opening the file from a thread without descriptors | Needs the permission to open it and a reachable mount point. [Added later](bugs/killed-mount-cannot-exit.md), for a watchdog that is killed too. |
 | The watchdog aborts the connection in `/sys/fs/fuse/connections` | Containers lack that file system, and only root can mount it. |
 | The watchdog answers all requests with `ENOTCONN` until the daemon has exited | Chosen. It needs no privilege. |
 

@@ -301,7 +301,7 @@ too small for spares. Neither history had flipped bits, a stepped clock or a rea
 | --- | --- | --- |
 | After `undelete` had restored a hard link, another mount reported the old link count | 6 of 6 tries behind a delay of 30 ms. Found by listing the records that skip the revocation | Fixed in `40064e8` |
 | On a full cluster, commits of writes that had returned fail at once with `ENOSPC` when all data servers restart | Both power losses on all data servers. For about a second they reported no free byte. After the first, some writes waited for 61 s. Every loss was reported | **Not fixed** |
-| A killed mount cannot exit if its watchdog is killed with it | One of eight mounts at the last power loss, in `fuse_launder_folio` as before. `umount -f` ended it | [Fixed later](bug-killed-mount-cannot-exit.md) |
+| A killed mount cannot exit if its watchdog is killed with it | One of eight mounts at the last power loss, in `fuse_launder_folio` as before. `umount -f` ended it | [Fixed later](bugs/killed-mount-cannot-exit.md) |
 
 The cause of the second is not confirmed. A starting server counts the sizes of its files, with their preallocation, against `capacity` until it has loaded
 each log: 120 MiB for 60 MiB in a small test. The metadata server then refuses a commit at the first report of a full server. Three histories on one machine, with

@@ -24,7 +24,7 @@ Every path starts with a GETATTR of its first directory, and that request always
 only the exact sequence of LOOKUPs, each once; any other request of the thread ends it. So each answer was fetched during its
 own system call. A wrong guess, such as a relative path that starts outside the mount, costs a round trip and no result.
 
-That was not enough for sizes; see [bug-kernel-size.md](bug-kernel-size.md). Two other things needed more than that order:
+That was not enough for sizes; see [bug-kernel-size.md](bugs/kernel-size.md). Two other things needed more than that order:
 
 - The kernel holds the directory's lock for a LOOKUP, but did not for the prefetch. An answer from before this mount's own `mkdir`
   or `rename` would detach or move a working directory. So the mount numbers its changes by entry, and asks again.

@@ -13,13 +13,13 @@ Another model then made the edits, and wrote the column "Done".
 
 | Change | What it now misses | Smallest edit | Done |
 | --- | --- | --- | --- |
-| `HolderBehindSlowLinksKeepsItsWrites`: links of 1,536 KiB/s in place of 256, and 256 stripes in place of 64 (`f882d9f`) | By [its journal entry](bug-recall-revokes-delayed-holder.md), the first version still failed with the fix. No test shows that open defect: first grants that queue more than a lease of data. The known issues omit it | Keep 256 KiB/s and 64 stripes as a second case that expects the failure, and list it | `KnownIssueHolderBehindVerySlowLinksLosesItsWrites` has the first values, and asserts the loss. Not fixed |
+| `HolderBehindSlowLinksKeepsItsWrites`: links of 1,536 KiB/s in place of 256, and 256 stripes in place of 64 (`f882d9f`) | By [its journal entry](bugs/recall-revokes-delayed-holder.md), the first version still failed with the fix. No test shows that open defect: first grants that queue more than a lease of data. The known issues omit it | Keep 256 KiB/s and 64 stripes as a second case that expects the failure, and list it | `KnownIssueHolderBehindVerySlowLinksLosesItsWrites` has the first values, and asserts the loss. Not fixed |
 | `HolderKeepsItsWritesWhileADrainCopiesThem`: 160 MiB at 8 MiB/s in place of 64 MiB at 2 MiB/s (`f882d9f`) | The copy takes 20 s in place of 32, so a holder that is revoked after two to three leases passes. No reason is recorded | Restore both values | With the first values the writes survive, but the target counts as down after 5 s, which ends the delay. They are now `HolderKeepsItsWritesIfTheTargetOfADrainIsTooSlow`. The test itself copies 288 MiB at 8 MiB/s, and requires more than three leases |
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file`: the sole writer's `operation_timeout` is 120 s in place of 15 s (`414cfa9`) | 120 s is the default, but the original case still failed in a run, because the file moves only after 30 s. It has no test, and the known issue names only shared and large files | Add `(False, "15s")` as a strict expected failure, and list it | Added. Not fixed |
 | `test_uplink_slower_than_one_batch_per_lease_saves_a_file`: 1,200 kbit/s and a lease of 4 s, in place of 600 kbit/s and the default (`5037fd7`) | A batch takes 1.4 times `operation_timeout` in place of 2.8, and the longer pauses of the default lease are gone. It hides no failure: the original passed in one run, in 67 s. The read at the end is new | Restore the rate and the lease, and keep the read | Restored. It passes |
 | `file_history.py`: in the upgrade from 0.1.0, `SEEK_DATA` on a writable handle need not see other machines' uncommitted writes (`d3c96e9`) | Right for mounts of 0.1.0, which have no handler for `lseek`. But the current mounts are exempt too, so nothing checks that rule for them on servers of 0.1.0. Committed and local writes are still required. No test of the checker covers the exemption | Exempt only the `instance_id` of mounts that were started with the old build | As proposed, with `test_only_seek_data_on_a_previous_mount_may_miss_uncommitted_writes` for the checker |
 | Simulator: the operator also wipes a single disk (`4a0e189`) | The reason is the loss of both copies of the identity, but the condition is any unopened disk that has ever had two flipped bits, in any file. A single disk used to need a start that failed with `kCorrupt`. A server that never resumes such a disk after a transient error now passes | Wipe only if the flips hit the identity file | A running server's disk is wiped only after two flips in the identity file. The older rule for a start that fails with `kCorrupt` is unchanged |
-| `test_exit_during_a_long_outage_ends_before_the_commit` loses its case with status 0 (`86633b2`) | The specified behaviour has changed: such an exit waits for its commit or mark. But the new test pauses only the data servers, so nothing checks the documented bound without a metadata server, twice `operation_timeout` | Add a case that also pauses `mds`, and checks the mark after it resumes | `test_successful_exit_without_a_metadata_server_ends_after_two_timeouts`. The exit takes up to 10 s [longer than documented](bug-exit-before-commit.md), so the test requires less than three timeouts of 22 s |
+| `test_exit_during_a_long_outage_ends_before_the_commit` loses its case with status 0 (`86633b2`) | The specified behaviour has changed: such an exit waits for its commit or mark. But the new test pauses only the data servers, so nothing checks the documented bound without a metadata server, twice `operation_timeout` | Add a case that also pauses `mds`, and checks the mark after it resumes | `test_successful_exit_without_a_metadata_server_ends_after_two_timeouts`. The exit takes up to 10 s [longer than documented](bugs/exit-before-commit.md), so the test requires less than three timeouts of 22 s |
 
 ### New tests that check less than their names say
 
@@ -38,15 +38,15 @@ The other new tests without an `assert` fail through an exception or a timeout.
 
 | Change | Behaviour |
 | --- | --- |
-| `test_expired_mount_fails_its_handles_and_continues`, `ReadsStopAtLostBytesAndKeepCommittedOnes`: a read at the end gives an error | [A lost tail](bug-lost-tail.md) is no end of file. The committed bytes are still checked |
-| The same scenario reads `he` in place of `head`. `test_incomplete_file_is_reported_and_never_reads_as_zeros` loses two ranges in place of one that spans committed bytes | [A lost overwrite](bug-lost-overwrite.md) hides the older bytes. `LostWriteHidesOnlyOlderBytes` checks that newer bytes in a lost range stay readable |
+| `test_expired_mount_fails_its_handles_and_continues`, `ReadsStopAtLostBytesAndKeepCommittedOnes`: a read at the end gives an error | [A lost tail](bugs/lost-tail.md) is no end of file. The committed bytes are still checked |
+| The same scenario reads `he` in place of `head`. `test_incomplete_file_is_reported_and_never_reads_as_zeros` loses two ranges in place of one that spans committed bytes | [A lost overwrite](bugs/lost-overwrite.md) hides the older bytes. `LostWriteHidesOnlyOlderBytes` checks that newer bytes in a lost range stay readable |
 | `test_stores_beside_a_failed_descriptor_fail_visibly` rewrites the file | The same. The rewrite precedes the first page fault, so it cannot cause the expected errors |
-| `LostChunkTest`: both sources are corrupt, where one was unreadable | [A read error is no evidence of a loss](bug-drain-of-unreadable-source.md). The old faults are in `NewReplicaStaysIncompleteWhileASourceGivesReadErrors` |
-| `MissingSegmentIsNeverAHole`: a halved segment loses half of its bytes and one chunk | [A load keeps the stored part](bug-short-segment.md). The length is still exact |
-| Two tests of invalid compressed blocks write to the store directly | [A server refuses such a WRITE](bug-invalid-compressed-block.md), which a new test checks. The assertions are the same |
-| `TruncateRecallsWritersBeyondTheNewSizeOnce` expects a second truncate record | [A raised size leaves a record](bug-restore-undoes-growth.md). The counts of recalls are the same |
+| `LostChunkTest`: both sources are corrupt, where one was unreadable | [A read error is no evidence of a loss](bugs/drain-of-unreadable-source.md). The old faults are in `NewReplicaStaysIncompleteWhileASourceGivesReadErrors` |
+| `MissingSegmentIsNeverAHole`: a halved segment loses half of its bytes and one chunk | [A load keeps the stored part](bugs/short-segment.md). The length is still exact |
+| Two tests of invalid compressed blocks write to the store directly | [A server refuses such a WRITE](bugs/invalid-compressed-block.md), which a new test checks. The assertions are the same |
+| `TruncateRecallsWritersBeyondTheNewSizeOnce` expects a second truncate record | [A raised size leaves a record](bugs/restore-undoes-growth.md). The counts of recalls are the same |
 | The snapshot test refuses version 4 in place of 3 | Version 3 now exists |
-| `test_file_waits_for_servers_that_start_after_the_repair_delay` makes a call before its timed `open` | [Clients wait for the key policies](bug-restore-undoes-key-revocation.md) after a restore. The timeout and the assertions are the same |
+| `test_file_waits_for_servers_that_start_after_the_repair_delay` makes a call before its timed `open` | [Clients wait for the key policies](bugs/restore-undoes-key-revocation.md) after a restore. The timeout and the assertions are the same |
 
 ### As strict or stricter
 
@@ -83,10 +83,10 @@ A second independent reviewer, a model, read the changes up to `6450133`. It fou
 | Change | Reason | Verdict |
 | --- | --- | --- |
 | `flip_byte` in `test_disk_replacement.py` reads the image in place of mapping it | `mmap.find` crashed Python 3.11.2 | As strict |
-| `test_write_waits_for_the_release_of_a_removed_file` made its first size an expected failure | [A bug](bug-enospc-after-unlink.md) | Weaker. The bug is now fixed, and both sizes must pass |
+| `test_write_waits_for_the_release_of_a_removed_file` made its first size an expected failure | [A bug](bugs/enospc-after-unlink.md) | Weaker. The bug is now fixed, and both sizes must pass |
 | The checker's rule `failed-handle` excuses one failed `fsync` for each other descriptor of that mount and file with an uncommitted write | It failed a history that the manual allows: `fsync` reported another descriptor's loss once, and `close` succeeded | The old rule was wrong. The first replacement also counted committed and refused writes; it now has the reviewer's condition |
-| `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | The replicas cannot tell that file from [one with a lost overwrite](bug-restore-drops-mark-without-holes.md) | The old test was not wrong; its assertion is now an expected failure |
-| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` checks the final placement after the writer has left | It required [dropping the holder of uncommitted writes](bug-emptied-mirror-replaces-absent-one.md) | The old test was wrong; as strict |
+| `test_holes_of_a_file_with_an_aborted_writer_are_errors` expects `EIO` for a dense file too, until `accept-loss` | The replicas cannot tell that file from [one with a lost overwrite](bugs/restore-drops-mark-without-holes.md) | The old test was not wrong; its assertion is now an expected failure |
+| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` checks the final placement after the writer has left | It required [dropping the holder of uncommitted writes](bugs/emptied-mirror-replaces-absent-one.md) | The old test was wrong; as strict |
 | `wait_for_state` in `several_disks_test.cpp` also waits for the heartbeat's reply | A read overtook that reply with half of all seeds, and a change of the random sequence made the test's seed one of them | The old test was wrong. A repeated read was weaker; this is the reviewer's version, which also checks the error |
 
 ## Changes from `24c85e6` to `4958e3c`
@@ -100,25 +100,25 @@ All three corrections were applied, and so were the two stricter assertions that
 
 | Change | Verdict | Correction |
 | --- | --- | --- |
-| `test_entry_of_the_previous_release_is_compared_with_its_directory` inverts its assertion for `owner` and `partial` | The old test was not wrong: `undelete` promised the mode, and the previous release restored it. [The restriction](bug-old-trash-entries-misjudge-directories.md) is safer, but it weakens that promise. `rotated` is stricter | Keep the new test. Restore the two old cases as strict expected failures, and name them in the README's known issues |
-| `kMaxEmptyDiskBytes` in `recovery_checks.cpp` is 3 blocks in place of 2 | The old limit lacked [the server list](bug-restore-skips-added-servers.md). The new one is looser: a disk without that file may leak one block | Use the limit `(disk->has_file("servers") ? 3 : 2) * kBlockSize` |
-| `is_cached` and the scenarios of repeated opens, own writes and cached bytes count requests in place of requiring zero elapsed time | The old tests were wrong: [a lease needs a probe](bug-stopped-clocks.md). The new ones are weaker: zero time excluded every awaited request, but `UncachedCallCounter` counts six methods, so a `close` that awaits LAYOUTRETURN passes | Also count `pb::ReadDirectory`, `pb::GetExtendedAttributes`, `pb::LayoutCommit`, `pb::LayoutReturn` and `pb::FinishRead` |
+| `test_entry_of_the_previous_release_is_compared_with_its_directory` inverts its assertion for `owner` and `partial` | The old test was not wrong: `undelete` promised the mode, and the previous release restored it. [The restriction](bugs/old-trash-entries-misjudge-directories.md) is safer, but it weakens that promise. `rotated` is stricter | Keep the new test. Restore the two old cases as strict expected failures, and name them in the README's known issues |
+| `kMaxEmptyDiskBytes` in `recovery_checks.cpp` is 3 blocks in place of 2 | The old limit lacked [the server list](bugs/restore-skips-added-servers.md). The new one is looser: a disk without that file may leak one block | Use the limit `(disk->has_file("servers") ? 3 : 2) * kBlockSize` |
+| `is_cached` and the scenarios of repeated opens, own writes and cached bytes count requests in place of requiring zero elapsed time | The old tests were wrong: [a lease needs a probe](bugs/stopped-clocks.md). The new ones are weaker: zero time excluded every awaited request, but `UncachedCallCounter` counts six methods, so a `close` that awaits LAYOUTRETURN passes | Also count `pb::ReadDirectory`, `pb::GetExtendedAttributes`, `pb::LayoutCommit`, `pb::LayoutReturn` and `pb::FinishRead` |
 
 ### Accepted
 
 | Change | Old test | New test |
 | --- | --- | --- |
-| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expects 4 replicas in place of 5 | Outdated: [the surplus replica is now merged](bug-old-disk-of-last-mirror.md) | Stricter. The count is exact, the absent mirror must still stay, and the stripe must be degraded |
+| `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expects 4 replicas in place of 5 | Outdated: [the surplus replica is now merged](bugs/old-disk-of-last-mirror.md) | Stricter. The count is exact, the absent mirror must still stay, and the stripe must be degraded |
 | `write_to_two_silent_servers` selects servers that share no stripe | Wrong: it relied on the random placement. With both mirrors of a stripe isolated, no commit is possible | As strict, with two of four servers silent and the same limits |
 | The snapshot test refuses version 5 in place of 4 | Outdated: version 4 exists | As strict |
 | `test_replicas_that_appear_after_a_change` removes the `servers` files | Outdated: with them, the restore waits for the added servers, which `test_restore_waits_for_servers_that_were_added` checks | As strict. The servers again know only the backup's list, and the assertions are the same |
 | `crash_writer` waits for the next stripe version in place of version 2 | Correct, but only for one commit and one crash | As strict |
-| `test_dense_file_with_an_aborted_writer_is_readable` waits for a version sum of at least 4 | Outdated: [a changed loss status adds records](bug-restore-marks-intact-file.md) | As strict. The two commits alone cannot reach 4, and the bytes must now match |
-| `ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach` no longer blocks the metadata servers | Wrong: it required reads that are stale after a clock stop | It requires exactly one probe per read. [The cost in availability](bug-stopped-clocks.md) is recorded |
+| `test_dense_file_with_an_aborted_writer_is_readable` waits for a version sum of at least 4 | Outdated: [a changed loss status adds records](bugs/restore-marks-intact-file.md) | As strict. The two commits alone cannot reach 4, and the bytes must now match |
+| `ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach` no longer blocks the metadata servers | Wrong: it required reads that are stale after a clock stop | It requires exactly one probe per read. [The cost in availability](bugs/stopped-clocks.md) is recorded |
 | The name cache history awaits a lookup below two round trips in place of one | Wrong for the same reason | As strict. The probe takes the added round trip, and the server must count no `StatPath` meanwhile. The faults and the checker are the same |
-| `RebalanceAwaitsASuspectedTargetWithoutOtherMoves` | Wrong: it required [an unbalanced result](bug-rebalance-ends-unbalanced.md) | As strict. The other moves must still end within 20 s, and the target must get its replicas. A second test keeps the old assertion for a server that needs none |
-| `StepLengthTest` takes each step's minimum of two runs | Wrong: one inflated sample failed it. That cause is [inferred](bug-flaky-tests.md) | As strict for work that repeats: the ratio and the workload are the same, both runs always execute, and the minimum also lowers the bound. It misses a cost that only the first run of a process has |
-| `test_copy_of_a_drain_request_does_not_undo_the_undrain` expects success | Wrong: the refusal made a waiting command [execute again](bug-late-operator-request.md) | As strict. The state is still checked, and a new test requires the refusal of a first delivery |
+| `RebalanceAwaitsASuspectedTargetWithoutOtherMoves` | Wrong: it required [an unbalanced result](bugs/rebalance-ends-unbalanced.md) | As strict. The other moves must still end within 20 s, and the target must get its replicas. A second test keeps the old assertion for a server that needs none |
+| `StepLengthTest` takes each step's minimum of two runs | Wrong: one inflated sample failed it. That cause is [inferred](bugs/flaky-tests.md) | As strict for work that repeats: the ratio and the workload are the same, both runs always execute, and the minimum also lowers the bound. It misses a cost that only the first run of a process has |
+| `test_copy_of_a_drain_request_does_not_undo_the_undrain` expects success | Wrong: the refusal made a waiting command [execute again](bugs/late-operator-request.md) | As strict. The state is still checked, and a new test requires the refusal of a first delivery |
 | `test_write_that_returns_keeps_its_space_against_other_programs` has an `operation_timeout` of 5 s | Not wrong, but the commit now waits for half of that timeout | As strict: the disk stays full during `close`, so a longer wait cannot pass. Any `ClientError` counts as the known bug; it should accept only `ENOSPC` |
 | `test_stored_cluster_has_its_content_on_every_mirror` pads the expected tail | Not wrong | Identical for versions 1 and 2. The new case, a restored version 3, takes its expected size from the system; it should require at most the 1,053,600 bytes of the abandoned write |
 | `check_order_after_clock_stop_and_failover`, `fill_cluster`, `fill_file_system`, `ScriptedMetadataServer`, the mutant `cached_degraded_count` | Not wrong | As strict. The existing cases have the same faults and assertions |
@@ -163,7 +163,7 @@ wait_until(lambda: cluster.run_json_command("stat", path)["lost_transaction_coun
 | `upgrade_with_changed_directories` and `delete_shared_tree` are extracted from two trash tests | Not wrong | The same steps and assertions |
 | `recovery_checks.cpp`, `UncachedCallCounter`, `expect_zero_padding` and `test_write_that_returns_keeps_its_space_against_other_programs` | Too weak, by the previous review | Stricter, as that review proposed |
 
-The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` [times out in some runs](bug-empty-file-keeps-down-mirrors.md).
+The write in the set-up of `test_restore_waits_for_servers_that_joined_while_the_others_were_down` [times out in some runs](bugs/empty-file-keeps-down-mirrors.md).
 An independent reviewer, a model, rejected an added wait and the acceptance of any `ClientError`. As it proposed, only that write's `ETIMEDOUT` is now an
 expected failure. That bug has since been fixed and has its own tests, so the write must succeed again.
 
@@ -177,7 +177,7 @@ These edits are proposed, and have not been applied or run.
 
 | Change | What it now misses | Smallest edit |
 | --- | --- | --- |
-| `test_programs_that_ignore_close_see_the_error` calls `exhaust_space_for_file` (`88f45c2`) | The old test wrongly took `f_bavail` for an upper bound, but that cause of its failure is [inferred](bug-df-subtracts-the-reserve-of-a-closed-file.md). The new set-up writes until `ENOSPC` again, which removes the state that failed: little available space, but more free space than the file needs. A false success in that state is no longer detected | Keep the old set-up as a second case. There, each program must report `ENOSPC` and leave its input unchanged, or exit with 0 and have its exact output on a second mount |
+| `test_programs_that_ignore_close_see_the_error` calls `exhaust_space_for_file` (`88f45c2`) | The old test wrongly took `f_bavail` for an upper bound, but that cause of its failure is [inferred](bugs/df-subtracts-the-reserve-of-a-closed-file.md). The new set-up writes until `ENOSPC` again, which removes the state that failed: little available space, but more free space than the file needs. A false success in that state is no longer detected | Keep the old set-up as a second case. There, each program must report `ENOSPC` and leave its input unchanged, or exit with 0 and have its exact output on a second mount |
 | `test_zero_over_saved_bytes_after_a_write_back_beside_an_extension` uses `store_or_fail` (`8ef14cc`) | The old test was wrong: `SIGBUS` is documented for a lost page. But any `EFAULT` now counts as a reported loss, and skips `msync`. The memfd is also created and written between the race and the store, which must precede the background invalidation to show the bug | Prepare the memfd before `run_concurrently`. After `EFAULT`, wait until `stat` shows `is_incomplete` |
 | The conditional `xfail` of `test_mapped_buffer_may_be_evicted_during_a_library_write` (`480e0c3`) | Stricter from Linux 6.11 on. On earlier kernels any exception is now an expected failure, also one in the set-up | Restore `raises=AssertionError` |
 
@@ -185,11 +185,11 @@ These edits are proposed, and have not been applied or run.
 
 | Change | Old test | New test |
 | --- | --- | --- |
-| `WideFileCallbacksTest` takes each callback's minimum of two runs (`23e693d`) | Wrong: one inflated sample could fail it. That cause is [inferred](bug-planning-steps-are-too-long.md) | As strict for work that repeats, like `StepLengthTest`: the workload is the same, both runs always execute, and the limit is the lower one. It misses a cost that only the first run has. It does not detect a revert of the `ScanPacer` fix: without it, a step took at most 65% of the limit |
+| `WideFileCallbacksTest` takes each callback's minimum of two runs (`23e693d`) | Wrong: one inflated sample could fail it. That cause is [inferred](bugs/planning-steps-are-too-long.md) | As strict for work that repeats, like `StepLengthTest`: the workload is the same, both runs always execute, and the limit is the lower one. It misses a cost that only the first run has. It does not detect a revert of the `ScanPacer` fix: without it, a step took at most 65% of the limit |
 | `test_one_mirror.py` is replaced (`64186e2`) | Wrong: it required data to survive the loss of its only copy | Stricter: the error must be `EIO`, and a file with two mirrors must survive |
 | `test_restore_waits_for_servers_that_joined_while_the_others_were_down` permits no `ETIMEDOUT` (`8d680c5`) | Outdated: that bug is fixed | Stricter |
-| `ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout` expects two LAYOUTGETs in place of one (`1497d87`) | Outdated: [an append sends a notice](bug-header-update-counted-as-rewrite.md) | As strict. The count, both modes and `announced_end` are exact |
-| `test_rewrite_recognition.py` (`1497d87`) | Not wrong | All old cases keep their values and assertions. The new expected failure `append` is [a regression of that commit](bug-growth-restored-loss.md) |
+| `ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout` expects two LAYOUTGETs in place of one (`1497d87`) | Outdated: [an append sends a notice](bugs/header-update-counted-as-rewrite.md) | As strict. The count, both modes and `announced_end` are exact |
+| `test_rewrite_recognition.py` (`1497d87`) | Not wrong | All old cases keep their values and assertions. The new expected failure `append` is [a regression of that commit](bugs/growth-restored-loss.md) |
 | `test_file_that_was_deleted_during_an_outage_reads_no_zeros_after_a_restore` gains `has_failover` (`92623ef`) | Not wrong | Both old cases start the servers in the same order, and must pass. The new one is an expected failure |
 | `test_archive_has_a_file_that_was_rewritten_under_a_quota` gains `old_component` (`843ac38`) | Not wrong | Stricter. The old cases remain, and `st_blocks` and the usage must be exact, so the new minimum of one block cannot hide the bug |
 | `store_file` opens without `O_TRUNC` (`3d0b022`) | Not wrong | As strict: its earlier callers pass new files |
@@ -225,7 +225,7 @@ The two new cases of the stalled merge have 80 s because their `close` takes 20 
 
 | Change | What it now misses | Smallest edit |
 | --- | --- | --- |
-| `test_wide_file_gets_the_available_space` requires `df` to show over 230 MiB in place of 240 MiB (`b135363`) | The old bound was wrong for four disks, where [237 MiB fit](bug-df-has-no-margin.md) with the default striping. But it is also lower in the three cases with one or two disks, for which no measurement is recorded. The 240 MiB write is unchanged. The new `test_available_space_of_an_empty_cluster_fits` is no substitute: it permits 10% too little, on other clusters | Make the bound a parameter, and restore 240 MiB for one and two disks. Only where less is measured to fit, require the value that `df` now shows, and write that much with the default striping |
+| `test_wide_file_gets_the_available_space` requires `df` to show over 230 MiB in place of 240 MiB (`b135363`) | The old bound was wrong for four disks, where [237 MiB fit](bugs/df-has-no-margin.md) with the default striping. But it is also lower in the three cases with one or two disks, for which no measurement is recorded. The 240 MiB write is unchanged. The new `test_available_space_of_an_empty_cluster_fits` is no substitute: it permits 10% too little, on other clusters | Make the bound a parameter, and restore 240 MiB for one and two disks. Only where less is measured to fit, require the value that `df` now shows, and write that much with the default striping |
 
 ### Accepted
 

@@ -1,7 +1,7 @@
 # ThreadSanitizer on `a2f51fa`
 
 The existing tests gave no report of a race or a lock-order inversion, and none failed from the sanitizer's
-slowness. No suppression was added. Reading the handlers found one [use after free](bug-use-after-reply.md),
+slowness. No suppression was added. Reading the handlers found one [use after free](bugs/use-after-reply.md),
 which the sanitizer reported only under a test written for it. Some of the later runs included its fix.
 
 ## What ran

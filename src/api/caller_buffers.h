@@ -10,7 +10,7 @@
 namespace leasefs::api {
 
 // MADV_POPULATE_READ can wait for that commit with the address space locked, and so block an mmap()
-// that the commit needs. See journal/bug-page-fault-blocks-library.md.
+// that the commit needs. See journal/bugs/page-fault-blocks-library.md.
 inline void prefault_buffer(const void* data, size_t size) {
   if (size == 0) return;
   const auto page_size = static_cast<size_t>(getpagesize());

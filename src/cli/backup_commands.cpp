@@ -10,7 +10,7 @@
 #include "etcd/store/store.h"
 #include "journal/backup.h"
 #include "journal/format.h"
-#include "metadata/state/backup.h"
+#include "metadata/restore/backup.h"
 #include "system/files.h"
 
 namespace leasefs::cli {

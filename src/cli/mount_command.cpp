@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cli/commands.h"
-#include "fuse/mount.h"
+#include "fuse/lifecycle/mount.h"
 #include "system/files.h"
 
 namespace leasefs::cli {

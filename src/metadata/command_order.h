@@ -1,5 +1,5 @@
 // Keeps a delayed or duplicated request of a command from undoing a later command. Such requests
-// have no lease, and so no request id. See journal/bug-late-operator-request.md.
+// have no lease, and so no request id. See journal/bugs/late-operator-request.md.
 #pragma once
 
 #include "common/checksum.h"

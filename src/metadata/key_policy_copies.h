@@ -1,5 +1,5 @@
 // Copies the key policies to the data servers, and recovers those from there that a restore of the
-// metadata has lost. See journal/bug-restore-undoes-key-revocation.md.
+// metadata has lost. See journal/bugs/restore-undoes-key-revocation.md.
 #pragma once
 
 #include "metadata/servers/data_servers.h"

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/namespace/path_resolution.h"
-#include "metadata/servers/inventory.h"
+#include "metadata/restore/inventory.h"
 
 namespace leasefs::metadata {
 namespace {

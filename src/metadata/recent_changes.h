@@ -1,5 +1,5 @@
 // When inodes last changed in this term. It keeps the request of a caller that may have been killed
-// from undoing the work of a later program; see journal/bug-late-request-of-killed-caller.md.
+// from undoing the work of a later program; see journal/bugs/late-request-of-killed-caller.md.
 #pragma once
 
 #include "metadata/term.h"

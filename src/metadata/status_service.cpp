@@ -5,8 +5,8 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
-#include "metadata/servers/inventory.h"
-#include "metadata/servers/lost_stripe_marker.h"
+#include "metadata/restore/inventory.h"
+#include "metadata/restore/lost_stripe_marker.h"
 
 namespace leasefs::metadata {
 namespace {

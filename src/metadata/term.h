@@ -6,9 +6,9 @@
 #include "metadata/layout/soft_layouts.h"
 #include "metadata/metadata_server.h"
 #include "metadata/metrics.h"
+#include "metadata/namespace/pending_changes.h"
 #include "metadata/placement/ring_selector.h"
 #include "metadata/space/space_ledger.h"
-#include "metadata/state/pending_changes.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {

@@ -169,7 +169,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
         try:
             cluster.start_all_nodes()
         except AssertionError as error:
-            # Only this hang is expected; see journal/bug-cold-start-with-foreign-member.md.
+            # Only this hang is expected; see journal/bugs/cold-start-with-foreign-member.md.
             logs = cluster.read_log("etcd0") + cluster.read_log("etcd1")
             if (re.search(r"etcd\d is still starting", str(error))
                     and "cluster ID mismatch" in logs and "cannot start yet: etcd at" in logs):

@@ -1,6 +1,6 @@
 // A manifest that decodes refers only to bytes inside its segments, and survives a round trip.
 #include "common/checksum.h"
-#include "data/log/state_codec.h"
+#include "data/replica/state_codec.h"
 
 namespace leasefs::data {
 namespace {

@@ -1,4 +1,4 @@
-// Holes that may be the lost writes of a crashed client. See journal/bug-unreported-loss.md.
+// Holes that may be the lost writes of a crashed client. See journal/bugs/unreported-loss.md.
 #pragma once
 
 #include "client/session/session.h"

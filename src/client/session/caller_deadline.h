@@ -1,5 +1,5 @@
 // Chooses pb::RequestContext::caller_deadline for the attempts of one call. See
-// journal/bug-late-request-of-killed-caller.md.
+// journal/bugs/late-request-of-killed-caller.md.
 #pragma once
 
 #include "rpc/metadata_link.h"

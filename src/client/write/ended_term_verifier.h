@@ -1,6 +1,6 @@
 // Verifies stamps whose term has ended before a probe could, by comparing this client's interval
 // for that term with those of the data servers, or else with the new metadata server's. See
-// journal/bug-stopped-clocks.md.
+// journal/bugs/stopped-clocks.md.
 #pragma once
 
 #include "client/links/data_server_pool.h"

@@ -1,5 +1,6 @@
 // Cancels the truncates and extensions of one layout that have timed out. The metadata server may
-// still apply them, and does not recall that layout. See journal/bug-append-after-late-truncate.md.
+// still apply them, and does not recall that layout. See
+// journal/bugs/append-after-late-truncate.md.
 #pragma once
 
 #include "client/session/layout.h"

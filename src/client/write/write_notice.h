@@ -1,6 +1,6 @@
 // Tells the metadata server of a write that would leave no hole if it were lost. Other writers
 // could then fill the bytes before it, which would look like a rewrite. See
-// journal/bug-unreported-loss.md.
+// journal/bugs/unreported-loss.md.
 #pragma once
 
 #include "client/session/layout.h"

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "data/copy/local_repair.h"
-#include "data/log/state_codec.h"
 #include "data/replica/compaction.h"
 #include "data/replica/data_verification.h"
+#include "data/replica/state_codec.h"
 
 namespace leasefs::data {
 namespace {

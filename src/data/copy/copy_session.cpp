@@ -2,7 +2,7 @@
 
 #include "common/task_group.h"
 #include "data/copy/extent_cursor.h"
-#include "data/log/state_codec.h"
+#include "data/replica/state_codec.h"
 
 namespace leasefs::data {
 namespace {

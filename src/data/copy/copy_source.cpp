@@ -1,7 +1,7 @@
 #include "data/copy/copy_source.h"
 
 #include "data/copy/batch_matching.h"
-#include "data/log/state_codec.h"
+#include "data/replica/state_codec.h"
 #include "protocol/compression/batch_compression.h"
 
 namespace leasefs::data {

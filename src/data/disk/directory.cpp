@@ -1,7 +1,7 @@
 #include "data/disk/directory.h"
 
 #include "data/disk/fixed_header.h"
-#include "data/replica/replica_key.h"
+#include "data/disk/replica_key.h"
 
 namespace leasefs::data {
 namespace {

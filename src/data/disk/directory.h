@@ -2,7 +2,7 @@
 #pragma once
 
 #include "data/disk/storage.h"
-#include "data/log/storage.pb.h"
+#include "data/disk/storage.pb.h"
 
 namespace leasefs::data {
 

@@ -5,8 +5,8 @@
 
 #include "common/arithmetic.h"
 #include "common/disk.h"
+#include "data/disk/segment_pool.h"
 #include "data/disk/write_throttle.h"
-#include "data/log/segment_pool.h"
 
 namespace leasefs::data {
 

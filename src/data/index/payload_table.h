@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "data/log/log_segment.h"
+#include "data/disk/log_segment.h"
 #include "protocol/compression/block_table.h"
 #include "protocol/segments.h"
 

@@ -6,8 +6,8 @@
 #include <span>
 
 #include "common/buffer.h"
-#include "data/log/log_segment.h"
-#include "data/log/storage.pb.h"
+#include "data/disk/log_segment.h"
+#include "data/disk/storage.pb.h"
 
 namespace leasefs::data {
 

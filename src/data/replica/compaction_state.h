@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "common/async.h"
-#include "data/replica/replica_key.h"
+#include "data/disk/replica_key.h"
 
 namespace leasefs::data {
 

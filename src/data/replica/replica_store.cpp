@@ -5,8 +5,8 @@
 #include "common/arithmetic.h"
 #include "common/checksum.h"
 #include "data/log/log_verification.h"
-#include "data/log/state_codec.h"
 #include "data/log/stored_parts.h"
+#include "data/replica/state_codec.h"
 #include "protocol/compression/piece_map.h"
 
 namespace leasefs::data {

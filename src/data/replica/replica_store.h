@@ -3,9 +3,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "data/log/log_recovery.h"
 #include "data/log/payload_reader.h"
 #include "data/log/prefetcher.h"
+#include "data/replica/log_recovery.h"
 #include "data/replica/segment_usage.h"
 
 namespace leasefs::data {

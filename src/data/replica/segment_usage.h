@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/arithmetic.h"
-#include "data/log/manifest.h"
+#include "data/replica/manifest.h"
 
 namespace leasefs::data {
 

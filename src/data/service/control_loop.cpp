@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/service/inventory.h"
+#include "data/restore/inventory.h"
 
 namespace leasefs::data {
 namespace {

@@ -1,11 +1,11 @@
 // The data server's side of control.proto.
 #pragma once
 
+#include "data/restore/server_list_store.h"
 #include "data/service/disk_manager.h"
 #include "data/service/expiry_verifier.h"
 #include "data/service/key_policy_store.h"
 #include "data/service/notice_relay.h"
-#include "data/service/server_list_store.h"
 #include "data/service/space_monitor.h"
 
 namespace leasefs::data {

@@ -1,5 +1,5 @@
 // Compares the expiry of tickets with another machine's clock, because the local one may have
-// stopped. See journal/bug-stopped-clocks.md.
+// stopped. See journal/bugs/stopped-clocks.md.
 #pragma once
 
 #include "common/shared_query.h"

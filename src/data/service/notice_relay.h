@@ -1,5 +1,5 @@
 // Keeps the write notices of clients that reach no metadata server, and forwards them. See
-// journal/bug-notice-lost-in-outage.md.
+// journal/bugs/notice-lost-in-outage.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,6 +1,6 @@
 // A preallocated file of a data directory that holds one serialized message. It has two slots that
 // are overwritten in place and in turn, so a save needs no free space, and a torn write leaves the
-// previous message. See journal/bug-unsaved-write-notice.md.
+// previous message. See journal/bugs/unsaved-write-notice.md.
 #pragma once
 
 #include <optional>

@@ -4,7 +4,7 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
-#include "metadata/servers/inventory.h"
+#include "metadata/restore/inventory.h"
 #include "metadata/state/unreported_losses.h"
 #include "protocol/open_request.h"
 #include "protocol/segment_limit.h"

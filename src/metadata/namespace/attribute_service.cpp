@@ -9,8 +9,8 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/namespace/system_attributes.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/servers/inventory.h"
-#include "metadata/state/path_restriction.h"
+#include "metadata/restore/inventory.h"
+#include "metadata/restore/path_restriction.h"
 
 namespace leasefs::metadata {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/restore/restoration.h"
 #include "metadata/state/lost_ranges.h"
-#include "metadata/state/restoration.h"
 #include "metadata/state/unreported_losses.h"
 #include "protocol/lost_writes.h"
 

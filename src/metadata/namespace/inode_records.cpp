@@ -5,7 +5,7 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/state/path_restriction.h"
+#include "metadata/restore/path_restriction.h"
 #include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {

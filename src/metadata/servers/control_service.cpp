@@ -1,6 +1,6 @@
 #include "metadata/servers/control_service.h"
 
-#include "metadata/servers/inventory.h"
+#include "metadata/restore/inventory.h"
 #include "metadata/servers/liveness_probes.h"
 
 namespace leasefs::metadata {

@@ -3,8 +3,8 @@
 
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
-#include "metadata/servers/lost_stripe_marker.h"
-#include "metadata/servers/server_list_copies.h"
+#include "metadata/restore/lost_stripe_marker.h"
+#include "metadata/restore/server_list_copies.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
 #include "protocol/inventory.pb.h"

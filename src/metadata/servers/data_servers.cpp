@@ -8,8 +8,8 @@
 
 #include "common/checksum.h"
 #include "metadata/layout/serialized_field.h"
-#include "metadata/servers/inventory.h"
-#include "metadata/state/restoration.h"
+#include "metadata/restore/inventory.h"
+#include "metadata/restore/restoration.h"
 
 namespace leasefs::metadata {
 namespace {

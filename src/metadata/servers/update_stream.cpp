@@ -6,7 +6,7 @@
 #include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/replica_size_limit.h"
-#include "metadata/servers/inventory.h"
+#include "metadata/restore/inventory.h"
 
 namespace leasefs::metadata {
 namespace {

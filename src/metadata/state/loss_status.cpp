@@ -1,7 +1,7 @@
 // Marks exist only in the metadata. Abort records tell the replicas whether a file has one, so that
-// a restore marks only those files. See journal/bug-restore-marks-intact-file.md.
+// a restore marks only those files. See journal/bugs/restore-marks-intact-file.md.
+#include "metadata/restore/restoration.h"
 #include "metadata/state/record_applier.h"
-#include "metadata/state/restoration.h"
 #include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {

@@ -12,9 +12,9 @@
 #include <map>
 
 #include "common/cluster_clock.h"
-#include "metadata/layout/lock_table.h"
 #include "metadata/state/allocation.h"
 #include "metadata/state/id_map.h"
+#include "metadata/state/lock_table.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "metadata/state/stripe_usage.h"

@@ -1,8 +1,8 @@
 // The mutations of file sizes, stripe records and placements.
 #include <algorithm>
 
+#include "metadata/restore/restoration.h"
 #include "metadata/state/record_applier.h"
-#include "metadata/state/restoration.h"
 #include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {

@@ -1,5 +1,5 @@
 // The mutations of inodes and directory entries.
-#include "metadata/state/path_restriction.h"
+#include "metadata/restore/path_restriction.h"
 #include "metadata/state/record_applier.h"
 
 namespace leasefs::metadata {

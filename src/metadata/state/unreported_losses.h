@@ -1,5 +1,5 @@
 // Writers that the metadata server has aborted, and that may have lost writes without reporting
-// them. See stored::UnreportedLoss and journal/bug-unreported-loss.md.
+// them. See stored::UnreportedLoss and journal/bugs/unreported-loss.md.
 #pragma once
 
 #include "metadata/state/state.h"

@@ -1,4 +1,4 @@
-#include "fuse/local_end.h"
+#include "fuse/mapping/local_end.h"
 
 #include <gtest/gtest.h>
 

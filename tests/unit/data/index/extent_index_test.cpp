@@ -4,7 +4,7 @@
 #include <rapidcheck.h>
 
 #include "data/copy/extent_cursor.h"
-#include "data/log/state_codec.h"
+#include "data/replica/state_codec.h"
 
 namespace leasefs::data {
 namespace {

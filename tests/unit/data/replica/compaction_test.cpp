@@ -1,5 +1,5 @@
 // Reclamation under writes, on full disks and through power losses.
-#include "data/log/segment_pool.h"
+#include "data/disk/segment_pool.h"
 #include "unit/data/server_fixture.h"
 
 namespace leasefs::data {

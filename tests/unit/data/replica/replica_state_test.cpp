@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "data/log/state_codec.h"
+#include "data/replica/state_codec.h"
 
 namespace leasefs::data {
 namespace {

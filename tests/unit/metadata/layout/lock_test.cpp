@@ -1,6 +1,6 @@
 #include <rapidcheck.h>
 
-#include "metadata/layout/lock_table.h"
+#include "metadata/state/lock_table.h"
 #include "unit/metadata/cluster_fixture.h"
 
 namespace leasefs::metadata {

@@ -4,8 +4,8 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
-#include "metadata/state/backup.h"
-#include "metadata/state/restoration.h"
+#include "metadata/restore/backup.h"
+#include "metadata/restore/restoration.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {

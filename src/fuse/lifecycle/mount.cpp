@@ -1,0 +1,190 @@
+#include "fuse/lifecycle/mount.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "fuse/lifecycle/mount_point.h"
+#include "fuse/operations/operations.h"
+#include "fuse/requests/kernel_flags.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// Read-ahead, write-back and releases in progress.
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+constexpr Duration kConnectRetryDelay = 1s;
+
+void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->max_background = kMaxBackgroundRequestCount;
+  // The mount reads the flags of a write from its system call, which must therefore wait.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  extend_next_init_reply();
+}
+
+fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions& options) {
+  fuse_lowlevel_ops operations{.init = negotiate_features};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_handle_operations(operations);
+  add_transfer_operations(operations);
+  add_seek_operations(operations);
+  add_lock_operations(operations);
+
+  // The metadata server checks permissions too, but never sees the open of a FIFO or socket.
+  std::string option_text =
+      "-osubtype=leasefs,noatime,default_permissions,fsname=" +
+      absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}});
+  for (const std::string& flag : options.kernel_flags) option_text += "," + flag;
+  if (options.allow_other_users) option_text += ",allow_other";
+  std::string program_name = "leasefs";
+  std::array words = {program_name.data(), option_text.data()};
+  fuse_args arguments{.argc = words.size(), .argv = words.data()};
+  fuse_session* session =
+      fuse_session_new(&arguments, &operations, sizeof(operations), &file_system);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
+bool is_session_connected(fuse_session* session) {
+  pollfd connection{.fd = fuse_session_fd(session)};
+  return poll(&connection, 1, 0) != 1;
+}
+
+// True if the session is still connected, but its mount on `device` is not the one at
+// `mount_point`. libfuse would then unmount another file system, because it goes by the path.
+bool is_mount_displaced(fuse_session* session, const std::filesystem::path& mount_point,
+                        dev_t device) {
+  if (!is_session_connected(session)) return false;
+  const Result<FileIdentity> root = get_cached_identity(mount_point.c_str());
+  return root && root->device != device;
+}
+
+Status serve_kernel(FileSystem& file_system, const MountOptions& options,
+                    Duration operation_timeout, const std::function<void()>& on_mounted) {
+  // Not before the cluster has replied, or programs would write to the directory below the mount.
+  MountAttachment attachment(options.mount_point);
+  fuse_session* session = create_kernel_session(file_system, options);
+  if (session == nullptr) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
+  file_system.kernel_session = session;
+  std::optional<dev_t> device;
+  const absl::Cleanup destroy_session = [&] {
+    file_system.crash_watchdog.stop_process();
+    if (!device || !is_mount_displaced(session, options.mount_point, *device)) {
+      // After the connection has ended, another mount may have the same device number.
+      if (is_session_connected(session)) attachment.detach_moved_mount();
+      fuse_session_unmount(session);
+    }
+    fuse_remove_signal_handlers(session);
+    fuse_session_destroy(session);
+  };
+  const auto mount_at = [&](const std::filesystem::path& directory) -> Status {
+    if (fuse_set_signal_handlers(session) == 0 &&
+        fuse_session_mount(session, directory.c_str()) == 0) {
+      return {};
+    }
+    return make_error(ErrorCode::kIo,
+                      "cannot mount {}: it needs write access to the directory and to /dev/fuse, "
+                      "and without root, fusermount3",
+                      options.mount_point.native());
+  };
+  RETURN_IF_ERROR(attachment.attach_mount(mount_at));
+  RETURN_IF_ERROR(install_reply_hook(session));
+  RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
+  // This sends no request, which nobody would serve yet.
+  ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
+  device = root.device;
+  file_system.unreleased_handles.set_mount(options.mount_point, root.device);
+  file_system.crash_watchdog.set_mount_device(root.device);
+  file_system.lost_locks.set_device(root.device);
+  file_system.path_prefetcher.set_device(root.device);
+  RealRuntime& runtime = file_system.context.get_runtime();
+  InterruptMonitor interrupt_monitor(fuse_session_fd(session), operation_timeout, [&] {
+    uint64_t count = 0;
+    runtime.run_locked([&] { count = file_system.session.count_transfers(); });
+    return count;
+  });
+  RequestLoop request_loop(session, runtime, interrupt_monitor);
+  file_system.request_loop = &request_loop;
+  on_mounted();
+  Status status = request_loop.run([&] {
+    file_system.unreleased_handles.ignore_releases();
+    file_system.crash_watchdog.fail_requests();
+  });
+  file_system.unreleased_handles.read_queued_releases(session);
+  return status;
+}
+
+Result<std::unique_ptr<client::Session>> wait_for_session(client::Context& context,
+                                                          Duration wait_duration) {
+  const LocalTime start_time = context.get_runtime().get_time();
+  while (true) {
+    auto session = context.connect_session();
+    if (session || has_error(session, ErrorCode::kUnauthenticated) ||
+        context.get_runtime().get_time() - start_time >= wait_duration) {
+      return session;
+    }
+    spdlog::warn("waiting for the cluster: {}", session.error().message);
+    std::this_thread::sleep_for(kConnectRetryDelay);
+  }
+}
+
+// Makes the directory at `path` the root of the mount.
+Status select_subdirectory(FileSystem& file_system, const std::string& path) {
+  if (path.empty()) return {};
+  pb::Stat::Request message;
+  *message.mutable_location() = client::make_location(path);
+  const auto reply = file_system.context.run_task(file_system.session.call(std::move(message)));
+  if (!reply) {
+    return make_error(reply.error().code, "subdirectory {}: {}", path, reply.error().message);
+  }
+  if (!S_ISDIR(reply->attributes().mode())) {
+    return make_system_error(ENOTDIR, "subdirectory " + path);
+  }
+  file_system.access_proofs.add_reference(reply->attributes());
+  mounted_directory_id = reply->attributes().file_id();
+  return {};
+}
+
+}  // namespace
+
+Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
+  ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
+  MountOptions resolved_options = options;  // The daemon leaves its working directory.
+  ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
+  config.session.job.clear();  // Each request names that of its caller.
+  config.session.commits_by_age = true;
+  config.session.marks_lost_writes = true;
+  config.session.caches_names = true;
+  config.session.data_cache_bytes = config.mount_cache_bytes;
+  const Duration operation_timeout = config.session.operation_timeout;
+  client::Context context(std::move(config));
+  ASSIGN_OR_RETURN(auto session, wait_for_session(context, options.wait_duration));
+  context.run_task(session->connect_to_data_servers());
+
+  FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
+                         PathPrefetcher(resolved_options.mount_point)};
+  Status status = select_subdirectory(file_system, options.subdirectory);
+  if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
+  // A program that is still writing has not finished its file. A layout that ends with the lease
+  // tells the metadata server so.
+  for (const auto& handle : file_system.open_files.list_all_handles()) {
+    if (!file_system.unreleased_handles.may_have_writer(*handle) ||
+        !context.run_task(flush_if_open(*handle))) {
+      close_handle(file_system, *handle);
+    }
+  }
+  file_system.stale_retries.release_files();
+  const Status disconnect_status = context.run_task(session->disconnect());
+  for (const auto& handle : file_system.open_files.list_all_handles()) {
+    close_handle(file_system, *handle);
+  }
+  context.release(session);
+  return status ? disconnect_status : status;
+}
+
+}  // namespace leasefs::fuse

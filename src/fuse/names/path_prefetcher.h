@@ -1,0 +1,73 @@
+// The kernel resolves a path with a GETATTR and a LOOKUP for each component. The mount reads the
+// path from the caller's system call, resolves it with one STATPATH, and answers the later requests
+// of that system call from the reply. No answer outlives the call, so none is older than its start.
+// See journal/path-prefetch.md.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "fuse/process/path_call.h"
+#include "fuse/requests/next_request_cache.h"
+#include "protocol/limits.h"
+#include "protocol/namespace.pb.h"
+
+namespace leasefs::fuse {
+
+class Request;
+
+struct PrefetchedPath {
+  PathCall call;
+  std::vector<std::string> names;
+  pb::StatPath::Reply reply;  // names[i] leads from step `i` to step `i + 1`.
+  uint64_t change_count = 0;  // Of this mount's entries, before the request.
+  LocalTime fetch_time;       // Before the request.
+  size_t lookup_count = 0;    // The names that the kernel has looked up.
+  bool has_repeated_parent = false;
+};
+
+// A thread's PrefetchedPath is discarded at its first request that does not match the next step.
+// Thread-safe.
+class PathPrefetcher {
+ public:
+  explicit PathPrefetcher(const std::filesystem::path& mount_point)
+      : mount_prefix_((mount_point / "").native()) {}
+
+  // Call it before the first request.
+  void set_device(dev_t device) { device_ = device; }
+  // Call it at the start of each request. The result may be null.
+  std::shared_ptr<PrefetchedPath> take_path(pid_t thread_id) {
+    return paths_.take_value(thread_id).value_or(nullptr);
+  }
+  // For a GETATTR that the preceding lookup answers.
+  void keep_path(const Request& request);
+  // For any other GETATTR of a directory. This and the next function return nothing if the request
+  // needs a STAT of its own.
+  std::optional<pb::Attributes> get_directory(const Request& request, FileId directory_id);
+  std::optional<Result<pb::Attributes>> look_up_name(const Request& request, FileId directory_id,
+                                                     std::string_view name);
+  // Call it after this mount has changed an entry, and before the reply. An older answer would make
+  // the kernel detach or move a directory.
+  void record_change(FileId directory_id, std::string_view name);
+
+ private:
+  std::shared_ptr<PrefetchedPath> fetch_path(const Request& request, FileId directory_id,
+                                             PathCall call, std::vector<std::string> names,
+                                             bool is_whole_path);
+  [[nodiscard]] bool is_start_of_path(const PathCall& call, pid_t thread_id,
+                                      FileId directory_id) const;
+  void store_path(const Request& request, std::shared_ptr<PrefetchedPath> path);
+  std::atomic<uint64_t>& get_last_change(FileId directory_id, std::string_view name);
+
+  std::string mount_prefix_;
+  dev_t device_ = 0;
+  // The lifetime only bounds the wait between two requests of one system call.
+  NextRequestCache<std::shared_ptr<PrefetchedPath>> paths_{50ms};
+  std::atomic<uint64_t> change_count_ = 0;
+  // By the hash of an entry, change_count_ after its last change.
+  std::array<std::atomic<uint64_t>, 4096> last_changes_{};
+};
+
+}  // namespace leasefs::fuse

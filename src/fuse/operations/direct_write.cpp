@@ -1,0 +1,174 @@
+#include "fuse/operations/direct_write.h"
+
+#include <absl/hash/hash.h>
+#include <spdlog/spdlog.h>
+#include <sys/uio.h>
+
+#include <string>
+
+#include "fuse/operations/operations.h"
+#include "fuse/process/aio_inspection.h"
+#include "fuse/size/size_update.h"
+#include "fuse/size/write_flags.h"
+
+namespace leasefs::fuse {
+namespace {
+
+// Begins `write.extension` directly before the write takes effect. Until then, a write-back must
+// attribute all bytes past the kernel's size to another machine.
+class ExtensionRecorder final : public Precondition {
+ public:
+  ExtensionRecorder(const Request& request, const FuseHandle& handle, DirectWrite& write)
+      : caller_check_(request.get_caller_check()), handle_(handle), write_(write) {}
+
+  Status check_attempt(bool is_resend) override {
+    RETURN_IF_ERROR(caller_check_.check_attempt(is_resend));
+    if (is_resend) return {};
+    OpenInode& inode = *handle_.inode;
+    const uint64_t end = write_.piece.offset + write_.piece.bytes.size();
+    if (inode.may_allow_stores() && inode.kernel_size.may_be_below(end)) {
+      const uint64_t size = handle_.file->get_attributes().size();
+      if (inode.local_end.is_below(size)) inode.local_end.record_remote_size(size);
+    }
+    write_.extension.emplace(inode.local_end.begin_request(end));
+    return {};
+  }
+  bool hold_caller(Duration duration) override { return caller_check_.hold_caller(duration); }
+
+ private:
+  Precondition& caller_check_;
+  const FuseHandle& handle_;
+  DirectWrite& write_;
+};
+
+template <typename T>
+T run_write(const Request& request, const FuseHandle& handle, DirectWrite& write, Task<T> task) {
+  ExtensionRecorder recorder(request, handle, write);
+  return request.get_file_system().context.run_task(std::move(task), &recorder);
+}
+
+client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
+                                   const DirectWrite& write) {
+  const client::WritePiece& piece = write.piece;
+  return handle.inode->append_tracker.begin_request(
+      absl::HashOf(write.caller, &handle), {piece.offset, piece.offset + piece.bytes.size()},
+      [barrier = request.get_file_system().inode_barrier, file_id = handle.file_id] {
+        barrier.start_barrier(file_id);
+      });
+}
+
+// Fails with kInterrupted, and writes nothing, if the bytes would not follow the earlier ones of
+// their call. The kernel then returns the count of those, or EINTR if there are none.
+Status append_bytes(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  OpenInode& inode = *handle.inode;
+  const client::WritePiece& piece = write.piece;
+  const client::AppendOptions options = begin_append(request, handle, write);
+  ASSIGN_OR_RETURN(const uint64_t offset,
+                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
+  if (options.required_offset && offset != *options.required_offset) {
+    spdlog::warn(
+        "short append by thread {}: the end of file {} moved from {} to {} during the call",
+        request.get_thread_id(), handle.file_id, *options.required_offset, offset);
+    return make_error(ErrorCode::kInterrupted, "another client changed the size");
+  }
+  if (offset > piece.offset) inode.local_end.record_remote_size(offset);
+  inode.append_tracker.finish_request(offset + piece.bytes.size());
+  inode.page_digests.record_direct_write({offset, offset + piece.bytes.size()});
+  return {};
+}
+
+Status write_in_place(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  handle.inode->append_tracker.end_call();
+  return run_write(request, handle, write,
+                   handle.file->write({&write.piece, 1}, &write.reply_time));
+}
+
+// Reads through a handle of its own, because the writer's may be write-only.
+Task<Result<bool>> has_only_zeros(client::Session& session, pb::Open::Request message,
+                                  client::WritePiece range) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await session.open(std::move(message)));
+  std::string content(range.bytes.size(), '\0');
+  const client::ReadPiece piece{range.offset, content};
+  const Result<uint64_t> byte_count = co_await file->read({&piece, 1});
+  std::ignore = co_await file->close();
+  CO_RETURN_IF_ERROR(byte_count);
+  co_return content.find_first_not_of('\0') == std::string::npos;
+}
+
+// For a request that may be an append or a positional write. Both have the same effect at the end
+// of the file. Before the end, it may fill a hole, as the first write of each rank to a shared file
+// does, unless its process is seen to append. Otherwise it fails with kInterrupted, until the
+// kernel's cached size is current.
+Status write_ambiguous_request(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  FileSystem& file_system = request.get_file_system();
+  const client::WritePiece& piece = write.piece;
+  client::AppendOptions options = begin_append(request, handle, write);
+  options.required_offset = piece.offset;
+  options.may_be_positional = (write.flags & O_APPEND) == 0;
+  ASSIGN_OR_RETURN(const uint64_t size,
+                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
+  if (size == piece.offset) {
+    handle.inode->append_tracker.finish_request(size + piece.bytes.size());
+    return {};
+  }
+  handle.inode->append_tracker.end_call();
+  start_size_barrier(request, handle.file_id);
+  pb::Open::Request message;
+  *message.mutable_location() = make_location(handle.file_id);
+  message.set_read(true);
+  request.authorize_message(message);
+  if (size > piece.offset && (write.flags & O_APPEND) == 0 &&
+      !has_submitted_flag(request.get_thread_id(), handle.file_id, RWF_APPEND) &&
+      request.run_task(has_only_zeros(file_system.session, std::move(message), piece))
+          .value_or(false)) {
+    return write_in_place(request, handle, write);
+  }
+  return make_error(
+      file_system.inode_barrier.is_available() ? ErrorCode::kInterrupted : ErrorCode::kIo,
+      "the write at offset {} of file {} may be an append, and the file ends at {}", piece.offset,
+      handle.file_id, size);
+}
+
+Status place_write(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  if (!write.may_append) return write_in_place(request, handle, write);
+  const bool is_at_kernel_size = handle.inode->kernel_size.may_equal(write.piece.offset);
+  ASSIGN_OR_RETURN(const WriteKind kind, classify_write(request, handle, write, is_at_kernel_size));
+  if (kind == WriteKind::kAmbiguous) return write_ambiguous_request(request, handle, write);
+  return kind == WriteKind::kAppend ? append_bytes(request, handle, write)
+                                    : write_in_place(request, handle, write);
+}
+
+// A write-back during a write at `offset` finds a hole before it, and cannot tell whether another
+// machine had already extended the file there, which made stores valid.
+Status record_size_before_gap(const Request& request, const FuseHandle& handle, uint64_t offset) {
+  OpenInode& inode = *handle.inode;
+  if (!inode.local_end.is_below(offset) || !inode.kernel_size.may_be_below(offset)) return {};
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
+  if (inode.local_end.is_below(attributes.size())) {
+    inode.local_end.record_remote_size(std::min(attributes.size(), offset));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  handle.confirm_open();
+  handle.is_flushed = false;
+  RETURN_IF_ERROR(check_stores(handle));
+  OpenInode& inode = *handle.inode;
+  inode.may_be_modified = true;
+  const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
+  inode.kernel_size.end_growth_below(range.end);
+  inode.local_end.record_write(range);
+  if (inode.may_have_stores())
+    RETURN_IF_ERROR(record_size_before_gap(request, handle, range.offset));
+  if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
+  RETURN_IF_ERROR(place_write(request, handle, write));
+  if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
+  const bool must_commit = handle.has_set_id_bits.exchange(false) || (write.flags & O_DSYNC) != 0;
+  if (must_commit) RETURN_IF_ERROR(request.run_task(handle.file->flush()));
+  return {};
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,65 @@
+// The groups of request handlers, and the steps that one group needs from another.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "fuse/requests/request.h"
+
+namespace leasefs::fuse {
+
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_handle_operations(fuse_lowlevel_ops& operations);
+void add_transfer_operations(fuse_lowlevel_ops& operations);
+void add_seek_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+// See inode_barrier.h.
+fuse_entry_param make_private_directory_entry();
+
+// Returns current attributes, whose size includes the uncommitted writes of this mount.
+Result<pb::Attributes> fetch_attributes(const Request& request, const pb::Location& location);
+// Returns the size that `handle` knows, which includes them too. Sends no request.
+uint64_t get_known_size(const Request& request, const FuseHandle& handle);
+
+// Commits this mount's writes to the file, so that they cannot undo a
+// later change of the size or times. A failure is reported by the handle that made the writes.
+void commit_local_writes(const Request& request, FileId file_id);
+
+// Commits `handles` in parallel. A failure is reported by the handle that made the writes.
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles);
+// Succeeds if `handle` has been closed meanwhile.
+Task<Status> flush_if_open(FuseHandle& handle);
+
+// Fills `pages` for the page cache. Returns the count of bytes below the end of the file.
+Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
+                            std::span<char> pages);
+// Commits the stores into the file's cached pages, and makes their next access read the file again.
+// Fails only if the mount stops meanwhile.
+Status invalidate_pages(const Request& request, const FuseHandle& handle);
+// Commits the stores in `pages`. If that fails, so does every handle that could have made them.
+// The result is the reply to the kernel, whose own report of an error would reach other handles.
+Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages);
+// Fails if stores that may have come from `handle` were not saved.
+Status check_stores(const FuseHandle& handle);
+// For fsync() and close(). The same, but each handle that was open at a failed write-back first
+// gets the error of that write-back once.
+Status report_stores(const Request& request, FuseHandle& handle);
+// Runs `resize`, after whose reply the kernel may raise its cached size to `size`.
+Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
+                    absl::FunctionRef<Status()> resize);
+// The same for `truncate`, which sets the file's size to `size`. The kernel may then write back a
+// part of the page that holds this offset.
+Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
+                      absl::FunctionRef<Status()> truncate);
+
+// Commits and releases `handle`, with its locks. Errors are logged.
+void close_handle(FileSystem& file_system, FuseHandle& handle);
+
+// Does what the close of one descriptor means for locks. `owner_id` names the closing process.
+Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint64_t owner_id);
+// Releases the locks that belong to the open file description.
+Status release_handle_locks(FileSystem& file_system, FuseHandle& handle);
+
+}  // namespace leasefs::fuse

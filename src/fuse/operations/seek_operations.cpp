@@ -1,0 +1,49 @@
+// SEEK_DATA and SEEK_HOLE. The kernel answers the other kinds of lseek() itself.
+#include <unistd.h>
+
+#include "fuse/guards/unchecked_readers.h"
+#include "fuse/operations/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+Result<std::optional<uint64_t>> find_offset(const Request& request, FuseHandle& handle,
+                                            uint64_t offset, client::SeekTarget target) {
+  // A read() writes back the stores into a mapping first, but an lseek() does not.
+  const bool may_have_stores = handle.inode->may_have_stores();
+  // grep asks for the first hole of every large file, so a dense one needs no data server.
+  if (may_have_stores || (offset == 0 && !handle.is_writable)) {
+    ASSIGN_OR_RETURN(const auto attributes,
+                     fetch_attributes(request, make_location(handle.file_id)));
+    if (offset >= attributes.size()) return std::nullopt;
+    if (may_have_stores || attributes.hole_bytes() == 0) {
+      return target == client::SeekTarget::kData ? offset : attributes.size();
+    }
+  }
+  return request.run_task(handle.file->seek(offset, target));
+}
+
+Status seek_file(const Request& request, fuse_ino_t /*inode*/, off_t offset, int whence,
+                 fuse_file_info* info) {
+  if (whence != SEEK_DATA && whence != SEEK_HOLE) {
+    return make_error(ErrorCode::kInvalidArgument, "unsupported whence {}", whence);
+  }
+  RETURN_IF_ERROR(check_copy_holes(request, get_handle(info)));
+  const auto target = whence == SEEK_DATA ? client::SeekTarget::kData : client::SeekTarget::kHole;
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> found,
+                   find_offset(request, get_handle(info), offset, target));
+  if (found) {
+    fuse_reply_lseek(request.get_raw(), static_cast<off_t>(*found));
+  } else {
+    fuse_reply_err(request.get_raw(), ENXIO);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_seek_operations(fuse_lowlevel_ops& operations) {
+  operations.lseek = dispatch_request<seek_file>;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,186 @@
+// Requests that read and write file data. read() and write() bypass the page cache; only mappings
+// and splice use it.
+#include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
+#include <linux/falloc.h>
+
+#include "fuse/guards/unchecked_readers.h"
+#include "fuse/guards/unchecked_writers.h"
+#include "fuse/operations/direct_write.h"
+#include "fuse/operations/operations.h"
+#include "fuse/size/size_update.h"
+
+namespace leasefs::fuse {
+namespace {
+
+Status run_direct_write(const Request& request, FuseHandle& handle, DirectWrite& write) {
+  ++handle.inode->direct_write_count;
+  const absl::Cleanup on_exit = [&handle] { --handle.inode->direct_write_count; };
+  return write_directly(request, handle, write);
+}
+
+// Copying this much takes longer than handing the next request to another thread.
+constexpr size_t kMinParallelTransferSize = 256 * kKiB;
+
+constexpr size_t kCopyStepSize = 4 * kMiB;
+// The kernel locks the target for a whole request, and a signal does not end it.
+constexpr size_t kMaxCopySize = 64 * kMiB;
+
+// Lets a read-only handle see the data that a stat() has announced. The protocol already guarantees
+// that for a writable handle.
+Status refresh_stale_view(const Request& request, FuseHandle& handle) {
+  if (handle.is_writable) return {};
+  const uint64_t change_count = handle.inode->reported_change_count;
+  if (change_count <= handle.change_count) return {};
+  RETURN_IF_ERROR(request.run_task(handle.file->sync()));
+  handle.change_count = change_count;
+  return {};
+}
+
+Status serve_read(const Request& request, size_t size, off_t offset, fuse_file_info* info) {
+  FuseHandle& handle = get_handle(info);
+  if (size >= kMinParallelTransferSize) announce_blocking();
+  RETURN_IF_ERROR(refresh_stale_view(request, handle));
+  const Buffer buffer = Buffer::allocate(size);
+  const client::ReadPiece piece{
+      static_cast<uint64_t>(offset), {buffer.data(), size}, /*may_stop_at_lost_byte=*/true};
+  const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
+  const Result<uint64_t> byte_count =
+      fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
+                       : request.run_task(handle.file->read({&piece, 1}));
+  if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
+  if (!byte_count) return tl::unexpected(byte_count.error());
+  // The program may go on to store into the bytes that it has read.
+  if (!fills_page_cache && *byte_count > 0 && handle.inode->may_allow_stores() &&
+      handle.inode->kernel_size.may_be_below(piece.offset + *byte_count)) {
+    RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
+  }
+  fuse_reply_buf(request.get_raw(), buffer.data(), *byte_count);
+  return {};
+}
+
+Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_t offset,
+                 fuse_file_info* info) {
+  const Status status = serve_read(request, size, offset, info);
+  if (!status && info->lock_owner != 0) signal_ignored_read_error(request);
+  return status;
+}
+
+Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
+                  off_t offset, fuse_file_info* info) {
+  FuseHandle& handle = get_handle(info);
+  DirectWrite write{.piece = {static_cast<uint64_t>(offset), {data, size}},
+                    .flags = info->flags,
+                    .caller = absl::HashOf(request.get_thread_id(), info->lock_owner),
+                    .may_append = true};
+  if (size >= kMinParallelTransferSize) announce_blocking();
+  if (info->writepage != 0) {
+    RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
+  } else {
+    const Status status = run_direct_write(request, handle, write);
+    record_write_result(request, handle, write, status);
+    RETURN_IF_ERROR(status);
+    if (!record_size_extension(request, handle, offset + size)) return {};
+  }
+  request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, write.reply_time);
+  return {};
+}
+
+// After a copy the kernel discards the target's cached pages, with any stores into the parts that
+// the copy has not written. This error makes it copy with write requests instead.
+Status check_copy_target(const Request& request, const FuseHandle& source, const FuseHandle& target,
+                         ByteRange range) {
+  if (!target.inode->needs_page_digests ||
+      (range.offset % get_page_size() == 0 && range.end % get_page_size() == 0)) {
+    return {};
+  }
+  // Some kernels then read the source through the page cache.
+  RETURN_IF_ERROR(invalidate_pages(request, source));
+  return make_error(ErrorCode::kNotSupported, "bytes {} to {} of file {} may share a mapped page",
+                    range.offset, range.end, target.file_id);
+}
+
+// Without this handler the kernel copies through the page cache, 64 KiB per request.
+Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t source_offset,
+                  fuse_file_info* source_info, fuse_ino_t /*target_inode*/, off_t target_offset,
+                  fuse_file_info* target_info, size_t length, int /*flags*/) {
+  announce_blocking();
+  FuseHandle& source = get_handle(source_info);
+  FuseHandle& target = get_handle(target_info);
+  RETURN_IF_ERROR(refresh_stale_view(request, source));
+  RETURN_IF_ERROR(check_copy_holes(request, source));
+  length = std::min(length, kMaxCopySize);
+  const auto target_start = static_cast<uint64_t>(target_offset);
+  RETURN_IF_ERROR(
+      check_copy_target(request, source, target, {target_start, target_start + length}));
+  RETURN_IF_ERROR(check_copy_end(request, source, source_offset + length));
+  const Buffer buffer = Buffer::allocate(std::min(length, kCopyStepSize));
+  DirectWrite write{.flags = target.is_synchronous ? O_DSYNC : 0};
+  const auto copy_step = [&](uint64_t start) -> Result<uint64_t> {
+    const client::ReadPiece piece{source_offset + start,
+                                  {buffer.data(), std::min(buffer.size(), length - start)},
+                                  /*may_stop_at_lost_byte=*/true};
+    ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(source.file->read({&piece, 1})));
+    if (byte_count == 0) return 0;
+    write.piece = {target_offset + start, {buffer.data(), byte_count}};
+    RETURN_IF_ERROR(run_direct_write(request, target, write));
+    return byte_count;
+  };
+  uint64_t copied_count = 0;
+  while (copied_count < length) {
+    const Result<uint64_t> byte_count = copy_step(copied_count);
+    if (!byte_count && copied_count == 0) return tl::unexpected(byte_count.error());
+    if (byte_count.value_or(0) == 0) break;
+    copied_count += *byte_count;
+  }
+  if (copied_count > 0) {
+    // The copy may have been short, and the target may have been mapped meanwhile.
+    const ByteRange range{target_start, target_start + copied_count};
+    RETURN_IF_ERROR(check_copy_target(request, source, target, range));
+    if (!record_size_extension(request, target, range.end)) return {};
+  }
+  request.get_file_system().request_loop->reply_write_at(request.get_raw(), copied_count,
+                                                         write.reply_time);
+  return {};
+}
+
+// Data servers append to logs, so no space can be reserved for an offset; only the size changes.
+Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
+                      off_t length, fuse_file_info* info) {
+  FuseHandle& handle = get_handle(info);
+  if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
+  if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
+  handle.inode->may_be_modified = true;
+  handle.confirm_open();
+  handle.inode->append_tracker.end_call();
+  handle.inode->kernel_size.end_any_call();
+  // The kernel would keep a page that it has zeroed past an outdated size.
+  if (handle.inode->has_cached_pages) {
+    ASSIGN_OR_RETURN(const auto outdated_size,
+                     find_outdated_size(request, handle.file_id, handle.inode->kernel_size));
+    if (outdated_size) {
+      handle.inode->local_end.record_remote_size(*outdated_size + 1);
+      RETURN_IF_ERROR(invalidate_pages(request, handle));
+    }
+  }
+  const auto extension = handle.inode->local_end.begin_request(offset + length);
+  ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
+  resize_tracker.begin_resize(handle.file_id);
+  const Status status = resize_pages(request, handle.file_id, *handle.inode, offset + length, [&] {
+    return request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true));
+  });
+  resize_tracker.finish_resize(handle.file_id);
+  if (status && !record_size_extension(request, handle, offset + length)) return {};
+  return request.reply_status(status);
+}
+
+}  // namespace
+
+void add_transfer_operations(fuse_lowlevel_ops& operations) {
+  operations.read = dispatch_request<read_file>;
+  operations.write = dispatch_request<write_file>;
+  operations.copy_file_range = dispatch_request<copy_range>;
+  operations.fallocate = dispatch_request<allocate_range>;
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,51 @@
+#include "fuse/process/mapping_inspection.h"
+
+#include <fmt/format.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <future>
+
+#include "common/combining_lock.h"
+#include "common/units.h"
+#include "fuse/process/thread_status.h"
+
+namespace leasefs::fuse {
+namespace {
+
+constexpr size_t kMaxInspectedMappingCount = 4096;
+constexpr Duration kInspectionTimeout = 250ms;
+
+std::optional<bool> search_mappings(pid_t thread_id, FileIdentity file) {
+  std::ifstream table(fmt::format("/proc/{0}/task/{0}/maps", thread_id));
+  if (!table) return has_process_exited(thread_id) ? std::optional(false) : std::nullopt;
+  const std::string identity =
+      fmt::format(" {:02x}:{:02x} {} ", major(file.device), minor(file.device), file.inode_number);
+  size_t mapping_count = 0;
+  for (std::string range, permissions, rest; std::getline(table >> range >> permissions, rest);) {
+    // mprotect() can make a read-only mapping writable.
+    if (permissions.ends_with('s') && rest.find(identity) != std::string::npos) return true;
+    if (++mapping_count == kMaxInspectedMappingCount) return std::nullopt;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<bool> has_shared_mapping(pid_t thread_id, FileIdentity file) {
+  // An exit and an exec() drop the mappings before they close descriptors.
+  if (ThreadStatus::read_thread(thread_id).get_number("VmExe") == 0) return false;
+  // The table waits for an exec() that starts now, whose FLUSH may wait for the caller.
+  const auto search = std::make_shared<std::packaged_task<std::optional<bool>()>>(
+      [thread_id, file] { return search_mappings(thread_id, file); });
+  auto result = search->get_future();
+  try {
+    start_background_thread("leasefs-maps", [search] { (*search)(); }).detach();
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+  if (result.wait_for(kInspectionTimeout) == std::future_status::timeout) return std::nullopt;
+  return result.get();
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,64 @@
+// The threads that read and serve the kernel's requests. See journal/fuse-request-loop.md.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+
+#include "common/mutex.h"
+#include "common/real_runtime.h"
+#include "fuse/requests/interrupt_monitor.h"
+#include "system/files.h"
+
+namespace leasefs::fuse {
+
+// One thread, the *reader*, serves request after request without a context switch. It hands that
+// role to another thread before a handler blocks, which the handler must announce with
+// announce_blocking() unless it waits for a task. A backlog adds readers, and they park again when
+// it has ended. The number of blocked handlers has no limit.
+class RequestLoop {
+ public:
+  RequestLoop(fuse_session* session, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
+
+  // Returns when the file system is unmounted or fuse_session_exit() has been called by a signal
+  // handler, and every handler has returned. Calls `on_stall` if that takes long: a handler may be
+  // waiting for a request that nobody serves any more.
+  Status run(const std::function<void()>& on_stall);
+  // For handlers. Answers a WRITE, but not before `time`.
+  void reply_write_at(fuse_req_t request, size_t byte_count, LocalTime time);
+
+ private:
+  struct WriteReply {
+    fuse_req_t request;
+    size_t byte_count;
+  };
+
+  void run_worker();
+  // Returns true if the handler has blocked, so that the calling thread is no reader.
+  bool serve_request(const fuse_buf& buffer, size_t size);
+  void send_due_replies();
+  // Returns false if the calling thread, which is then no reader, should exit.
+  bool wait_for_work();
+  void release_reader_role();
+  void stop(Status status);
+  void add_reader() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  fuse_session* session_;
+  const Runtime& runtime_;
+  InterruptMonitor& interrupt_monitor_;
+  system::FileDescriptor stop_event_;
+
+  Mutex mutex_;
+  std::multimap<LocalTime, WriteReply> deferred_replies_ ABSL_GUARDED_BY(mutex_);
+  std::vector<ThreadSignal*> parked_threads_ ABSL_GUARDED_BY(mutex_);
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t reader_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The readers that sleep until a request or a reply is due.
+  size_t polling_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<Status> result_ ABSL_GUARDED_BY(mutex_);
+  std::condition_variable_any thread_exited_;
+};
+
+}  // namespace leasefs::fuse

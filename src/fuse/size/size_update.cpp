@@ -1,0 +1,231 @@
+#include "fuse/size/size_update.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "common/combining_lock.h"
+#include "fuse/operations/operations.h"
+
+namespace leasefs::fuse {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using ProbeResult = KernelSize::ProbeResult;
+
+constexpr Duration kMinProbeInterval = 1ms;
+constexpr Duration kMaxProbeInterval = 100ms;
+constexpr Duration kRunningThreadTimeout = 1ms;
+
+Status check_caller_waits(const Request& request, FileId file_id, LocalTime deadline) {
+  if (ActiveRequest::get_current().is_abandoned() ||
+      fuse_session_exited(request.get_file_system().kernel_session) != 0) {
+    return make_error(ErrorCode::kTimeout, "the call on file {} has ended", file_id);
+  }
+  if (Clock::now() < deadline) return {};
+  return make_error(ErrorCode::kTimeout, "the kernel has not accepted the size of file {}",
+                    file_id);
+}
+
+// Fails with kInterrupted if the probe may be waiting for the request's own caller.
+Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, InodeLock lock,
+                                    LocalTime deadline) {
+  announce_blocking();  // Another thread must serve the probe's requests.
+  const InodeBarrier& barrier = request.get_file_system().inode_barrier;
+  const LocalTime start_time = Clock::now();
+  auto call = barrier.start_probe(file_id);
+  bool uses_descriptor = false;
+  while (call.wait_for(kMaxProbeInterval) == std::future_status::timeout) {
+    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+    if (lock == InodeLock::kFree || uses_descriptor || !barrier.is_call_blocked(start_time))
+      continue;
+    const std::optional<SystemCall> seek = read_system_call(request.get_thread_id());
+    if (!seek || seek->number != SYS_lseek) {
+      return make_error(ErrorCode::kInterrupted,
+                        "the probe of file {} waits for the lock of the root", file_id);
+    }
+    call = barrier.start_descriptor_probe(request.get_thread_id(),
+                                          static_cast<int>(seek->arguments[0]));
+    uses_descriptor = true;
+  }
+  const PrivateCallResult result = call.get();
+  if (result.error_number == 0 || (!result.has_reached_mount && !uses_descriptor)) return result;
+  return make_error(ErrorCode::kIo, "cannot update the kernel's size of file {}: {}", file_id,
+                    std::system_category().message(result.error_number));
+}
+
+// A probe succeeds unless the file's other callers keep changing the kernel's state. They need the
+// inode lock for that, so a barrier then cannot be waiting for this request's own caller.
+Status probe_until_current(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
+                           InodeLock lock) {
+  KernelSize& kernel_size = inode.kernel_size;
+  FileSystem& file_system = request.get_file_system();
+  const LocalTime start_time = Clock::now();
+  const LocalTime deadline =
+      start_time + file_system.context.get_config().session.operation_timeout;
+  std::future<PrivateCallResult> barrier;
+  bool has_barrier_failed = false;
+  for (Duration interval = kMinProbeInterval;;
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    const KernelSize::Probe probe = kernel_size.begin_probe(size);
+    const Result<PrivateCallResult> call = run_probe(request, file_id, lock, deadline);
+    const bool has_size = call && call->has_reached_mount;
+    const ProbeResult result =
+        kernel_size.finish_probe(probe, has_size ? std::optional(call->cached_size) : std::nullopt,
+                                 lock == InodeLock::kHeld);
+    // A stat() gets the size from its reply, and a permission check needs none.
+    if (has_error(call, ErrorCode::kInterrupted) && lock == InodeLock::kUnknown) return {};
+    RETURN_IF_ERROR(call);
+    // After the last close, `kernel_size` learns of no reply, and nothing depends on that size.
+    if (inode.handle_count == 0) return {};
+    if (!has_size) {
+      spdlog::debug("cannot reach the mount point to update the size of file {}", file_id);
+      return {};
+    }
+    // An overwrite whose barrier is blocked by this request's caller has ended long ago.
+    const bool may_block_barrier =
+        lock == InodeLock::kUnknown && Clock::now() - start_time > kBarrierTimeout;
+    if (result == ProbeResult::kCurrent ||
+        (result == ProbeResult::kMayBeOverwritten && (has_barrier_failed || may_block_barrier))) {
+      return {};
+    }
+    if (lock != InodeLock::kHeld && !barrier.valid() && !has_barrier_failed) {
+      barrier = file_system.inode_barrier.start_barrier(file_id);
+    }
+    if (!barrier.valid()) {
+      std::this_thread::sleep_for(interval);
+    } else if (barrier.wait_for(interval) == std::future_status::ready) {
+      const PrivateCallResult outcome = barrier.get();
+      kernel_size.end_call_of_thread(outcome.thread_id);
+      if (outcome.error_number == 0) return {};
+      has_barrier_failed = true;
+    }
+    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+  }
+}
+
+// True if /proc shows that the open() with O_TRUNC of `handle` has returned.
+bool has_open_returned(const FuseHandle& handle) {
+  if (!handle.truncating_call) return false;
+  if (has_process_exited(handle.truncating_thread_id)) return true;
+  const auto call = read_system_call(handle.truncating_thread_id, kRunningThreadTimeout);
+  return call && call != handle.truncating_call;
+}
+
+bool begin_reply(const Request& request) {
+  if (ActiveRequest::get_current().begin_reply()) return true;
+  fuse_reply_none(request.get_raw());  // It could overtake the error of the interrupt monitor.
+  return false;
+}
+
+}  // namespace
+
+Status update_kernel_size(const Request& request, FileId file_id, uint64_t size, InodeLock lock) {
+  const auto inode = request.get_file_system().open_files.find_inode(file_id);
+  if (!inode) return {};
+  KernelSize& kernel_size = inode->kernel_size;
+  if (lock == InodeLock::kHeld) kernel_size.end_any_call();
+  kernel_size.end_call_of_thread(request.get_thread_id());
+  if (kernel_size.get_exact_size() == size) return {};
+  return probe_until_current(request, file_id, *inode, size, lock);
+}
+
+Status update_kernel_size(const Request& request, const FuseHandle& handle, InodeLock lock) {
+  return update_kernel_size(request, handle.file_id, get_known_size(request, handle), lock);
+}
+
+void update_size_for_lock(const Request& request, const FuseHandle& handle) {
+  FileSystem& file_system = request.get_file_system();
+  KernelSize& kernel_size = handle.inode->kernel_size;
+  const uint64_t size = get_known_size(request, handle);
+  // Only a barrier narrows the candidates.
+  if (handle.inode->writer_count > 0 && kernel_size.has_other_candidate(size)) {
+    announce_blocking();
+    auto barrier = file_system.inode_barrier.start_barrier(handle.file_id);
+    while (barrier.wait_for(kBarrierTimeout) == std::future_status::timeout) {
+      if (fuse_session_exited(file_system.kernel_session) != 0) return;
+    }
+    const PrivateCallResult result = barrier.get();
+    kernel_size.end_call_of_thread(result.thread_id);
+    if (result.error_number == 0) return;
+  }
+  if (const Status status = update_kernel_size(request, handle.file_id, size, InodeLock::kFree);
+      !status) {
+    spdlog::warn("lock of file {}: {}", handle.file_id, status.error().message);
+  }
+}
+
+void start_size_barrier(const Request& request, FileId file_id) {
+  FileSystem& file_system = request.get_file_system();
+  announce_blocking();
+  for (const auto& handle : file_system.open_files.list_handles(file_id)) {
+    if (handle->is_truncating && has_open_returned(*handle)) handle->confirm_open();
+  }
+  file_system.inode_barrier.start_barrier(file_id);
+}
+
+Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
+                                                 const KernelSize& kernel_size) {
+  if (const auto size = kernel_size.get_exact_size()) return size;
+  const LocalTime deadline =
+      Clock::now() + request.get_file_system().context.get_config().session.operation_timeout;
+  ASSIGN_OR_RETURN(const auto call, run_probe(request, file_id, InodeLock::kHeld, deadline));
+  return call.has_reached_mount ? std::optional(call.cached_size) : std::nullopt;
+}
+
+Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
+                                                   KernelSize& kernel_size) {
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
+  if (!kernel_size.may_be_below(attributes.size())) return std::nullopt;
+  ASSIGN_OR_RETURN(const auto size, find_cached_size(request, file_id, kernel_size));
+  return size < attributes.size() ? size : std::nullopt;
+}
+
+void record_growth(const Request& request, OpenInode& inode, ByteRange range) {
+  if (range.is_empty() || range.offset % get_page_size() == 0 || !inode.may_allow_stores()) return;
+  const pid_t thread_id = request.get_thread_id();
+  inode.kernel_size.begin_growth({range, thread_id, read_system_call(thread_id)});
+}
+
+bool may_be_unfinished(const Request& request, FileId file_id, const KernelSize::Growth& growth) {
+  const bool is_recent = request.get_file_system().resize_tracker.may_be_resizing(file_id);
+  if (!growth.call) return is_recent;
+  announce_blocking();
+  return read_system_call(growth.thread_id, is_recent ? kBarrierTimeout : kMaxProbeInterval) ==
+         growth.call;
+}
+
+Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
+  OpenFiles& open_files = request.get_file_system().open_files;
+  // If an overwrite raises the size, newer kernels erase the stores between the two sizes. After a
+  // probe they write them back. During a resize the kernel would discard the probe's reply.
+  if (const auto inode = open_files.find_inode(file_id);
+      !is_resize && inode && inode->may_have_stores()) {
+    ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
+    RETURN_IF_ERROR(update_kernel_size(request, file_id, attributes.size(), InodeLock::kHeld));
+  }
+  open_files.record_overwrite(file_id, std::nullopt);
+  return {};
+}
+
+bool finish_size_overwrite(const Request& request, const pb::Attributes& attributes) {
+  if (!begin_reply(request)) return false;
+  OpenFiles& open_files = request.get_file_system().open_files;
+  if (const auto inode = open_files.find_inode(attributes.file_id())) {
+    if (const auto size = inode->kernel_size.get_exact_size()) {
+      record_growth(request, *inode, {*size, attributes.size()});
+    }
+  }
+  open_files.record_overwrite(attributes.file_id(), attributes.size());
+  return true;
+}
+
+bool record_size_extension(const Request& request, const FuseHandle& handle, uint64_t end) {
+  if (!begin_reply(request)) return false;
+  handle.inode->kernel_size.extend_to(end, request.get_thread_id());
+  handle.inode->local_end.extend_to(end);
+  return true;
+}
+
+}  // namespace leasefs::fuse
