@@ -83,13 +83,15 @@ fuzz:
 	cmake --build --preset fuzz --target fuzzers
 	ctest --test-dir build/fuzz -L fuzz -j $(CORE_COUNT) --output-on-failure
 
-lint: build-all
-	@$(INSTALL_PACKAGES) lint
+lint:
+	@$(INSTALL_PACKAGES) build test lint
+	cmake --preset lint --log-level=WARNING
+	cmake --build build/lint --target generated_headers
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8 --max-line-length 100 --extend-exclude build,dist .
 	$(PYTHON) -m mypy --strict --ignore-missing-imports $(call find_files,tools examples spec,*.py)
 	shellcheck --external-sources .ci/run $$(find packaging -type f -executable)
-	run-clang-tidy-19 -quiet -j $(CORE_COUNT) -p $(BUILD_DIRECTORY) '^$(CURDIR)/(src|tests|examples)/.*\.(c|cpp)$$'
+	run-clang-tidy-19 -quiet -j $(CORE_COUNT) -p build/lint '^$(CURDIR)/(src|tests|examples)/.*\.(c|cpp)$$'
 
 format:
 	@$(INSTALL_PACKAGES) lint

@@ -1,3 +1,10 @@
+# Parsing the headers takes most of a file's compile time, so several files are compiled as one.
+# File-local names must therefore be unique within a component.
+option(LEASEFS_UNITY_BUILD "Compile the files of a component in batches" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 8)
+
+add_custom_target(generated_headers)
+
 # Sets `output` to the files that match `pattern` below the current directory, except those in
 # subdirectories that have their own CMakeLists.txt.
 function(leasefs_find_sources output pattern)
@@ -28,8 +35,14 @@ function(leasefs_add_component name)
       COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${output_directory} ${proto}
       DEPENDS ${protos} ${shared_protos})
     list(APPEND sources ${stem}.cc)
+    list(APPEND generated_headers ${stem}.h)
+    # protoc gives its file-local variables the same names in every file.
+    set_source_files_properties(${stem}.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   endforeach()
+  add_custom_target(leasefs_${name}_headers DEPENDS ${generated_headers})
+  add_dependencies(generated_headers leasefs_${name}_headers)
   add_library(leasefs_${name} STATIC ${sources})
+  set_target_properties(leasefs_${name} PROPERTIES UNITY_BUILD ${LEASEFS_UNITY_BUILD})
   target_include_directories(leasefs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(leasefs_${name} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(leasefs_${name} PUBLIC ${ARGN})
@@ -41,6 +54,7 @@ function(leasefs_add_test name)
   cmake_parse_arguments(option "" SHARD_COUNT "" ${ARGN})
   leasefs_find_sources(sources *.cpp)
   add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES UNITY_BUILD ${LEASEFS_UNITY_BUILD})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck
                                              ${option_UNPARSED_ARGUMENTS})

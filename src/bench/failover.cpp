@@ -116,7 +116,7 @@ class FailoverProgram {
   uint32_t client_count_;
 };
 
-Json summarize_run(const RunRecord& record) {
+Json summarize_failover(const RunRecord& record) {
   // The writers report their commits at the barrier after the load.
   const Distribution commits = record.get_first_phase(kClosePhase).get_samples(kRecordSample);
   return {{kOutageSample, record.get_samples(kOutageSample).get_max()},
@@ -139,7 +139,7 @@ Result<Json> run_failover_benchmark(const JobOptions& job_options, const Failove
   ASSIGN_OR_RETURN(const auto job, Job::join(job_options, {{"benchmark", "failover"},
                                                            {"layouts", options.layout_count}}));
   const FailoverProgram program(*job, job_options.client_count, options);
-  return job->run_program([&](Rank& rank) { return program.run_rank(rank); }, summarize_run);
+  return job->run_program([&](Rank& rank) { return program.run_rank(rank); }, summarize_failover);
 }
 
 }  // namespace leasefs::bench

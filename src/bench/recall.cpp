@@ -14,7 +14,7 @@ constexpr const char* kRecallSample = "recall_s";
 constexpr const char* kRecalledSample = "recalled_count";
 constexpr const char* kRevokedSample = "revoked_count";
 constexpr const char* kReplayedSample = "replayed_request_count";
-constexpr Duration kWarmUpDuration = 500ms;
+constexpr Duration kRecallWarmUpDuration = 500ms;
 
 class RecallProgram {
  public:
@@ -33,7 +33,7 @@ class RecallProgram {
     RETURN_IF_ERROR(admin_client.check_connection());
     RETURN_IF_ERROR(create_sparse_file(rank.get_client(), path_, options_.file_size));
     for (const char* phase : {kUntimedPhase, kLoadPhase, kRecallPhase}) rank.begin_phase(phase);
-    std::this_thread::sleep_for(kWarmUpDuration);
+    std::this_thread::sleep_for(kRecallWarmUpDuration);
 
     pb::Recall::Request request;
     *request.mutable_location() = client::make_location(path_);
@@ -86,7 +86,7 @@ class RecallProgram {
   Result<TicketReplayer> replayer_;  // Of this worker process.
 };
 
-Json summarize_run(const RunRecord& record) {
+Json summarize_recall(const RunRecord& record) {
   Json summary{{kRecallSample, record.get_samples(kRecallSample).get_max()}};
   for (const char* name : {kRecalledSample, kRevokedSample, kReplayedSample}) {
     summary[name] = static_cast<uint64_t>(record.get_samples(name).get_sum());
@@ -109,7 +109,7 @@ Result<Json> run_recall_benchmark(const JobOptions& job_options, const RecallOpt
       const auto job,
       Job::join(job_options, {{"benchmark", "recall"}, {"file_size_bytes", options.file_size}}));
   RecallProgram program(*job, job_options.client_count, options);
-  return job->run_program([&](Rank& rank) { return program.run_rank(rank); }, summarize_run);
+  return job->run_program([&](Rank& rank) { return program.run_rank(rank); }, summarize_recall);
 }
 
 }  // namespace leasefs::bench

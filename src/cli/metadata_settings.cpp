@@ -6,7 +6,7 @@
 namespace leasefs::cli {
 namespace {
 
-constexpr uint64_t kMaxDefaultThreadCount = 8;
+constexpr uint64_t kMaxDefaultMetadataThreadCount = 8;
 constexpr uint64_t kMaxSnapshotEntryCount = 1'000'000;
 // Shorter intervals expire on healthy nodes, during a failover or between two heartbeats.
 constexpr Duration kMinLease = 1s;
@@ -23,7 +23,7 @@ Status check_timeout(std::string_view key, Duration value, Duration minimum) {
 }  // namespace
 
 void MetadataSettings::add_to(Settings& settings) {
-  server.add_to(settings, kMaxDefaultThreadCount);
+  server.add_to(settings, kMaxDefaultMetadataThreadCount);
   settings.add_setting("etcd_endpoints", etcd_endpoints, "HOST:CLIENT_PORT of every etcd member",
                        Settings::Presence::kRequired);
   settings.add_setting("lease", options.lease, "Lease of a client");

@@ -5,7 +5,7 @@
 namespace leasefs::client {
 namespace {
 
-constexpr Duration kPlacementPollInterval = 100ms;
+constexpr Duration kReadPlacementPollInterval = 100ms;
 // A replica that reports corruption repairs itself from its peers, so it is asked again.
 constexpr Duration kRepairDelay = 500ms;
 // A read fails once it has found every replica corrupt this many times.
@@ -178,7 +178,7 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
     }
     while (!hedged_read.outcome && !are_all_corrupt(hedged_read, candidates) &&
            layout.get_status() && layout.get_epoch() == epoch) {
-      co_await hedged_read.changed.wait(kPlacementPollInterval);
+      co_await hedged_read.changed.wait(kReadPlacementPollInterval);
     }
     if (hedged_read.outcome) co_return std::move(*hedged_read.outcome);
   }

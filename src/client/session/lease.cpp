@@ -7,11 +7,11 @@
 namespace leasefs::client {
 namespace {
 
-constexpr Duration kConnectTimeout = 10s;
+constexpr Duration kConnectCallTimeout = 10s;
 constexpr Duration kServerMapTimeout = 5s;
 constexpr Duration kMinLeaseDuration = 10ms;
 // No view or directory lease lasts longer.
-constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kLeaseProbeTimeout = 500ms;
 // One failed data server changes every open file. If all clients fetched all their layouts at once,
 // renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.
 constexpr uint64_t kMaxIdleRefreshCount = 4;
@@ -59,7 +59,7 @@ Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
   request.set_accepts_server_rings(true);
   space_grants_.add_reclaims(term, request);
   const LocalTime request_time = runtime_.get_time();
-  auto response = co_await channel->call<pb::Connect>(request, kConnectTimeout);
+  auto response = co_await channel->call<pb::Connect>(request, kConnectCallTimeout);
   if (has_error(response, ErrorCode::kExpired)) mark_expired();
   if (!response) co_return tl::unexpected(std::move(response.error()));
   if (response->reply.is_expired()) {
@@ -104,7 +104,7 @@ Task<bool> Lease::confirm_validity(absl::FunctionRef<bool()> is_valid) {
 Task<bool> Lease::probe_time() {
   const rpc::ChannelPointer channel = link_.get_channel();
   if (!channel) co_return false;
-  const auto response = co_await channel->call<pb::Probe>({}, kProbeTimeout);
+  const auto response = co_await channel->call<pb::Probe>({}, kLeaseProbeTimeout);
   if (!response) co_return false;
   probed_time_ = std::max(probed_time_, Stamp{response->reply.term(), response->reply.time()});
   name_cache_.expire_leases(probed_time_.term, probed_time_.time);

@@ -7,7 +7,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr Duration kCallTimeout = 20s;
+constexpr Duration kCopyCallTimeout = 20s;
 constexpr Duration kDeferralDelay = 200ms;
 constexpr size_t kPipelineDepth = 24;
 constexpr uint64_t kMaxFetchSize = kMiB;
@@ -52,13 +52,13 @@ CopySession::~CopySession() {
 void CopySession::close_session(rpc::Channel& channel, uint64_t session_id) {
   pb::CloseCopy::Request request;
   request.set_session_id(session_id);
-  std::ignore = channel.call<pb::CloseCopy>(request, kCallTimeout);
+  std::ignore = channel.call<pb::CloseCopy>(request, kCopyCallTimeout);
 }
 
 template <typename M>
 Future<Result<rpc::Response<M>>> CopySession::call_source(typename M::Request request) {
   request.set_session_id(session_id_);
-  return channel_->call<M>(request, kCallTimeout);
+  return channel_->call<M>(request, kCopyCallTimeout);
 }
 
 template <typename M>

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kSessionTimeout = 1min;
 constexpr Duration kSessionPollInterval = 500ms;
-constexpr Duration kVersionTimeout = 200ms;
+constexpr Duration kSourceVersionTimeout = 200ms;
 // A server whose disk has stalled for this long leaves the copy to another source.
 constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
@@ -76,8 +76,9 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const RoutedReplica source = router_.find_replica({request.file_id(), request.stripe()});
   const ReplicaPointer& replica = source.replica;
   if (!replica) co_return reply;
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->wait_for_version(
-                                                    request.desired_version(), kVersionTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const StorePointer store,
+      co_await replica->wait_for_version(request.desired_version(), kSourceVersionTimeout));
   ReplicaImage image;
   if (request.needs_extents()) {
     image = co_await store->capture_image();

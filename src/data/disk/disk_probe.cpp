@@ -6,7 +6,7 @@ namespace leasefs::data {
 namespace {
 
 constexpr Duration kProbeInterval = 1s;
-constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kProbeRetryDelay = 200ms;
 // Single errors fail only the replicas that meet them.
 constexpr size_t kMaxConsecutiveErrorCount = 5;
 
@@ -27,7 +27,7 @@ Duration DiskProbe::get_running_time() const {
 Task<> DiskProbe::run_probes(const pb::DiskIdentity& identity) {
   Runtime& runtime = storage_.get_runtime();
   while (true) {
-    co_await sleep_for(runtime, consecutive_error_count_ > 0 ? kRetryDelay : kProbeInterval);
+    co_await sleep_for(runtime, consecutive_error_count_ > 0 ? kProbeRetryDelay : kProbeInterval);
     start_time_ = runtime.get_time();
     Status status = co_await probe_disk(identity);
     start_time_.reset();

@@ -5,7 +5,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr uint64_t kMaxSmallReadBytes = 256 * kKiB;
+constexpr uint64_t kMaxThrottlingReadBytes = 256 * kKiB;
 // The limit is what the disk writes in this time, and at least kMinLimitBytes.
 constexpr Duration kMaxQueueTime = 5ms;
 // A lower limit shortens reads further, but 6 MiB adds about 10% to the stall of a checkpoint.
@@ -17,7 +17,7 @@ constexpr Duration kIdleLimitDuration = 250ms;
 }  // namespace
 
 void WriteThrottle::record_read(uint64_t byte_count, double write_bytes_per_second) {
-  if (byte_count > kMaxSmallReadBytes) return;
+  if (byte_count > kMaxThrottlingReadBytes) return;
   const Duration duration = budget_.get_used_count() > 0 ? kLimitDuration : kIdleLimitDuration;
   const LocalTime expiry_time = runtime_.get_time() + duration;
   if (expiry_time <= expiry_time_) return;

@@ -11,8 +11,6 @@
 namespace leasefs::data {
 namespace {
 
-using Part = StoredPart;
-
 // Reading across a gap of this size costs less than another disk operation.
 constexpr uint64_t kMaxCoalescedGap = 8 * kKiB;
 constexpr uint64_t kMaxCoalescedSize = 2 * kMiB;
@@ -29,7 +27,7 @@ constexpr uint64_t kWorkBytesPerDecompressedByte = 4;
 constexpr size_t kMaxSalvageErrors = 16;
 
 // Returns the log range of the whole chunks that contain `part`.
-ByteRange get_chunk_range(const Part& part) {
+ByteRange get_chunk_range(const StoredPart& part) {
   const StoredPayload& payload = *part.payload;
   const uint64_t start = part.stored_offset / kChecksumChunkSize * kChecksumChunkSize;
   const uint64_t end = round_up(part.stored_offset + part.stored_length, kChecksumChunkSize);
@@ -52,10 +50,10 @@ class PlanExecution {
   explicit PlanExecution(StoredParts stored)
       : size_(stored.output_size), parts_(std::move(stored.parts)) {
     outcome_.data.pieces = std::move(stored.pieces);
-    std::ranges::sort(parts_, {}, [](const Part& part) { return part.get_position(); });
+    std::ranges::sort(parts_, {}, [](const StoredPart& part) { return part.get_position(); });
     uint64_t filled_size = 0;
     bool has_blocks = false;
-    for (const Part& part : parts_) {
+    for (const StoredPart& part : parts_) {
       filled_size += part.get_output_length();
       has_blocks |= part.block_size > 0;
     }
@@ -122,7 +120,7 @@ class PlanExecution {
     return read;
   }
 
-  void verify_chunks(const Part& part, const DiskRead& read) {
+  void verify_chunks(const StoredPart& part, const DiskRead& read) {
     const ByteRange range = get_chunk_range(part);
     const std::string_view bytes = read.bytes.get_view();
     // A chunk that an earlier part shares is verified once per disk read.
@@ -142,7 +140,7 @@ class PlanExecution {
     verified_end_ = std::max(verified_end_, range.end);
   }
 
-  void collect_part(const Part& part, const DiskRead& read) {
+  void collect_part(const StoredPart& part, const DiskRead& read) {
     const size_t offset = part.get_position() - read.range.offset;
     std::string_view bytes = read.bytes.get_view().substr(offset, part.stored_length);
     if (part.block_size > 0 && !load_block(part, bytes)) return;
@@ -155,7 +153,7 @@ class PlanExecution {
   }
 
   // Returns true if block_ holds the original bytes of the block of `part`.
-  bool load_block(const Part& part, std::string_view stored) {
+  bool load_block(const StoredPart& part, std::string_view stored) {
     if (std::exchange(block_position_, part.get_position()) != part.get_position()) {
       block_.resize(part.block_size);
       is_block_valid_ = decompress_block(stored, block_).has_value();
@@ -175,7 +173,7 @@ class PlanExecution {
   // Succeeds if the output is a run of whole chunks of one payload.
   bool reuse_stored_checksums() {
     if (parts_.size() != 1) return false;
-    const Part& part = parts_.front();
+    const StoredPart& part = parts_.front();
     if (part.slice_length > 0 || part.stored_length != size_ ||
         get_chunk_range(part) != ByteRange{part.get_position(), part.get_position() + size_}) {
       return false;
@@ -188,7 +186,7 @@ class PlanExecution {
   }
 
   uint64_t size_;
-  std::vector<Part> parts_;  // In log order.
+  std::vector<StoredPart> parts_;  // In log order.
   bool has_holes_ = false;
   size_t next_part_ = 0;
   uint64_t verified_end_ = 0;

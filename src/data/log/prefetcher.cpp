@@ -15,7 +15,7 @@ constexpr uint64_t kMaxRunningRegionCount = 16;
 // Only READs that arrive within this time are reordered, so that none waits indefinitely.
 constexpr Duration kMaxRoundDuration = 500ms;
 // After this long without a scattered READ, the regions may have left the cache.
-constexpr Duration kResetDelay = 5s;
+constexpr Duration kPrefetchResetDelay = 5s;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ Prefetcher::Prefetcher(Storage& storage, const LogWriter& log)
 
 Task<> Prefetcher::prefetch_regions(LogRegions regions, uint64_t file_offset, uint64_t byte_count) {
   const LocalTime now = storage_.get_runtime().get_time();
-  if (now - std::exchange(last_use_time_, now) > kResetDelay) prefetched_regions_.clear();
+  if (now - std::exchange(last_use_time_, now) > kPrefetchResetDelay) prefetched_regions_.clear();
   absl::erase_if(regions, [this](uint64_t region) {
     return region * kRegionSize >= log_.get_durable_size() || prefetched_regions_.contains(region);
   });

@@ -10,7 +10,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr size_t kPipelineDepth = 4;
+constexpr size_t kCompactionPipelineDepth = 4;
 // A round relocates at most as many bytes as this many segments hold. It shares one manifest.
 constexpr uint64_t kSegmentsPerRound = 4;
 
@@ -128,7 +128,7 @@ class Compaction {
     for (const auto& [id, batch] : store_.get_state().get_uncommitted_batches()) {
       if (victims.contains(get_segment_start(batch->payload))) batches.push_back(batch);
     }
-    TaskGroup pipeline(server_.runtime, kPipelineDepth);
+    TaskGroup pipeline(server_.runtime, kCompactionPipelineDepth);
     for (const BatchPointer& batch : batches) co_await pipeline.start_task(relocate_batch(batch));
     co_return co_await pipeline.finish();
   }
@@ -155,7 +155,7 @@ class Compaction {
     };
     co_await server_.storage.process_extents(extent_count, std::move(collect));
     StoredExtents copies;
-    TaskGroup pipeline(server_.runtime, kPipelineDepth);
+    TaskGroup pipeline(server_.runtime, kCompactionPipelineDepth);
     // A transfer of at most one segment keeps the new segments within their limit.
     const uint64_t transfer_size =
         std::min(kTransferSize, server_.storage.get_segment_pool().get_max_segment_size());

@@ -6,7 +6,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr size_t kPipelineDepth = 4;
+constexpr size_t kVerificationPipelineDepth = 4;
 
 // Always succeeds, so that the pipeline goes on.
 Task<Status> verify_plan(ReplicaStore& store, DiskReadPlan plan,
@@ -24,7 +24,7 @@ Task<Status> verify_plan(ReplicaStore& store, DiskReadPlan plan,
 Task<uint64_t> verify_file_data(Runtime& runtime, ReplicaStore& store,
                                 std::function<Task<>(uint64_t)> pace) {
   uint64_t corrupt_count = 0;
-  TaskGroup pipeline(runtime, kPipelineDepth);
+  TaskGroup pipeline(runtime, kVerificationPipelineDepth);
   // Only the running transfers hold extents, so that a slow scrub keeps no dead segment. Batches
   // go first, because a commit moves their bytes to the index.
   const auto& batches = store.get_state().get_uncommitted_batches();

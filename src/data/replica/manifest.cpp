@@ -14,7 +14,7 @@ namespace {
 constexpr SizeLimit kMaxPassBytes{"segment index bytes per pass", 64 * kMiB, 1};
 constexpr uint64_t kMaxIndexBytesPerExtent = 25;
 constexpr uint64_t kMinIndexBytesPerExtent = 6;
-constexpr size_t kMaxRunningReadCount = 16;
+constexpr size_t kMaxRunningManifestReadCount = 16;
 
 struct SegmentContents {
   SegmentUse use;
@@ -193,7 +193,7 @@ Task<Result<LoadedManifest>> ManifestLoader::load_manifest(const Group& group, i
     index.payload = payloads.emplace_back(payload);
   }
   messages->insert(messages->begin(), payloads.size(), {});
-  TaskGroup reads(storage_.get_runtime(), kMaxRunningReadCount);
+  TaskGroup reads(storage_.get_runtime(), kMaxRunningManifestReadCount);
   for (size_t i = 0; i < payloads.size(); ++i) {
     co_await reads.start_task(read_message(payloads[i], messages, i));
   }

@@ -7,7 +7,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kReclaimPollInterval = 100ms;
 constexpr Duration kShortagePollInterval = 5ms;
 // Dead segments are freed after each commit once the free space is less than this multiple of the
 // log's size,
@@ -79,7 +79,7 @@ Task<> Reclaimer::run_reclaiming() {
   CompactionState& state = server_.compaction;
   while (true) {
     co_await state.shortage_started.wait(state.is_short_of_space ? kShortagePollInterval
-                                                                 : kPollInterval);
+                                                                 : kReclaimPollInterval);
     if (state.is_short_of_space) server_.storage.get_segment_pool().expire_spares();
     absl::erase_if(state.garbage_scans, [this](const auto& entry) {
       return !server_.replicas.get_context().reclaimable.contains(entry.first);

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kHeartbeatInterval = 250ms;
 // Bounds the rate of heartbeats that urgent reports and the startup cause.
 constexpr Duration kMinHeartbeatInterval = 10ms;
-constexpr Duration kCallTimeout = 10s;
+constexpr Duration kControlCallTimeout = 10s;
 // A probe goes with each regular heartbeat, so that a clock that has stopped is corrected soon.
 constexpr Duration kMaxProbeAge = 200ms;
 constexpr size_t kMaxReportCount = 16384;
@@ -100,7 +100,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   request.set_can_report_inventory(true);
   request.set_has_applied_updates(has_applied_updates_);
   request.set_has_unreported_disk(identity.has_unreported_disk());
-  const auto response = co_await channel->call<pb::Register>(request, kCallTimeout);
+  const auto response = co_await channel->call<pb::Register>(request, kControlCallTimeout);
   if (!response) {
     const Error& error = response.error();
     if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kNotPermitted) {
@@ -231,7 +231,7 @@ Task<> ControlLoop::send_heartbeat(rpc::ChannelPointer channel) {
   const pb::Heartbeat::Request request = make_heartbeat();
   const uint64_t boot_id = boot_id_;
   unacknowledged_report_count_ += request.reports_size();
-  const auto response = co_await channel->call<pb::Heartbeat>(request, kCallTimeout);
+  const auto response = co_await channel->call<pb::Heartbeat>(request, kControlCallTimeout);
   unacknowledged_report_count_ -= request.reports_size();
   if (!response) {
     for (const pb::ReplicaReport& report : request.reports()) {

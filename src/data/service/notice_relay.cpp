@@ -9,7 +9,7 @@ namespace leasefs::data {
 namespace {
 
 constexpr size_t kMaxNoticeCount = 32'768;
-constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRelayCallTimeout = 5s;
 
 template <typename Notices, typename Message>
 void encode_notices(const Notices& notices, Message& message) {
@@ -52,7 +52,7 @@ void NoticeRelay::start_forwarding(const rpc::ChannelPointer& channel) {
 Task<> NoticeRelay::forward_notices(rpc::ChannelPointer channel) {
   pb::ForwardNotices::Request request;
   encode_notices(notices_, request);
-  const auto response = co_await channel->call<pb::ForwardNotices>(request, kCallTimeout);
+  const auto response = co_await channel->call<pb::ForwardNotices>(request, kRelayCallTimeout);
   if (!response && !has_error(response, ErrorCode::kNotSupported)) co_return;
   for (const pb::ForwardNotices::Notice& notice : request.notices()) {
     const Notices::key_type key{notice.layout_id(), notice.announced_transaction()};

@@ -7,7 +7,7 @@
 namespace leasefs::data {
 namespace {
 
-constexpr Duration kStallCheckInterval = 1s;
+constexpr Duration kReadStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -83,7 +83,7 @@ void ReadBudget::attach_permit(Permit permit, BufferList& payload) {
 
 Task<> ReadBudget::close_stalled_channels() {
   while (!unsent_replies_.empty()) {
-    co_await sleep_for(runtime_, kStallCheckInterval);
+    co_await sleep_for(runtime_, kReadStallCheckInterval);
     for (const auto& [reply_id, reply] : unsent_replies_) {
       const Duration age = runtime_.get_time() - reply.start_time;
       if (age < kSendTimeout || total_.get_waiter_count() == 0) break;

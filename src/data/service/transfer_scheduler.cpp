@@ -16,7 +16,7 @@ constexpr Duration kOverdueTimeout = 2s;
 constexpr uint64_t kMaxSmallReadBytes = 256 * kKiB;
 constexpr Duration kSmallReadMemory = 10s;
 // Clients wait for a grant without a timeout, so a server that makes no progress must tell them.
-constexpr Duration kStallTimeout = 10s;
+constexpr Duration kTransferStallTimeout = 10s;
 
 // From half to one and a half times the bytes. Without the part that differs between requests, all
 // servers would wait for the same few client machines at the same time.
@@ -188,11 +188,11 @@ void TransferScheduler::remove_reservation(uint64_t id, Status outcome) {
 Task<> TransferScheduler::refuse_reservations_when_stalled() {
   while (!queue_.empty()) {
     const LocalTime start_time = runtime_.get_time();
-    co_await sleep_for(runtime_, kStallTimeout);
+    co_await sleep_for(runtime_, kTransferStallTimeout);
     while (progress_time_ < start_time && !queue_.empty()) {
       remove_reservation(queue_.begin()->second,
                          make_error(ErrorCode::kNotReady, "no write has become durable for {} s",
-                                    convert_to_seconds(kStallTimeout)));
+                                    convert_to_seconds(kTransferStallTimeout)));
     }
   }
 }

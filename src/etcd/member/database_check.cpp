@@ -8,11 +8,11 @@
 namespace leasefs::etcd {
 namespace {
 
-constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kCheckStatusTimeout = 1s;
 constexpr Duration kHashTimeout = 60s;
 // In a start of the whole cluster, the last member is serving by then.
 constexpr Duration kVerdictTimeout = 20s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kCheckRetryDelay = 100ms;
 
 template <typename M>
 Task<Result<typename M::Reply>> call_member(EtcdClient& client, size_t index,
@@ -25,7 +25,7 @@ std::vector<size_t> list_answering_members(EtcdClient& client) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < client.get_addresses().size(); ++index) {
     const auto status = client.get_runtime().run_task(
-        call_member<api::GetStatus>(client, index, {}, kStatusTimeout));
+        call_member<api::GetStatus>(client, index, {}, kCheckStatusTimeout));
     if (!status) continue;
     const bool is_leader = status->leader_id() == status->header().member_id();
     indexes.insert(is_leader ? indexes.end() : indexes.begin(), index);
@@ -38,7 +38,7 @@ std::optional<int64_t> read_revision(EtcdClient& client, size_t index) {
   api::GetRange::Request request;
   request.set_key("revision");  // Any key serves.
   const auto reply = client.get_runtime().run_task(
-      call_member<api::GetRange>(client, index, request, kStatusTimeout));
+      call_member<api::GetRange>(client, index, request, kCheckStatusTimeout));
   return reply ? std::optional(reply->header().revision()) : std::nullopt;
 }
 
@@ -62,7 +62,7 @@ bool has_diverged_revision(EtcdClient& own_client, EtcdClient& peers) {
 std::optional<bool> compare_hashes(EtcdClient& own_client, EtcdClient& peers) {
   RealRuntime& runtime = own_client.get_runtime();
   const auto status =
-      runtime.run_task(call_member<api::GetStatus>(own_client, 0, {}, kStatusTimeout));
+      runtime.run_task(call_member<api::GetStatus>(own_client, 0, {}, kCheckStatusTimeout));
   if (!status) return std::nullopt;
   api::HashKeys::Request request;
   request.set_revision(status->header().revision());
@@ -92,7 +92,7 @@ bool is_database_damaged(EtcdClient& own_client, EtcdClient& peers) {
       return *is_damaged;
     }
     if (has_diverged_revision(own_client, peers)) return true;
-    std::this_thread::sleep_for(kRetryDelay);
+    std::this_thread::sleep_for(kCheckRetryDelay);
   }
   spdlog::warn("no other etcd member has confirmed the content of this member's database");
   return false;

@@ -25,7 +25,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kStartKey = "leasefs-member/start";
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kMemberPollInterval = 50ms;
 constexpr Duration kRetryDelay = 1s;
 // Then the member counts as damaged, and the others start without its entries.
 constexpr int kMaxFailedTrialCount = 3;
@@ -195,7 +195,7 @@ class MemberStarter {
         return false;
       }
       if (runtime_.get_time() - start_time >= kWaitReportDelay && is_log_foreign()) return false;
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kMemberPollInterval);
     }
     if (!is_database_damaged(own_client_, *peers_)) return true;
     spdlog::warn("the database in {} differs from that of the other members",
@@ -240,7 +240,7 @@ class MemberStarter {
         spdlog::error("{} cannot start yet: {}", self_.name, reported_reason);
         prctl(PR_SET_NAME, kWaitingProcessName);
       }
-      std::this_thread::sleep_for(is_delayed ? kRetryDelay : kPollInterval);
+      std::this_thread::sleep_for(is_delayed ? kRetryDelay : kMemberPollInterval);
     }
   }
 
@@ -333,7 +333,7 @@ class MemberStarter {
       if (call_peers<api::PromoteMember>(promotion)) continue;
       // Without a quorum the learner stops, or a restarting voter would count it as running.
       RETURN_IF_ERROR(write_through_peers());
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kMemberPollInterval);
     }
     spdlog::info("{} has caught up and votes again", self_.name);
     RETURN_IF_ERROR(mark_directory_current(options_.directory));

@@ -6,7 +6,7 @@
 namespace leasefs::etcd {
 namespace {
 
-constexpr Duration kCallTimeout = 1s;
+constexpr Duration kStartOrderCallTimeout = 1s;
 // A member that misses the creation of its cluster has to join as a learner.
 constexpr Duration kCreationDelay = 5s;
 // etcd writes the initial membership in term 1, without a quorum.
@@ -40,7 +40,7 @@ bool accepts_connections(const MemberAddress& member) {
   asio::async_connect(socket, endpoints, [&](std::error_code connect_error, const auto&) {
     is_connected = !connect_error;
   });
-  context.run_for(kCallTimeout);
+  context.run_for(kStartOrderCallTimeout);
   return is_connected;
 }
 
@@ -87,7 +87,7 @@ Task<Status> StartOrder::exchange_states(MemberAddress member) {
   const auto channel =
       rpc::Channel::create(runtime_, network_->connect(member.get_peer_address()), nullptr);
   CO_ASSIGN_OR_RETURN(auto response,
-                      co_await channel->call<pb::GetLogPosition>(request, kCallTimeout));
+                      co_await channel->call<pb::GetLogPosition>(request, kStartOrderCallTimeout));
   // The reply may have been overtaken by the member's request that announces its token.
   MemberState& state = states_[member.name];
   if (response.reply.is_new() && response.reply.cluster_token() == 0) {

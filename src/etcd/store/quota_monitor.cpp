@@ -12,7 +12,7 @@
 namespace leasefs::etcd {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kQuotaPollInterval = 1s;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kQuotaLifetime = 1min;
 constexpr Duration kCleanupInterval = 10s;
@@ -50,7 +50,7 @@ Task<> QuotaMonitor::run() {
       if (!status) spdlog::warn("cannot free space in etcd: {}", status.error().message);
       next_cleanup_time = runtime.get_time() + kCleanupInterval;
     }
-    co_await sleep_for(runtime, kPollInterval);
+    co_await sleep_for(runtime, kQuotaPollInterval);
   }
 }
 

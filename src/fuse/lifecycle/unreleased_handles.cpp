@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kRemovalTimeout = 2s;
 constexpr Duration kRemovalPollInterval = 10ms;
 // A handle whose RELEASE has not followed a close within this time has another descriptor.
-constexpr Duration kReleaseTimeout = 2s;
+constexpr Duration kPendingReleaseTimeout = 2s;
 // Of the processes and descriptors that one FLUSH inspects while the mount is attached.
 constexpr size_t kMaxInspectedEntryCount = 64;
 
@@ -128,7 +128,8 @@ bool UnreleasedHandles::may_have_dropped_release(const FuseHandle& handle) {
   // The connection was aborted, and an opener with another descriptor may have died of that.
   if (handle.holds_superblock && !handle.is_closed_by_exit) return false;
   const MutexLock lock(mutex_);
-  return *connection_end_time_ - openers_[handle.opening_process_id].close_time < kReleaseTimeout;
+  return *connection_end_time_ - openers_[handle.opening_process_id].close_time <
+         kPendingReleaseTimeout;
 }
 
 bool UnreleasedHandles::may_have_writer(const FuseHandle& handle) {

@@ -13,7 +13,7 @@
 namespace leasefs::fuse {
 namespace {
 
-constexpr Duration kExitPollInterval = 100ms;
+constexpr Duration kInvalidationPollInterval = 100ms;
 
 using HandleList = std::vector<std::shared_ptr<FuseHandle>>;
 
@@ -305,7 +305,7 @@ Status invalidate_pages(const Request& request, const FuseHandle& handle) {
     invalidation = file_system.inode_barrier.start_invalidation(handle.file_id);
   }
   while (invalidation.valid() && !file_system.inode_barrier.is_call_blocked(start_time)) {
-    if (invalidation.wait_for(kExitPollInterval) == std::future_status::ready) {
+    if (invalidation.wait_for(kInvalidationPollInterval) == std::future_status::ready) {
       if (invalidation.get().error_number == 0) return {};
       break;
     }

@@ -5,7 +5,7 @@ namespace {
 
 // A mount learns of the last close() or of a program's exit only after that call has returned.
 constexpr Duration kReleaseTimeout = 2s;
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kExecutablePollInterval = 10ms;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ Task<Result<bool>> ExecutableGuard::try_admit(const File& file, Access access) {
                          conflict->client_id, file.id,
                          access == Access::kWrite ? "execution" : "writing");
   }
-  co_await sleep_for(term_.runtime, kPollInterval);
+  co_await sleep_for(term_.runtime, kExecutablePollInterval);
   co_return false;
 }
 

@@ -5,9 +5,9 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kExpiryCheckInterval = 100ms;
+constexpr Duration kFenceExpiryCheckInterval = 100ms;
 constexpr Duration kDeliveryTimeout = 1s;
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kFenceRetryDelay = 50ms;
 
 bool is_server_fence(const stored::Fence& fence) {
   return fence.file_id() == 0 && fence.client_id() == 0;
@@ -107,7 +107,7 @@ Task<> Fences::deliver_fences(ServerId server_id, rpc::ChannelPointer channel) {
       delivery.acknowledged_id = last_id;
       update_completion();
     } else {
-      co_await sleep_for(term_.runtime, kRetryDelay);
+      co_await sleep_for(term_.runtime, kFenceRetryDelay);
     }
   }
   if (delivery.sending_channel == channel.get()) delivery.sending_channel = nullptr;
@@ -129,7 +129,7 @@ void Fences::update_completion() {
 
 Task<> Fences::expire_fences() {
   while (true) {
-    co_await sleep_for(term_.runtime, kExpiryCheckInterval);
+    co_await sleep_for(term_.runtime, kFenceExpiryCheckInterval);
     update_completion();
     uint64_t expired_id = 0;
     for (const stored::Fence& fence : term_.state.fences) {

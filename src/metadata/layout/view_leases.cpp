@@ -7,8 +7,8 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kCallbackRetryDelay = 10ms;
-constexpr Duration kRemovalInterval = 1s;
+constexpr Duration kViewCallbackRetryDelay = 10ms;
+constexpr Duration kViewRemovalInterval = 1s;
 // Stands for a client that the previous term has evicted, and whose files are no longer known.
 constexpr ClientId kUnknownHolderId = 0;
 
@@ -114,7 +114,7 @@ Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
       // A client without this method uses no view leases.
       if (response || has_error(response, ErrorCode::kNotSupported)) break;
     }
-    co_await sleep_for(term_.runtime, kCallbackRetryDelay);
+    co_await sleep_for(term_.runtime, kViewCallbackRetryDelay);
   }
   Holders& holders = holders_.at(file_id);
   holders.expiries.erase(client_id);
@@ -125,7 +125,7 @@ Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
 
 Task<> ViewLeases::remove_expired_leases() {
   while (true) {
-    co_await sleep_for(term_.runtime, kRemovalInterval);
+    co_await sleep_for(term_.runtime, kViewRemovalInterval);
     const LocalTime now = term_.runtime.get_time();
     absl::erase_if(holders_, [&](auto& entry) {
       Holders& holders = entry.second;

@@ -3,12 +3,13 @@
 namespace leasefs::metadata {
 namespace {
 
-// Above this count nothing more is leased, and directories are forgotten after kRemovalInterval.
+// Above this count nothing more is leased, and directories are forgotten after
+// kDirectoryRemovalInterval.
 constexpr size_t kMaxLeasedInodeCount = 1 << 20;
-constexpr Duration kRemovalInterval = 2s;
+constexpr Duration kDirectoryRemovalInterval = 2s;
 // After this time without a lease, a directory gets a new version and clients fetch it again.
 constexpr Duration kUnusedTimeout = 1h;
-constexpr size_t kMaxRemovalsPerInterval = 1 << 15;
+constexpr size_t kMaxDirectoryRemovalsPerInterval = 1 << 15;
 
 // Returns the inode whose names or attributes `mutation` changes, or 0.
 FileId find_changed_inode(const State& state, const stored::Mutation& mutation) {
@@ -153,12 +154,13 @@ Task<> DirectoryLeases::revoke_directory(FileId directory_id) {
 Task<> DirectoryLeases::remove_unused_directories() {
   FileId next_id = 0;
   while (true) {
-    co_await sleep_for(term_.runtime, kRemovalInterval);
+    co_await sleep_for(term_.runtime, kDirectoryRemovalInterval);
     const LocalTime now = term_.runtime.get_time();
     const bool is_nearly_full = leased_inodes_.size() > kMaxLeasedInodeCount / 4 * 3;
-    const Duration timeout = is_nearly_full ? kRemovalInterval : kUnusedTimeout;
+    const Duration timeout = is_nearly_full ? kDirectoryRemovalInterval : kUnusedTimeout;
     auto position = directories_.lower_bound(next_id);
-    for (size_t count = 0; position != directories_.end() && count < kMaxRemovalsPerInterval;) {
+    for (size_t count = 0;
+         position != directories_.end() && count < kMaxDirectoryRemovalsPerInterval;) {
       auto& [directory_id, directory] = *position;
       const bool is_unused = directory.version == 0 ? now >= directory.blocked_until
                                                     : now - directory.last_grant_time > timeout;

@@ -7,7 +7,7 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kCheckInterval = 1s;
+constexpr Duration kCopyStallCheckInterval = 1s;
 constexpr Duration kStallTimeout = 10s;
 
 }  // namespace
@@ -37,7 +37,7 @@ Duration CopyStallDetector::get_stall_timeout(const File& file,
 
 // A copy may be queued behind others of its server, so the progress of any of them counts.
 std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& file) const {
-  const LocalTime min_copy_time = term_.runtime.get_time() - kCheckInterval;
+  const LocalTime min_copy_time = term_.runtime.get_time() - kCopyStallCheckInterval;
   const auto is_source = [&](const ReplicaPlacement& replica) {
     return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
   };
@@ -61,7 +61,7 @@ Task<> CopyStallDetector::check_copies() {
   std::map<std::tuple<FileId, ServerId, Duration>, LocalTime> idle_times;
   const FileIdSet& file_ids = term_.state.replicas.get_irregular_file_ids();
   while (true) {
-    co_await sleep_for(term_.runtime, kCheckInterval);
+    co_await sleep_for(term_.runtime, kCopyStallCheckInterval);
     const auto previous_times = std::exchange(idle_times, {});
     ScanPacer pacer(term_.runtime);
     for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {

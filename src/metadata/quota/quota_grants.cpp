@@ -15,7 +15,7 @@ constexpr uint64_t kMaxGrantBytes = uint64_t{1} << 42;
 // The share of the available bytes that a GETSPACE gets, if it is the quota's only layout.
 constexpr uint64_t kAvailableBytesPerRequestedByte = 4;
 // For this long after a round, its result stands.
-constexpr Duration kShortageDuration = 1s;
+constexpr Duration kQuotaShortageDuration = 1s;
 constexpr Duration kRecallPollInterval = 2ms;
 
 uint64_t get_allocated_end(const File& file) {
@@ -259,7 +259,7 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
 bool QuotaGrants::is_short(const Account& account) const {
   const ClusterTime end_time = account.round.get_end_time();
   return account.round.is_running() ||
-         (end_time != 0 && term_.get_time() - end_time < kShortageDuration.count());
+         (end_time != 0 && term_.get_time() - end_time < kQuotaShortageDuration.count());
 }
 
 Status QuotaGrants::resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes) {

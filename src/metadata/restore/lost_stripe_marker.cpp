@@ -10,7 +10,7 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kLostStripeCheckInterval = 250ms;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ LostStripeMarker::LostStripeMarker(Term& term, const DataServers& servers)
 
 Task<> LostStripeMarker::scan_after_changes() {
   while (true) {
-    co_await sleep_for(term_.runtime, kCheckInterval);
+    co_await sleep_for(term_.runtime, kLostStripeCheckInterval);
     deleted_file_detector_.mark_files();  // A drain may have ended the wait for an inventory.
     const absl::btree_set<ServerId>& server_ids = term_.state.unreported_server_ids;
     if (server_ids.empty() || is_report_expected(term_.state, servers_)) {

@@ -6,7 +6,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
-constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kServerListRetryDelay = 250ms;
 // Combines the changes while a large cluster starts.
 constexpr Duration kDelayPerMember = 2ms;
 
@@ -43,7 +43,7 @@ Task<> ServerListCopies::send_list(ServerId server_id) {
     // A server of an earlier release keeps no list.
     if (response || has_error(response, ErrorCode::kNotSupported)) continue;
     copies_[server_id].is_outdated = true;
-    co_await sleep_for(term_.runtime, kRetryDelay);
+    co_await sleep_for(term_.runtime, kServerListRetryDelay);
   }
   copies_[server_id].is_sending = false;
 }

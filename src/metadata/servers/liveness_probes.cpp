@@ -3,7 +3,7 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kProbePollInterval = 20ms;
 
 // APPLY_FENCES without fences has no effect. Returns nullopt without an answer.
 Task<std::optional<pb::ApplyFences::Reply>> send_probe(rpc::ChannelPointer channel,
@@ -36,7 +36,7 @@ Task<absl::flat_hash_set<ServerId>> LivenessProbes::find_silent_servers() {
       if (!state.is_running && server.is_connected()) scope_.spawn(run_probe(server.id));
     }
     if (silent_ids.empty() || term_.runtime.get_time() >= deadline) co_return silent_ids;
-    co_await finished_.wait(kPollInterval);
+    co_await finished_.wait(kProbePollInterval);
   }
 }
 

@@ -24,7 +24,7 @@ constexpr Duration kBusyIntervalPerUpdate = 500us;
 constexpr Duration kMaxBusyInterval = 100ms;
 constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kUpdateRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
 constexpr SizeLimit kListedWrittenStripes{"listed_written_stripes", 1 << 20};
 // Changing the state of one replica costs a pass over its file's stripes, plus a constant. These
@@ -39,7 +39,7 @@ constexpr Duration kListingPause = 200us;
 constexpr size_t kMaxRecordsPerUpdate = 200'000;
 constexpr size_t kMaxReplicasPerUpdate = 16'384;
 // Replicas that have not reported are asked again, in case a report was lost.
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kUpdatePollInterval = 1s;
 constexpr SizeLimit kFilesPerPoll{"files_per_poll", 4096};
 
 // False if no server can store anything for the stripe.
@@ -375,7 +375,7 @@ Task<> UpdateStream::poll_replicas() {
   const size_t max_file_count = term_.runtime.get_size_limit(kFilesPerPoll);
   FileId next_file_id = 0;
   while (true) {
-    co_await sleep_for(term_.runtime, kPollInterval);
+    co_await sleep_for(term_.runtime, kUpdatePollInterval);
     const auto& files = tracker_.get_replicating_files();
     auto position = files.lower_bound(next_file_id);
     for (size_t count = 0; position != files.end() && count < max_file_count; ++count) {
@@ -410,7 +410,7 @@ Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channe
     if (request.is_listing_complete() && stream.listing == Listing::kNone) {
       stream.listing = Listing::kQueued;
     }
-    co_await sleep_for(term_.runtime, kRetryDelay);
+    co_await sleep_for(term_.runtime, kUpdateRetryDelay);
   }
   if (stream.sending_channel == channel.get()) stream.sending_channel = nullptr;
 }

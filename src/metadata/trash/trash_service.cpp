@@ -15,7 +15,7 @@ namespace {
 constexpr int kMaxExaminedEntryCount = 4096;
 // With one more entry and the paths of the reply, a page fits into an extended attribute.
 constexpr size_t kMaxPageBytes = 30 * kKiB;
-constexpr Duration kExpiryCheckInterval = 500ms;
+constexpr Duration kTrashExpiryCheckInterval = 500ms;
 // Between two steps of one expiry; each deletion is an update for every data server of the file.
 constexpr Duration kExpiryStepDelay = 20ms;
 constexpr std::chrono::days kMaxRetention{365};
@@ -342,7 +342,7 @@ Task<> TrashService::expire_entries() {
       term_.write_record(std::move(record));
       co_await term_.wait_until_durable();
     }
-    co_await sleep_for(term_.runtime, has_more ? kExpiryStepDelay : kExpiryCheckInterval);
+    co_await sleep_for(term_.runtime, has_more ? kExpiryStepDelay : kTrashExpiryCheckInterval);
   }
 }
 

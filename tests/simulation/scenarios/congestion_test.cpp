@@ -5,19 +5,20 @@
 namespace leasefs::simulation {
 namespace {
 
-constexpr size_t kServerCount = 6;
+constexpr size_t kCongestionServerCount = 6;
 constexpr uint64_t kLinkRate = 16 * kMiB;
-constexpr uint64_t kFileSize = 192 * kMiB;
-constexpr Duration kHealthyStall = Duration(2s) * kFileSize / (kServerCount * kLinkRate);
+constexpr uint64_t kCongestionFileSize = 192 * kMiB;
+constexpr Duration kUncongestedStall =
+    Duration(2s) * kCongestionFileSize / (kCongestionServerCount * kLinkRate);
 
 class CongestionTest : public CheckpointFixture {
  protected:
   CongestionTest()
-      : CheckpointFixture({.server_count = kServerCount,
+      : CheckpointFixture({.server_count = kCongestionServerCount,
                            .writer_count = 4,
                            .disk_bytes_per_second = kGiB,
-                           .file_size = kFileSize}) {
-    for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kLinkRate);
+                           .file_size = kCongestionFileSize}) {
+    for (size_t index = 0; index < kCongestionServerCount; ++index) set_link_rate(index, kLinkRate);
   }
 
   void set_link_rate(size_t server_index, uint64_t bytes_per_second) {
@@ -39,14 +40,14 @@ class CongestionTest : public CheckpointFixture {
 
 TEST_F(CongestionTest, CheckpointLeavesAServerWithAFarSlowerLink) {
   simulator.schedule_event(1s, [&] { set_link_rate(0, kLinkRate / 20); });
-  EXPECT_LT(run_checkpoint(), kHealthyStall * 3 / 2 + 5s);
+  EXPECT_LT(run_checkpoint(), kUncongestedStall * 3 / 2 + 5s);
   EXPECT_GT(get_epoch(), 1);
 }
 
 TEST_F(CongestionTest, CopyKeepsTheQueueOfASlowLinkShort) {
   run_checkpoint();
   constexpr uint64_t kSlowRate = 4 * kMiB;
-  for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kSlowRate);
+  for (size_t index = 0; index < kCongestionServerCount; ++index) set_link_rate(index, kSlowRate);
   const auto count_bytes = [this](int64_t sign, const FrameEvent& event) {
     int64_t& byte_count = queued_bytes[event.connection_id];
     byte_count += sign * static_cast<int64_t>(get_total_size(event.frame.payload));
@@ -69,13 +70,14 @@ TEST_F(CongestionTest, SlightlySlowerLinkKeepsItsStripes) {
 
 TEST_F(CongestionTest, FarSlowerDiskThatAlmostKeepsUpWithTheLinksKeepsItsStripes) {
   cluster.get_data_machines()[0]->get_disk().get_options().bytes_per_second = kLinkRate * 3 / 4;
-  write_file("/file", 2 * kFileSize);
+  write_file("/file", 2 * kCongestionFileSize);
   EXPECT_EQ(get_epoch(), 1);
 }
 
 TEST_F(CongestionTest, LinksThatAllSlowDownKeepTheirStripes) {
   simulator.schedule_event(2s, [&] {
-    for (size_t index = 0; index < kServerCount; ++index) set_link_rate(index, kLinkRate / 8);
+    for (size_t index = 0; index < kCongestionServerCount; ++index)
+      set_link_rate(index, kLinkRate / 8);
   });
   run_checkpoint();
   EXPECT_EQ(get_epoch(), 1);

@@ -4,15 +4,15 @@
 namespace leasefs::simulation {
 namespace {
 
-constexpr uint64_t kFileSize = 64 * kMiB;
+constexpr uint64_t kRepairedFileSize = 64 * kMiB;
 constexpr uint64_t kDiskBytesPerSecond = 2 * kMiB;
-constexpr Duration kCopyDuration = 1s * (kFileSize / kDiskBytesPerSecond);
-constexpr Duration kOperationTimeout = kCopyDuration / 4;
+constexpr Duration kCopyDuration = 1s * (kRepairedFileSize / kDiskBytesPerSecond);
+constexpr Duration kRepairOperationTimeout = kCopyDuration / 4;
 
 ClusterOptions make_options() {
   ClusterOptions options{.data_server_count = 3};
   options.metadata.stripe_unit = kMiB;
-  options.session.operation_timeout = kOperationTimeout;
+  options.session.operation_timeout = kRepairOperationTimeout;
   return options;
 }
 
@@ -26,11 +26,11 @@ class LongRepairScenario : public testing::TestWithParam<bool> {
     pb::Open::Request request = make_open_request("/file", true);
     request.mutable_striping()->set_stripe_count(1);
     file_ = simulator_.run_task(machine.get_session()->open(request)).value();
-    for (uint64_t offset = 0; offset < kFileSize; offset += kMiB) write_bytes(offset, kMiB);
+    for (uint64_t offset = 0; offset < kRepairedFileSize; offset += kMiB) write_bytes(offset, kMiB);
     if (GetParam()) ASSERT_THAT(simulator_.run_task(file_->sync()), is_ok());
     simulator_.run_for(1s);
     for (const auto& server : cluster_.get_data_machines()) {
-      if (server->get_disk().get_used_bytes() >= kFileSize) {
+      if (server->get_disk().get_used_bytes() >= kRepairedFileSize) {
         mirrors_.push_back(server.get());
       } else {
         spare_ = server.get();
@@ -39,7 +39,7 @@ class LongRepairScenario : public testing::TestWithParam<bool> {
     }
     ASSERT_EQ(mirrors_.size(), 2);
     mirrors_[0]->crash_process();
-    write_bytes(kFileSize, kKiB);
+    write_bytes(kRepairedFileSize, kKiB);
   }
 
   void TearDown() override {
@@ -66,7 +66,7 @@ class LongRepairScenario : public testing::TestWithParam<bool> {
 TEST_P(LongRepairScenario, CommitOutlastsItsTimeoutWhileTheCopyAdvances) {
   const SimulatedTime start_time = simulator_.get_time();
   EXPECT_THAT(simulator_.run_task(file_->close()), is_ok());
-  EXPECT_GT(simulator_.get_time() - start_time, 2 * kOperationTimeout);
+  EXPECT_GT(simulator_.get_time() - start_time, 2 * kRepairOperationTimeout);
 }
 
 TEST_P(LongRepairScenario, CommitOutlastsItsTimeoutWhileTheOnlyOtherServerRecoversItsLog) {
@@ -86,8 +86,8 @@ TEST_P(LongRepairScenario, RecallRevokesNoLayoutWhoseCommitWaitsForTheCopy) {
 }
 
 TEST_P(LongRepairScenario, CommitTimesOutOnceTheCopyHasNoSource) {
-  simulator_.schedule_event(2 * kOperationTimeout, [&] { mirrors_[1]->crash_process(); });
-  EXPECT_THAT(simulator_.run_task(file_->close(), 5 * kOperationTimeout),
+  simulator_.schedule_event(2 * kRepairOperationTimeout, [&] { mirrors_[1]->crash_process(); });
+  EXPECT_THAT(simulator_.run_task(file_->close(), 5 * kRepairOperationTimeout),
               fails_with(ErrorCode::kTimeout));
 }
 
@@ -98,7 +98,7 @@ TEST_P(LongRepairScenario, RestartedMirrorCopiesOnlyWhatItLacks) {
   for (const pb::DataServerStatus& server : status.data_servers()) {
     if (server.name() != mirrors_[0]->get_name()) continue;
     EXPECT_EQ(server.replica_count(), 1);
-    EXPECT_LT(server.copied_bytes(), kFileSize / 16);
+    EXPECT_LT(server.copied_bytes(), kRepairedFileSize / 16);
   }
   EXPECT_EQ(status.degraded_stripe_count(), 0);
 }

@@ -4,7 +4,7 @@
 namespace leasefs::simulation {
 namespace {
 
-constexpr uint64_t kFileSize = 32 * kMiB;
+constexpr uint64_t kMirroredFileSize = 32 * kMiB;
 
 class MirrorRestartScenario : public testing::Test {
  protected:
@@ -21,14 +21,15 @@ class MirrorRestartScenario : public testing::Test {
     pb::Open::Request request = make_open_request("/file", true);
     request.mutable_striping()->set_stripe_count(1);
     file = simulator.run_task(machine.get_session()->open(request)).value();
-    for (uint64_t offset = 0; offset < kFileSize; offset += kMiB) {
+    for (uint64_t offset = 0; offset < kMirroredFileSize; offset += kMiB) {
       const std::string bytes = simulator.get_random().draw_bytes(kMiB);
       const std::array pieces{client::WritePiece{offset, bytes}};
       ASSERT_THAT(simulator.run_task(file->write(pieces)), is_ok());
     }
     simulator.run_for(1s);
     for (const auto& server : cluster.get_data_machines()) {
-      (server->get_disk().get_used_bytes() >= kFileSize ? mirrors : spares).push_back(server.get());
+      (server->get_disk().get_used_bytes() >= kMirroredFileSize ? mirrors : spares)
+          .push_back(server.get());
     }
     ASSERT_EQ(mirrors.size(), 2);
   }

@@ -5,15 +5,15 @@
 namespace leasefs::simulation {
 namespace {
 
-constexpr const char* kFilePath = "directory/file";
+constexpr const char* kSoftLayoutFilePath = "directory/file";
 
 class SoftLayoutScenario : public ReaderScenario {
  protected:
   void SetUp() override {
     ReaderScenario::SetUp();
-    write_file(kFilePath, "data");
+    write_file(kSoftLayoutFilePath, "data");
     reader = &connect_client();
-    file = open_for_reading(*reader, kFilePath);
+    file = open_for_reading(*reader, kSoftLayoutFilePath);
   }
   void TearDown() override {
     file.reset();
@@ -43,15 +43,15 @@ TEST_F(SoftLayoutScenario, OpenIsSoftAndOutlastsItsTicket) {
   EXPECT_TRUE(is_soft_layout_id(ticket.layout_id()));
   simulator.run_for(3 * kLease);
   EXPECT_EQ(get_status().layout_count(), 1);
-  remove_file(kFilePath);
+  remove_file(kSoftLayoutFilePath);
   simulator.run_for(3s);
   expect_deletion_after_close();
 }
 
 TEST_F(SoftLayoutScenario, FileThatIsReplacedBeforeAFailoverStaysReadable) {
   write_file("directory/new", "other");
-  rename_entry("directory/new", kFilePath);
-  remove_file(kFilePath);
+  rename_entry("directory/new", kSoftLayoutFilePath);
+  remove_file(kSoftLayoutFilePath);
   set_blocked_from_metadata_servers(reader->machine, true);
   fail_over();
   simulator.run_for(3s);
@@ -62,7 +62,7 @@ TEST_F(SoftLayoutScenario, FileThatIsReplacedBeforeAFailoverStaysReadable) {
 TEST_F(SoftLayoutScenario, FileThatIsRemovedAfterTheReclaimStaysReadable) {
   fail_over();
   ASSERT_THAT(cluster.wait_until_healthy(kLease), is_ok());
-  remove_file(kFilePath);
+  remove_file(kSoftLayoutFilePath);
   simulator.run_for(3s);
   expect_deletion_after_close();
 }
@@ -71,7 +71,7 @@ TEST_F(SoftLayoutScenario, FileThatIsRemovedBeforeTheReclaimStaysReadableAcrossT
   set_blocked_from_metadata_servers(reader->machine, true);
   fail_over();
   const SimulatedTime start_time = simulator.get_time();
-  remove_file(kFilePath);
+  remove_file(kSoftLayoutFilePath);
   EXPECT_LT(simulator.get_time() - start_time, 2s);
   fail_over();
   simulator.run_for(2s);
@@ -84,7 +84,7 @@ TEST_F(SoftLayoutScenario, FileThatIsRemovedBeforeTheReclaimStaysReadableAcrossT
 TEST_F(SoftLayoutScenario, RetainedFileIsDeletedOnceItsReaderHasExpired) {
   set_blocked_from_metadata_servers(reader->machine, true);
   fail_over();
-  remove_file(kFilePath);
+  remove_file(kSoftLayoutFilePath);
   EXPECT_EQ(get_status().inode_count(), 3);
   expect_deletion(2 * kLease);
 }

@@ -9,11 +9,11 @@ namespace leasefs::simulation {
 namespace {
 
 constexpr uint64_t kDiskBytes = 16 * kMiB;
-constexpr size_t kServerCount = 4;
-constexpr uint64_t kClusterBytes = kServerCount * kDiskBytes / 2;  // With two mirrors.
+constexpr size_t kSpaceServerCount = 4;
+constexpr uint64_t kClusterBytes = kSpaceServerCount * kDiskBytes / 2;  // With two mirrors.
 
 ClusterOptions make_options(size_t failure_domain_count, uint64_t capacity_bytes) {
-  ClusterOptions options{.data_server_count = kServerCount,
+  ClusterOptions options{.data_server_count = kSpaceServerCount,
                          .failure_domain_count = failure_domain_count};
   options.metadata.stripe_unit = 64 * kKiB;
   options.data.compaction_min_garbage_bytes = 64 * kKiB;
@@ -523,7 +523,7 @@ class RemovalTest : public SpaceTest {
     EXPECT_THAT(simulator.run_task(write_bytes(first, 0, kClusterBytes / 2), 10s), is_ok());
     EXPECT_THAT(simulator.run_task(first.file->sync(), 10s), is_ok());
     simulator.run_for(3s);
-    for (size_t index = 0; index < kServerCount; ++index) {
+    for (size_t index = 0; index < kSpaceServerCount; ++index) {
       SimulatedDisk& disk = cluster.get_data_machines()[index]->get_disk();
       const uint64_t free_bytes = index < full_server_count ? min_free_bytes : kMiB;
       // The server's reserve is 1/32 of the capacity.
@@ -560,7 +560,7 @@ TEST_P(RemovalTest, CreateWaitsForTwoFullServers) {
 }
 
 TEST_P(RemovalTest, CreateWaitsIfAllServersAreFull) {
-  replace_closed_file(0, kServerCount);
+  replace_closed_file(0, kSpaceServerCount);
 }
 
 TEST_P(RemovalTest, NewFileUsesSpaceOfFileThatIsStillOpen) {
@@ -581,7 +581,7 @@ TEST_P(RemovalTest, NewFileUsesSpaceOfTruncatedFile) {
 }
 
 TEST_P(RemovalTest, CreateFailsIfRemovedFileStaysOpen) {
-  const Writer& first = write_first_file(0, kServerCount);
+  const Writer& first = write_first_file(0, kSpaceServerCount);
   remove_file(first);
   client::Session& session = *connect_client().get_session();
   EXPECT_THAT(simulator.run_task(session.open(make_open_request("/second", true)), 10s),

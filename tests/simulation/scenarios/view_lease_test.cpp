@@ -7,14 +7,14 @@ namespace leasefs::simulation {
 namespace {
 
 // Spans every stripe.
-constexpr size_t kFileSize = 1024;
+constexpr size_t kViewedFileSize = 1024;
 constexpr size_t kWriterCount = 10;
 
 Task<Status> overwrite_until_stopped(RecordedFile& file, const bool& is_stopped) {
   char value = 0;
   while (!is_stopped) {
     value = static_cast<char>(value % 100 + 1);
-    CO_RETURN_IF_ERROR(co_await file.write_pieces({{0, std::string(kFileSize, value)}}));
+    CO_RETURN_IF_ERROR(co_await file.write_pieces({{0, std::string(kViewedFileSize, value)}}));
     CO_RETURN_IF_ERROR(co_await file.flush_file());
   }
   co_return {};
@@ -41,7 +41,7 @@ class ViewLeaseScenario : public Scenario {
     co_return co_await client.file->get_file().read(pieces);
   }
   std::string read_text(Client& client) {
-    std::string text(kFileSize, '?');
+    std::string text(kViewedFileSize, '?');
     text.resize(run_task(read_into(client, text)).value());
     return text;
   }
@@ -166,7 +166,7 @@ TEST_F(ViewLeaseScenario, CommitWaitsForTheLeaseOfAnUnreachableReader) {
 }
 
 TEST_F(ViewLeaseScenario, ReadsReturnWholeCommitsWhileWritersCommitContinuously) {
-  write_file(connect_client(), std::string(kFileSize, 'x'));
+  write_file(connect_client(), std::string(kViewedFileSize, 'x'));
   Client& reader = add_reader();
   bool is_stopped = false;
   std::vector<Future<Status>> writes;
@@ -180,7 +180,7 @@ TEST_F(ViewLeaseScenario, ReadsReturnWholeCommitsWhileWritersCommitContinuously)
     const SimulatedTime start_time = simulator.get_time();
     const std::string text = read_text(reader);
     ASSERT_LT(simulator.get_time() - start_time, 100ms);
-    EXPECT_EQ(text, std::string(kFileSize, text.front()));
+    EXPECT_EQ(text, std::string(kViewedFileSize, text.front()));
   }
   is_stopped = true;
   for (auto& write : writes) EXPECT_THAT(run_task(std::move(write)), is_ok());

@@ -12,7 +12,7 @@
 namespace leasefs::metadata {
 namespace {
 
-struct Scale {
+struct SmallFileScale {
   uint32_t data_server_count;
   uint64_t file_count;
 };
@@ -121,7 +121,7 @@ class NamespaceBuilder {
 
 // A base class, so that it is constructed before the cluster.
 struct BuiltNamespace {
-  explicit BuiltNamespace(Scale scale) {
+  explicit BuiltNamespace(SmallFileScale scale) {
     const uint64_t initial_bytes = read_resident_bytes();
     NamespaceBuilder builder(scale.data_server_count);
     builder.add_files(scale.file_count);
@@ -145,7 +145,7 @@ struct BuiltNamespace {
   std::vector<std::deque<FileId>> file_ids_by_server;
 };
 
-class SmallFilesTest : public testing::WithParamInterface<Scale>,
+class SmallFilesTest : public testing::WithParamInterface<SmallFileScale>,
                        protected BuiltNamespace,
                        public ClusterFixture {
  protected:
@@ -238,10 +238,11 @@ TEST_P(SmallFilesTest, EachOperationTouchesOnlyTheReplicasWithData) {
   EXPECT_LE(take_file_update_count(), 18 * replica_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Small, SmallFilesTest, testing::Values(Scale{20, 20'000}));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Headroom, SmallFilesTest, testing::Values(Scale{200, 1'000'000}));
+INSTANTIATE_TEST_SUITE_P(Small, SmallFilesTest, testing::Values(SmallFileScale{20, 20'000}));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Headroom, SmallFilesTest,
+                         testing::Values(SmallFileScale{200, 1'000'000}));
 INSTANTIATE_TEST_SUITE_P(DISABLED_TenMillion, SmallFilesTest,
-                         testing::Values(Scale{200, 10'000'000}));
+                         testing::Values(SmallFileScale{200, 10'000'000}));
 
 }  // namespace
 }  // namespace leasefs::metadata
