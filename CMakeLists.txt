@@ -17,6 +17,8 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:Clang>:-Wthread-safety>)
+# Object files are then the same in every checkout, so ccache can share them.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 # Asio otherwise selects its allocator by whether a standard header was included before it.
 add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
