@@ -8,11 +8,26 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.etcd_directories import link_etcd_directories_to_tmpfs
 from support.network import enter_private_network, has_network_privileges
+from support.scheduling import DurationRecorder, LongestFirstScheduling
 
 
 def pytest_addoption(parser):
     parser.addoption("--soak", action="store_true", help="run the long, full-size variants")
+    parser.addoption("--record-durations", type=Path, metavar="PATH",
+                     help="write the durations to PATH, in the format of tests/durations.json")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "etcd_disk: keep etcd's directories on the disk, not tmpfs")
+    durations_path = config.getoption("--record-durations")
+    if durations_path and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(DurationRecorder(durations_path))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return LongestFirstScheduling(config, log)
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -59,6 +74,8 @@ def start_cluster(work_directory, request):
             pytest.skip("partitions need root and network namespaces")
         cluster = Cluster(work_directory / f"cluster{len(clusters)}", **options)
         clusters.append(cluster)
+        if not request.node.get_closest_marker("etcd_disk"):
+            stack.enter_context(link_etcd_directories_to_tmpfs(cluster.directory))
         stack.callback(cluster.shut_down)
         cluster.start_all_nodes()
         return cluster

@@ -54,6 +54,7 @@ def test_invalid_requests_are_refused_with_the_cause(cluster):
         assert result.returncode != 0 and cause in result.stderr
 
 
+@pytest.mark.etcd_disk
 def test_copy_of_a_stopped_cluster_starts(cluster, work_directory):
     cluster.run_command("mkdir", "/kept")
     cluster.kill_nodes(*cluster.list_nodes())

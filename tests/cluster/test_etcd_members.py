@@ -18,6 +18,8 @@ from support.processes import WaitTimeoutError, wait_until
 QUORUM_OBSERVATION_SECONDS = 8
 MARKER = "name-in-a-journal-entry"
 
+pytestmark = pytest.mark.etcd_disk
+
 
 def initialize_member(cluster: Cluster, node: str) -> subprocess.CompletedProcess[str]:
     return cluster.run_command("etcd", "init", "--config", cluster.directory / node / "config.toml",

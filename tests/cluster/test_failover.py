@@ -171,6 +171,7 @@ def test_deposed_server_reports_no_stale_size(start_cluster):
 
 
 @pytest.mark.parametrize("disk", ["empty", "old", "rolled_back"])
+@pytest.mark.etcd_disk
 def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     """Only etcd0 and etcd1 acknowledge /file0, so etcd0 and etcd2 alone must form no quorum."""
     files = ExpectedFiles(cluster)
@@ -198,6 +199,7 @@ def test_etcd_member_catches_up_before_it_votes(cluster, disk):
     files.verify_files()
 
 
+@pytest.mark.etcd_disk
 def test_rolled_back_etcd_member_does_not_vote_with_a_running_lagging_member(start_cluster):
     """etcd2 lacks /file0 and never restarts, so only the start check of etcd0 prevents a quorum."""
     cluster = start_cluster(is_partitionable=True)
@@ -217,6 +219,7 @@ def test_rolled_back_etcd_member_does_not_vote_with_a_running_lagging_member(sta
     files.verify_files()
 
 
+@pytest.mark.etcd_disk
 def test_etcd_member_that_is_rolled_back_in_place_rejoins(cluster):
     files = ExpectedFiles(cluster)
     cluster.copy_disk("etcd0")
