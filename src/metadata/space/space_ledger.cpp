@@ -38,16 +38,6 @@ std::optional<ReplicaPlacement> find_writable_replica(const Placement& placement
                                                              : std::nullopt;
 }
 
-pb::SpaceAmount get_total_amount(const SpaceLedger::FileSpace& file) {
-  pb::SpaceAmount amount;
-  amount.set_base_bytes(file.base_bytes);
-  for (const auto& [stripe, byte_count] : file.extra_bytes) {
-    amount.add_stripes(stripe);
-    amount.add_extra_bytes(byte_count);
-  }
-  return amount;
-}
-
 uint64_t get_stored_bytes(const SpaceLedger::FileSpace& file, uint32_t stripe) {
   const uint64_t* byte_count = find_value(file.stored_bytes, stripe);
   return byte_count != nullptr ? *byte_count : 0;
@@ -235,22 +225,67 @@ void SpaceLedger::discharge_servers(const FileSpace& file, const pb::SpaceAmount
   visit_extra_bytes(file.placement, amount, discharge);
 }
 
-void SpaceLedger::update_placements(std::span<const File* const> files) {
+void SpaceLedger::update_placements(const State& state,
+                                    std::span<const Effects::ChangedStripe> changes) {
+  absl::btree_map<FileId, StripeList> stripes_by_file;
+  for (const Effects::ChangedStripe& change : changes) {
+    if (files_.contains(change.file_id)) stripes_by_file[change.file_id].push_back(change.stripe);
+  }
   absl::btree_set<ServerId> copy_target_ids;
-  for (const File* file : files) {
-    FileSpace* space = find_value(files_, file->id);
-    if (space == nullptr || space->placement == file->placement) continue;
-    const pb::SpaceAmount amount = get_total_amount(*space);
-    // A server that leaves the placement is about to delete what it has stored under the grants.
-    discharge_servers(*space, amount, 0);
-    charge_spares(*space, space->spare_bytes, 0);
-    adopt_placement(*file, *space, copy_target_ids);
-    charge_spares(*space, 0, space->spare_bytes);
-    charge_servers(*space, amount);
+  for (const auto& [file_id, stripes] : stripes_by_file) {
+    const File* file = state.find_file(file_id);
+    if (file == nullptr) continue;
+    FileSpace& space = files_.at(file_id);
+    charge_spares(space, space.spare_bytes, 0);
+    bool has_new_counts = false;
+    for (const uint32_t stripe : stripes) {
+      has_new_counts |= update_stripe(*file, space, stripe, copy_target_ids);
+    }
+    if (has_new_counts) update_target_counts(*file, space);
+    charge_spares(space, 0, space.spare_bytes);
     // A server that has failed does not answer its size requests.
-    record_unreported_bytes(file->id, *space, std::exchange(space->unreported_bytes, 0));
+    record_unreported_bytes(file_id, space, std::exchange(space.unreported_bytes, 0));
   }
   update_copy_targets(copy_target_ids);
+}
+
+bool SpaceLedger::update_stripe(const File& file, FileSpace& space, uint32_t stripe,
+                                absl::btree_set<ServerId>& copy_target_ids) {
+  bool has_new_counts = false;
+  const StripePlacement previous = space.placement.stripes[stripe];
+  const StripePlacement current = file.placement.stripes[stripe];
+  for (const ReplicaPlacement& replica : previous.replicas) {
+    if (!replica.is_writable() || find_writable_replica(file.placement, stripe, replica.server_id))
+      continue;
+    // A server that leaves the placement is about to delete what it has stored under the grants.
+    count_replica(space, stripe, replica.server_id, -1);
+    has_new_counts = true;
+  }
+  for (const ReplicaPlacement& replica : current.replicas) {
+    const auto earlier = find_writable_replica(space.placement, stripe, replica.server_id);
+    if (!replica.is_writable() || earlier == replica) continue;
+    if (!earlier) count_replica(space, stripe, replica.server_id, 1);
+    has_new_counts |= !earlier;
+    if (replica.state != pb::REPLICA_SYNCING) continue;
+    servers_[replica.server_id].replica_bytes.try_emplace({file.id, stripe});
+    copy_target_ids.insert(replica.server_id);
+  }
+  space.placement.stripes.set_stripe(stripe, current);
+  return has_new_counts;
+}
+
+void SpaceLedger::count_replica(FileSpace& space, uint32_t stripe, ServerId server_id, int sign) {
+  const uint64_t* extra_bytes = find_value(space.extra_bytes, stripe);
+  ServerEntry& server = get_entry(server_id);
+  server.granted_bytes += sign * (space.base_bytes + (extra_bytes != nullptr ? *extra_bytes : 0));
+  server.charged_replica_count += sign;
+  auto& counts = space.replica_counts;
+  auto entry = std::ranges::lower_bound(counts, server_id, {}, &ReplicaCount::server_id);
+  if (entry == counts.end() || entry->server_id != server_id) {
+    entry = counts.insert(entry, {.server_id = server_id});
+  }
+  entry->count += sign;
+  if (entry->count == 0) counts.erase(entry);
 }
 
 // In a new term, which adds all written files at once, each server's first heartbeat does this.
@@ -271,9 +306,6 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space,
       servers_[replica.server_id].replica_bytes.try_emplace({file.id, stripe});
       copy_target_ids.insert(replica.server_id);
     }
-  }
-  for (const auto [server_id, count] : std::exchange(space.replica_counts, {})) {
-    servers_[server_id].charged_replica_count -= count;
   }
   for (ServerId server_id = 0; server_id < counts.size(); ++server_id) {
     if (counts[server_id] > 0) space.replica_counts.push_back({server_id, counts[server_id]});

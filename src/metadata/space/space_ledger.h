@@ -93,7 +93,8 @@ class SpaceLedger {
   void add_grant(const File& file, const pb::SpaceAmount& amount, size_t grant_count = 1);
   // Reverts add_grant(). Up to `max_stored_bytes` of each stripe stay charged until sampled.
   void remove_grant(FileId file_id, const pb::SpaceAmount& amount, uint64_t max_stored_bytes);
-  void update_placements(std::span<const File* const> files);
+  // Moves the charges of the changed stripes. The time does not depend on the other stripes.
+  void update_placements(const State& state, std::span<const Effects::ChangedStripe> changes);
   // Keeps what the copy lacks out of further grants.
   void add_move(FileId file_id, const Move& move);
   // Takes effect in the next record_heartbeat().
@@ -195,6 +196,11 @@ class SpaceLedger {
   // Adds the servers with syncing replicas to `copy_target_ids`, for update_copy_targets().
   void adopt_placement(const File& file, FileSpace& space,
                        absl::btree_set<ServerId>& copy_target_ids);
+  // As adopt_placement(), for one stripe. Returns true if FileSpace::replica_counts has changed.
+  bool update_stripe(const File& file, FileSpace& space, uint32_t stripe,
+                     absl::btree_set<ServerId>& copy_target_ids);
+  // Adds a writable replica of `stripe` with its charges if `sign` is 1; removes one if it is -1.
+  void count_replica(FileSpace& space, uint32_t stripe, ServerId server_id, int sign);
   // Takes a pass over all tracked replicas of each server.
   void update_copy_targets(const absl::btree_set<ServerId>& server_ids);
   void update_target_counts(const File& file, FileSpace& space) const;

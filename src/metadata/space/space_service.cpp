@@ -121,16 +121,13 @@ void SpaceService::handle_effects(const Effects& effects) {
       remove_grant(removed.layout_id, grant->max_stored_bytes);
     }
   }
+  ledger_.update_placements(term_.state, effects.changed_stripes);
   FileId previous_file_id = 0;
-  std::vector<const File*> files;
   for (const Effects::ChangedStripe& change : effects.changed_stripes) {
     if (std::exchange(previous_file_id, change.file_id) == change.file_id) continue;
     open_base_bytes_.clear();
-    if (const File* file = term_.state.find_file(change.file_id)) files.push_back(file);
-  }
-  ledger_.update_placements(files);
-  for (const File* file : files) {
-    if (ledger_.find_file(file->id) != nullptr) spares_.select_spares(*file, 0);
+    const File* file = term_.state.find_file(change.file_id);
+    if (file != nullptr && ledger_.find_file(file->id) != nullptr) spares_.select_spares(*file, 0);
   }
 }
 
