@@ -185,9 +185,9 @@ class Cluster:
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in self._options.items()]
         started_nodes = [node for node in self.list_nodes() if not self.get_pid(node)]
         self._stopped_nodes.clear()
-        if self.firewall and started_nodes:
-            self.start_nodes(started_nodes)
         is_new = not self.config_path.exists()
+        if self.firewall and started_nodes and not is_new:
+            self.start_nodes(started_nodes)
         self.run_command("cluster", "up", "--dir", self.directory, *flags, **process_options)
         if self.firewall and is_new:
             # `cluster up` has given every node the same group id.
