@@ -68,7 +68,6 @@ Task<Status> AdminClient::fetch_layout(FileId file_id, Result<pb::DescribeLayout
   pb::DescribeLayout::Request request;
   *request.mutable_context()->mutable_credentials() = options.credentials;
   request.mutable_location()->set_base_id(file_id);
-  request.set_accepts_server_rings(true);
   result = co_await link_->call<pb::DescribeLayout>(std::move(request), options.operation_timeout);
   co_return {};
 }

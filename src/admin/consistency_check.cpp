@@ -90,9 +90,7 @@ struct ReplicaSearch {
     if (!replica.exists()) return;
     calls.push_back(call);
     if (replica.readable_version() >= trimmed_version) holder_names.insert(server_name);
-    // An earlier release sends no counts, and may have every batch.
-    const auto& counts =
-        replica.batch_counts().empty() ? records.batch_counts() : replica.batch_counts();
+    const auto& counts = replica.batch_counts();
     for (int index = 0; index < counts.size(); ++index) {
       max_batch_counts[index] = std::max(max_batch_counts[index], counts[index]);
     }
@@ -316,10 +314,8 @@ class ConsistencyChecker {
     RETURN_IF_ERROR(walk_tree(session, root, visit, report_listing_error));
     if (!is_directory) return {};
     const auto path = session.get_extended_attribute(root, kPathAttribute);
-    // The trash has no path that starts with a longer one, and version 0.1.0 has no trash.
-    if (has_error(path, ErrorCode::kNameTooLong) || has_error(path, ErrorCode::kNotSupported)) {
-      return {};
-    }
+    // The trash has no path that starts with a longer one.
+    if (has_error(path, ErrorCode::kNameTooLong)) return {};
     RETURN_IF_ERROR(path);
     ASSIGN_OR_RETURN(const auto trash, connect_to_trash(session, admin_client_)
                                            ->list_entries(*path, /*excludes_descendants=*/false));

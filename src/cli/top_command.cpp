@@ -106,11 +106,7 @@ Result<Json> fetch_call_activity(admin::AdminClient& admin_client, const std::st
   pb::ActivityGrouping_Parse("GROUPING_" + absl::AsciiStrToUpper(key), &grouping);
   pb::GetActivity::Request request;
   request.set_grouping(grouping);
-  auto result = admin_client.call<pb::GetActivity>(request);
-  if (has_error(result, ErrorCode::kNotSupported)) {
-    result.error().message = "the active metadata server is too old for --by " + key;
-  }
-  ASSIGN_OR_RETURN(const auto reply, std::move(result));
+  ASSIGN_OR_RETURN(const auto reply, admin_client.call<pb::GetActivity>(request));
   std::map<std::pair<double, std::string>, Json> ordered_rows;
   for (const pb::GetActivity::Row& source : reply.rows()) {
     if (std::cmp_less(source.calls_size(), kCallKindCount)) continue;

@@ -60,17 +60,14 @@ Task<> KeyPolicyCopies::exchange_policies(ServerId server_id, rpc::ChannelPointe
   encode_key_policies(term_.state.key_policies, *request.mutable_policies());
   co_await term_.wait_until_durable();
   const auto response = co_await channel->call<pb::ExchangeKeyPolicies>(request, kExchangeTimeout);
-  // A server of an earlier release has no copy.
-  if (!response && !has_error(response, ErrorCode::kNotSupported)) {
+  if (!response) {
     co_await sleep_for(term_.runtime, kRetryDelay);
     copies_[server_id].is_exchanging = false;
     co_return;
   }
-  if (response) {
-    for (const pb::KeyPolicy& policy : response->reply.policies()) {
-      if (const auto merged = merge_key_policy(term_.state.key_policies, policy)) {
-        adopt_policy_(*merged);
-      }
+  for (const pb::KeyPolicy& policy : response->reply.policies()) {
+    if (const auto merged = merge_key_policy(term_.state.key_policies, policy)) {
+      adopt_policy_(*merged);
     }
   }
   copies_[server_id] = {.channel = channel, .version = version};

@@ -29,8 +29,6 @@ Result<Caller> identify_caller(rpc::ChannelPointer channel, const pb::RequestCon
 struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
-  bool observes_stamp_margins = false;
-  bool accepts_server_rings = false;
   ClusterTime ticket_expiry = 0;
   // When the server ends the lease, or forgets the client if it has ended. No ticket outlives it.
   ClusterTime deadline = 0;
@@ -38,9 +36,6 @@ struct ClientSession {
   uint64_t completed_below = 0;
   // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.
   absl::btree_map<uint64_t, std::optional<Error>> attempts;
-
-  // Both came with the release after 0.1.0.
-  [[nodiscard]] bool knows_lost_ranges() const { return observes_stamp_margins; }
 };
 
 class Sessions {

@@ -281,12 +281,10 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
     ASSIGN_OR_RETURN(inode, resolve_inode(state, caller.credentials, request.location()));
   }
   ASSIGN_OR_RETURN(const File* file, get_regular_file(state, *inode));
-  const bool is_compact = request.accepts_server_rings();
   pb::DescribeLayout::Reply reply;
   *reply.mutable_attributes() = encode_attributes(state, *inode);
-  *reply.mutable_placement() = encode_placement(
-      file->placement, is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded);
-  *reply.mutable_view() = encode_view(*file, is_compact);
+  *reply.mutable_placement() = encode_placement(file->placement, PlacementForm::kCompact);
+  *reply.mutable_view() = encode_view(*file);
   reply.set_mirror_count(file->mirror_count);
   reply.set_problem(describe_file_problem(state, servers_, *file));
   if (file->is_restored) {

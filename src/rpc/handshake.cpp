@@ -2,10 +2,13 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+#include <cstring>
+
 namespace leasefs::rpc {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'l', 'e', 'a', 's', 'e', 'f', 's', '1'};
+constexpr Magic kMagic = {'l', 'e', 'a', 's', 'e', 'f', 's', '0' + kProtocolVersion};
 
 struct Transcript {
   Hello hello;
@@ -31,6 +34,23 @@ bool compare_secrets(const Secret& left, const Secret& right) {
   return crypto_verify_32(left.data(), right.data()) == 0;
 }
 
+Status check_protocol_version(const Magic& peer_magic) {
+  if (peer_magic == kMagic) return {};
+  if (!std::equal(kMagic.begin(), kMagic.end() - 1, peer_magic.begin())) {
+    return make_error(ErrorCode::kUnauthenticated, "the peer does not use the leasefs protocol");
+  }
+  return make_error(ErrorCode::kUnauthenticated,
+                    "the peer has protocol version {}, and this program has version {}; all "
+                    "servers and clients must run the same release",
+                    peer_magic.back() - '0', kProtocolVersion);
+}
+
+Magic get_server_magic(const Challenge& refusal) {
+  Magic magic{};
+  std::memcpy(magic.data(), refusal.nonce.data(), magic.size());
+  return magic == Magic{} ? Magic{'l', 'e', 'a', 's', 'e', 'f', 's', '1'} : magic;
+}
+
 }  // namespace
 
 Hello create_hello(const Key& key) {
@@ -44,6 +64,7 @@ Hello create_hello(const Key& key) {
 
 Result<Proof> answer_challenge(const Key& key, const Hello& hello, const Challenge& challenge) {
   if (challenge.is_accepted != 1) {
+    RETURN_IF_ERROR(check_protocol_version(get_server_magic(challenge)));
     return make_error(ErrorCode::kUnauthenticated,
                       "authentication failed: the server refused the key");
   }
@@ -69,7 +90,9 @@ Challenge Authenticator::create_challenge(const Hello& hello) const {
   if (hello.magic != kMagic || hello.role < static_cast<uint16_t>(Role::kClient) ||
       hello.role > static_cast<uint16_t>(Role::kServer) ||
       !compare_secrets(hello.mac, compute_hello_mac(derive_claimed_key(hello), hello))) {
-    return {};
+    Challenge refusal;
+    std::memcpy(refusal.nonce.data(), kMagic.data(), kMagic.size());
+    return refusal;
   }
   Challenge challenge{.is_accepted = 1};
   randombytes_buf(challenge.nonce.data(), challenge.nonce.size());
@@ -81,6 +104,7 @@ Challenge Authenticator::create_challenge(const Hello& hello) const {
 
 Result<Peer> Authenticator::verify_proof(const Hello& hello, const Challenge& challenge,
                                          const Proof& proof) const {
+  RETURN_IF_ERROR(check_protocol_version(hello.magic));
   if (challenge.is_accepted == 1) {
     const Key key = derive_claimed_key(hello);
     if (compare_secrets(proof, compute_mac(key, {hello, challenge.nonce}, sizeof(Transcript)))) {

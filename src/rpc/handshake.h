@@ -8,8 +8,16 @@
 
 namespace leasefs::rpc {
 
+// Raise it in each release that changes the meaning of a message: programs with different versions
+// refuse each other. The sizes of Hello and Challenge, and the position of each magic, never
+// change.
+constexpr int kProtocolVersion = 2;
+
+// "leasefs", and the character '0' + the protocol version.
+using Magic = std::array<char, 8>;
+
 struct Hello {
-  std::array<char, 8> magic{};  // Includes the protocol version.
+  Magic magic{};
   uint16_t role = 0;
   uint16_t key_variant = 0;  // Twice the serial number, plus 1 if user_id is set.
   uint32_t user_id = 0;
@@ -19,14 +27,15 @@ struct Hello {
 
 struct Challenge {
   uint8_t is_accepted = 0;
-  Secret nonce{};
+  Secret nonce{};  // In a refusal, it starts with the server's Magic; version 1 leaves it zero.
   std::array<unsigned char, 64> signature{};
 };
 
 using Proof = Secret;
 
 Hello create_hello(const Key& key);
-// Fails with kUnauthenticated if the server refused `hello` or lacks the server key.
+// Fails with kUnauthenticated if the server refused `hello` or lacks the server key. The message
+// names both protocol versions if they differ.
 Result<Proof> answer_challenge(const Key& key, const Hello& hello, const Challenge& challenge);
 
 // The server's side. Thread-safe.

@@ -123,8 +123,8 @@ Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) 
       if (error.code == ErrorCode::kUnauthenticated) ++refusal_count;
     }
     if (refusal_count >= options_.addresses.size()) {
-      co_return make_error(ErrorCode::kUnauthenticated, "no metadata server accepts this key{}",
-                           causes);
+      co_return make_error(ErrorCode::kUnauthenticated,
+                           "each metadata server refused the connection{}", causes);
     }
     if (get_remaining_time(attempts) == 0ns) {
       co_return make_error(ErrorCode::kTimeout, "timeout: no active metadata server{}", causes);

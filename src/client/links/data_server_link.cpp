@@ -181,7 +181,6 @@ Task<Result<pb::Confirm::Reply>> DataServerLink::confirm(pb::Confirm::Request& r
 
 Task<Result<rpc::Response<pb::Read>>> DataServerLink::read(pb::Read::Request& request) {
   request.set_server_name(name_);
-  request.set_confirms_receipt(true);
   const Promise<Result<rpc::Response<pb::Read>>> promise(runtime_);
   scope_.spawn(run_read(request, promise));
   co_return co_await promise.get_future();

@@ -25,7 +25,6 @@ struct WritePermit {
 class DataServerLink {
  public:
   static constexpr Duration kPingTimeout = 1s;
-  static constexpr Duration kBlocksRetryDelay = 1min;
 
   DataServerLink(Runtime& runtime, rpc::Network& network, ServerId server_id,
                  UnreservedAllowance& pool_allowance, WriteThrottle& throttle, LinkMonitor& monitor,
@@ -53,9 +52,6 @@ class DataServerLink {
   [[nodiscard]] uint64_t get_acknowledged_write_count() const {
     return acknowledged_write_count_ + throttle_.get_throttled_write_count();
   }
-  // False for a while after the server has refused a compressed batch, as older programs do.
-  [[nodiscard]] bool accepts_blocks() const { return runtime_.get_time() >= blocks_retry_time_; }
-  void record_refused_blocks() { blocks_retry_time_ = runtime_.get_time() + kBlocksRetryDelay; }
   void expedite_writes() { reservations_.expedite_reservations(); }
 
   // True if a WRITE that starts now is not abandoned when its ticket expires. Its caller must
@@ -131,7 +127,6 @@ class DataServerLink {
   LocalTime last_failure_time_;
   LocalTime acknowledgement_time_ = LocalTime::min();
   LocalTime exemption_time_ = LocalTime::min();  // See is_exempt_from_throttle().
-  LocalTime blocks_retry_time_ = LocalTime::min();
   std::optional<LocalTime> probe_time_;
   std::optional<LocalTime> renewed_write_start_time_;     // Set while such a WRITE runs.
   LocalTime earlier_congestion_time_ = LocalTime::min();  // Of the previous write channels.

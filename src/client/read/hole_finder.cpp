@@ -22,10 +22,9 @@ Task<Status> fetch_stripe_map(Layout& layout, uint32_t stripe, uint64_t offset,
   CorruptionHistory corruption;
   CO_ASSIGN_OR_RETURN(const auto reply, co_await read_from_replicas(layout, read, corruption));
   const pb::DataMap& map = reply.response.reply.data_map();
-  // Without a map, as from an older server, every byte may be data.
   if (map.end() <= offset) {
-    ranges.push_back(kWholeFile);
-    co_return Status();
+    co_return make_error(ErrorCode::kIo, "the data map of stripe {} ends at {}, before offset {}",
+                         stripe, map.end(), offset);
   }
   for (const pb::Range& range : map.ranges()) ranges.push_back(decode_range(range));
   end = std::min(end, map.end());

@@ -74,7 +74,6 @@ bool LayoutState::merge_state(pb::Layout& state) {
   if (state.has_view()) view_.merge_view(*state.mutable_view());
   lease_->get_clock().raise_stamp_floor(state.time());
   stamp_floor_ = std::max(stamp_floor_, state.time());
-  state.mutable_stamp_margin()->set_term(state.term());  // An earlier version sends no margin.
   adopt_stamp_margin(state.stamp_margin());
   if (!status_) return false;
   const LayoutVersion version{state.term(), state.seqid()};

@@ -54,9 +54,7 @@ Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {
   request.set_verifier(verifier_);
   request.set_connection_number(++connection_count_);
   request.set_name(options_.name);
-  request.set_observes_stamp_margins(true);
   callbacks_.add_reclaims(*this, request);
-  request.set_accepts_server_rings(true);
   space_grants_.add_reclaims(term, request);
   const LocalTime request_time = runtime_.get_time();
   auto response = co_await channel->call<pb::Connect>(request, kConnectCallTimeout);

@@ -87,7 +87,6 @@ class ConnectedSession final : public Session {
     return state_.call<pb::Remove>(std::move(request));
   }
   Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) override {
-    request.set_flushes_own_writers(true);
     LossReporter& reporter = state_.get_loss_reporter();
     const uint64_t reopen_count = reporter.get_finished_reopen_count();
     auto reply = co_await state_.call<pb::Rename>(request);

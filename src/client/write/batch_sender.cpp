@@ -1,7 +1,6 @@
 #include "client/write/batch_sender.h"
 
 #include "client/session/retry.h"
-#include "protocol/compression/batch_compression.h"
 
 namespace leasefs::client {
 
@@ -99,7 +98,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
       layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
   replication.payload = batch->builder.take_payload();
   BatchCompressor& compressor = layout_.get_pool().get_compressor();
-  if (should_compress(replication)) {
+  if (compressor.should_compress(replication.payload, layout_.get_placement()->compression)) {
     co_await compressor.compress_batch(*replication.request.mutable_batch(), replication.payload,
                                        layout_.get_placement()->stripe_unit,
                                        layout_.get_placement()->compression);
@@ -120,16 +119,6 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   transaction->written_bytes += batch->builder.get_size();
   transaction->compressed_bytes += get_total_size(replication.payload);
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
-}
-
-bool BatchSender::should_compress(const BatchReplication& replication) const {
-  DataServerPool& pool = layout_.get_pool();
-  const std::shared_ptr<const Placement> placement = layout_.get_placement();
-  return pool.get_compressor().should_compress(replication.payload, placement->compression) &&
-         std::ranges::all_of(placement->stripes[replication.request.stripe()].replicas,
-                             [&](const ReplicaPlacement& replica) {
-                               return pool.get_link(replica.server_id).accepts_blocks();
-                             });
 }
 
 // Makes the deliveries match the current placement. Returns true if all are acknowledged.
@@ -197,12 +186,6 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
 Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& replication,
                                                            Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
-  if (replication.request.batch().has_blocks() && !link.accepts_blocks()) {
-    EncodedBatch batch{replication.request.batch(), replication.payload};
-    CO_RETURN_IF_ERROR(decompress_encoded_batch(batch));
-    *replication.request.mutable_batch() = std::move(batch.descriptor);
-    replication.payload = std::move(batch.payload);
-  }
   CO_ASSIGN_OR_RETURN(
       const WritePermit permit,
       co_await link.acquire_write_permit(get_total_size(replication.payload), is_urgent_));
@@ -210,13 +193,10 @@ Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& rep
   delivery.ticket = layout_.get_ticket();
   delivery.epoch = layout_.get_epoch();
   replication.request.set_ticket(delivery.ticket);
-  const bool has_blocks = replication.request.batch().has_blocks();
   TaskScope renewal_scope;
   if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
-  auto reply = co_await link.write(replication.request, replication.payload,
-                                   layout_.get_lease()->get_duration());
-  if (has_blocks && has_error(reply, ErrorCode::kCorrupt)) link.record_refused_blocks();
-  co_return reply;
+  co_return co_await link.write(replication.request, replication.payload,
+                                layout_.get_lease()->get_duration());
 }
 
 // A WRITE carries its ticket ahead of its payload, and the server checks it after the payload.

@@ -33,7 +33,6 @@ class BatchSender {
   Task<> report_suspected_servers();
   Task<> replicate_batch(std::shared_ptr<Transaction> transaction, uint32_t stripe,
                          uint32_t sequence, std::shared_ptr<PendingBatch> batch);
-  [[nodiscard]] bool should_compress(const BatchReplication& replication) const;
   bool update_deliveries(BatchReplication& replication);
   Task<> deliver_batch(BatchReplication& replication, Delivery& delivery);
   Task<Result<pb::Write::Reply>> transmit_batch(BatchReplication& replication, Delivery& delivery);

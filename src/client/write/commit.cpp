@@ -97,7 +97,6 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_last_stamp(transaction.last_stamp);
   request.set_known_epoch(epoch);
   request.set_close(close);
-  request.set_accepts_no_space(true);
   request.set_written_bytes(transaction.written_bytes);
   request.set_compressed_bytes(transaction.compressed_bytes);
   request.set_quota_bytes(transaction.quota_bytes);

@@ -112,11 +112,11 @@ SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches,
       request_mutex_(layout.get_runtime(), 1) {}
 
 SpaceGrant::~SpaceGrant() {
-  if (is_registered_) layout_.get_lease()->get_space_grants().remove_grant(layout_.get_id());
+  if (is_limited_) layout_.get_lease()->get_space_grants().remove_grant(layout_.get_id());
 }
 
 void SpaceGrant::set_initial_grant(const pb::SpaceGrant& grant) {
-  is_limited_ = is_registered_ = true;
+  is_limited_ = true;
   layout_.get_lease()->get_space_grants().add_grant(layout_.get_id(), *this);
   apply_grant(grant);
 }
@@ -231,11 +231,6 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
 
 Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request request) {
   auto reply = co_await layout_.call<pb::GetSpace>(std::move(request));
-  if (has_error(reply, ErrorCode::kNotSupported)) {
-    quota_.apply_grant({});
-    is_limited_ = false;  // A metadata server of an earlier version has taken over.
-    co_return pb::GetSpace::Reply();
-  }
   if (reply || has_error(reply, ErrorCode::kNoSpace) ||
       has_error(reply, ErrorCode::kQuotaExceeded)) {
     unreported_stored_bytes_ = 0;

@@ -104,7 +104,6 @@ class SpaceGrant {
   std::function<void(Callback)> start_commit_;
   ClusterTime started_round_time_ = 0;
   ClusterTime finished_round_time_ = 0;
-  bool is_registered_ = false;
   bool is_limited_ = false;
   uint64_t base_bytes_ = 0;
   std::map<uint32_t, StripeSpace> stripes_;

@@ -82,10 +82,7 @@ bool StampLease::is_valid() const {
 
 bool StampLease::needs_request() const {
   const WritePatterns& prediction = detector_.get_prediction();
-  if (prediction.empty() || scope_.get_task_count() > 0 ||
-      unsupported_term_ == layout_.get_version().term) {
-    return false;
-  }
+  if (prediction.empty() || scope_.get_task_count() > 0) return false;
   // After a useful lease, a new prediction is most likely the same loop on the next variable.
   const bool is_trusted = covered_call_count_ >= kUsefulCallCount;
   if (!is_trusted && detector_.get_match_count() < required_match_count_) return false;
@@ -167,7 +164,6 @@ Task<> StampLease::send_requests() {
     request.set_margin_ns(clock.select_margin(term).count());
     const auto reply = co_await layout_.call<pb::LeaseStamps>(std::move(request));
     if (reply) apply_reply(*reply);
-    if (has_error(reply, ErrorCode::kNotSupported)) unsupported_term_ = term;
   } while (is_trim_pending_);
 }
 

@@ -43,7 +43,6 @@ class StampLease {
   bool is_trim_pending_ = false;
 
   uint64_t sequence_ = 0;
-  uint64_t unsupported_term_ = 0;  // Its metadata server has no stamp leases.
   bool was_last_call_covered_ = false;
   uint64_t covered_call_count_ = 0;  // Since the last request.
   // Both grow while requests are of no use, which limits the cost of patterns that end early.

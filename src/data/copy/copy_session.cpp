@@ -132,14 +132,12 @@ Task<Result<std::vector<CopySession::BatchTransfer>>> CopySession::plan_batch_tr
 Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
   pb::FetchBatches::Request request;
   request.set_is_background(!target_.replica.is_copy_urgent());
-  request.set_accepts_blocks(true);
   std::vector<uint32_t> sizes;
   uint64_t byte_count = 0;
   for (const auto& [index, entry] : transfer.batches) {
     if (target_.store.has_batch(get_entry_id(entry))) continue;  // Its client has sent it.
     request.add_indexes(index);
-    byte_count +=
-        sizes.emplace_back(entry.has_stored_size() ? entry.stored_size() : entry.payload_size());
+    byte_count += sizes.emplace_back(entry.stored_size());
   }
   if (sizes.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(auto response,
@@ -249,7 +247,6 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
   while (true) {
     pb::FetchExtents::Request request;
     *request.mutable_extents() = encode_extents(extents);
-    request.set_accepts_blocks(true);
     request.set_is_background(!target_.replica.is_copy_urgent());
     CO_ASSIGN_OR_RETURN(auto response, co_await fetch_from_source<pb::FetchExtents>(
                                            request, get_total_length(extents)));

@@ -2,7 +2,6 @@
 
 #include "data/copy/batch_matching.h"
 #include "data/replica/state_codec.h"
-#include "protocol/compression/batch_compression.h"
 
 namespace leasefs::data {
 namespace {
@@ -14,24 +13,6 @@ constexpr Duration kSourceVersionTimeout = 200ms;
 constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
 constexpr size_t kPageSize = 65536;
-
-// Replaces the batches of `response` with their original form.
-Task<Status> decompress_batches(Storage& storage, std::vector<uint32_t> stored_sizes,
-                                rpc::Response<pb::FetchBatches>& response) {
-  const Buffer stored = make_contiguous(std::exchange(response.payload, {}));
-  uint64_t offset = 0;
-  for (size_t i = 0; i < stored_sizes.size(); offset += stored_sizes[i++]) {
-    const auto batch = std::make_shared<EncodedBatch>(
-        response.reply.batches(i), BufferList{stored.get_slice(offset, stored_sizes[i])});
-    const auto status = std::make_shared<Status>();
-    co_await storage.run_computation(
-        stored_sizes[i], [batch, status] { *status = decompress_encoded_batch(*batch); });
-    CO_RETURN_IF_ERROR(*status);
-    *response.reply.mutable_batches(i) = std::move(batch->descriptor);
-    response.payload.push_back(batch->payload.front());
-  }
-  co_return Status();
-}
 
 }  // namespace
 
@@ -170,10 +151,8 @@ CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
 CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     rpc::Call<pb::FetchBatches> call) {
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
-  const DiskPointer disk = session->disk;
   pb::FetchBatches::Reply reply;
   DiskReadPlan plan;
-  std::vector<uint32_t> stored_sizes;
   std::optional<uint64_t> previous_index;
   for (const uint64_t index : call.request.indexes()) {
     if (index >= session->batches.size() || std::exchange(previous_index, index) >= index ||
@@ -184,17 +163,11 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     }
     *reply.add_batches() = session->batches[index]->encode();
     plan.add_payload(session->batches[index]->payload);
-    stored_sizes.push_back(session->batches[index]->payload->size);
   }
   CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
   CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await read_transfer(session->store, std::move(plan),
                                                                    OutputForm::kVerifiedBlocks));
-  rpc::Response<pb::FetchBatches> response(std::move(reply), std::move(data.buffers));
-  if (data.pieces && !call.request.accepts_blocks()) {
-    CO_RETURN_IF_ERROR(
-        co_await decompress_batches(disk->get_storage(), std::move(stored_sizes), response));
-  }
-  co_return response;
+  co_return rpc::Response<pb::FetchBatches>(std::move(reply), std::move(data.buffers));
 }
 
 CopySource::Outcome<pb::ListExtents> CopySource::handle_list_extents(
@@ -223,9 +196,8 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
     DiskReadPlan plan;
     plan.add_extents(present);
     CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
-    Result<ChecksummedData> data = co_await read_transfer(
-        store, std::move(plan),
-        call.request.accepts_blocks() ? OutputForm::kVerifiedBlocks : OutputForm::kOriginal);
+    Result<ChecksummedData> data =
+        co_await read_transfer(store, std::move(plan), OutputForm::kVerifiedBlocks);
     if (data) {
       if (data->pieces) *reply.mutable_pieces() = std::move(*data->pieces);
       reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),

@@ -379,7 +379,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
   reply.mutable_chunk_checksums()->Add(data.chunk_checksums.begin(), data.chunk_checksums.end());
-  if (request.confirms_receipt() && !call.channel->get_peer().is_local &&
+  if (!call.channel->get_peer().is_local &&
       !reply_scheduler_.admit_unscheduled_reply(payload_size)) {
     pb::Reserve::Request reservation;
     reservation.set_reservation_id(server_.runtime.generate_random() | 1);

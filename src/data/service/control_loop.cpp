@@ -97,7 +97,6 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   *request.mutable_restore() = identity.restore();
   request.set_needs_listing(!has_listing_);
   disks_.encode_directories(request);
-  request.set_can_report_inventory(true);
   request.set_has_applied_updates(has_applied_updates_);
   request.set_has_unreported_disk(identity.has_unreported_disk());
   const auto response = co_await channel->call<pb::Register>(request, kControlCallTimeout);

@@ -158,8 +158,7 @@ Status CommitService::check_redundancy(const File& file,
                    "data server with room in its own failure domain",
                    index, file.id, count, file.mirror_count, describe_replicas(stripe));
     refusal.value().is_progressing = is_repair_progressing(stripe);
-    if (request.accepts_no_space() && !refusal.value().is_progressing &&
-        is_repair_blocked_by_space(stripe)) {
+    if (!refusal.value().is_progressing && is_repair_blocked_by_space(stripe)) {
       refusal.value().code = ErrorCode::kNoSpace;
     }
     return refusal;

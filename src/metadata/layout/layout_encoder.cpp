@@ -50,7 +50,7 @@ void LayoutEncoder::build_state(const Layout& layout) {
   state_.set_epoch(file.placement.epoch);
   state_.set_is_only_writer(file.only_writer_id == layout.id);
   state_.set_may_stamp(grace_.may_stamp(file.id));
-  stamp_leases_.encode_margin(layout, state_);
+  stamp_leases_.encode_margin(file.id, *state_.mutable_stamp_margin());
   state_.set_ticket(sign_ticket(ticket_, term_.options.ticket_key));
   state_.set_ticket_expiry(expiry);
 }
@@ -70,19 +70,15 @@ void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb
   message.set_time(term_.get_time());  // Not after the start of the view lease.
   message.set_view_lease_ns(view_leases_.grant_lease(layout, message.ticket_expiry()).count());
   const File& file = term_.state.files.at(layout.file_id);
-  const bool is_compact = sessions_.get_session(layout.client_id).accepts_server_rings;
   SharedParts uncached_parts;
-  SharedParts& parts =
-      file.layout_ids.size() > 1 ? shared_parts_[file.id].at(is_compact ? 1 : 0) : uncached_parts;
+  SharedParts& parts = file.layout_ids.size() > 1 ? shared_parts_[file.id] : uncached_parts;
   if (std::exchange(parts.view_change_count, file.change_count) != file.change_count) {
-    encode_view(file, is_compact).SerializeToString(&parts.view);
+    encode_view(file).SerializeToString(&parts.view);
   }
   add_serialized_field(message, pb::Layout::kViewFieldNumber) = parts.view;
   if (known_epoch == file.placement.epoch) return;
   if (parts.placement.empty()) {
-    encode_placement(file.placement,
-                     is_compact ? PlacementForm::kCompact : PlacementForm::kExpanded)
-        .SerializeToString(&parts.placement);
+    encode_placement(file.placement, PlacementForm::kCompact).SerializeToString(&parts.placement);
   }
   add_serialized_field(message, pb::Layout::kPlacementFieldNumber) = parts.placement;
 }

@@ -1,8 +1,6 @@
 // Builds the pb::Layout of a reply, with a fresh ticket.
 #pragma once
 
-#include <array>
-
 #include "metadata/layout/grace.h"
 #include "metadata/layout/recalls.h"
 #include "metadata/layout/stamp_leases.h"
@@ -58,8 +56,8 @@ class LayoutEncoder {
   pb::Ticket ticket_;
   pb::Layout state_;
   SegmentSet segments_;
-  // Of files with several layouts, for clients without and with accepts_server_rings.
-  absl::flat_hash_map<FileId, std::array<SharedParts, 2>> shared_parts_;
+  // Of files with several layouts.
+  absl::flat_hash_map<FileId, SharedParts> shared_parts_;
 };
 
 }  // namespace leasefs::metadata

@@ -146,14 +146,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_, caller, request, path));
-    if (request.read() && !request.truncate() && !file->lost_ranges.is_empty() &&
-        !sessions_.get_session(caller.client_id).knows_lost_ranges()) {
-      co_return make_error(
-          ErrorCode::kDataLost,
-          "file {} is incomplete, and a client of version 0.1.0 would read its lost bytes as zeros",
-          file->id);
-    }
-    if (request.accepts_soft_layout() && is_read_only(request)) {
+    if (is_read_only(request)) {
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
     }

@@ -55,8 +55,6 @@ Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
   }
   RETURN_IF_ERROR(bind_channel(client_id, caller.channel, request.connection_number()));
   if (!grace_.has_reclaimed(client_id)) reclaim_soft_layouts(term_, *client, request);
-  sessions_.get_sessions().at(client_id).observes_stamp_margins = request.observes_stamp_margins();
-  sessions_.get_sessions().at(client_id).accepts_server_rings = request.accepts_server_rings();
   reply.set_is_expired(client->identity.is_expired());
   if (!reply.is_expired()) {
     grace_.release_client(*client);

@@ -44,27 +44,15 @@ Duration StampLeases::get_duration() const {
   return std::min(kMaxDuration, term_.options.lease / 4);
 }
 
-bool StampLeases::ignores_margins(const Layout& layout) const {
-  return !sessions_.get_session(layout.client_id).observes_stamp_margins;
-}
-
 void StampLeases::fill_margin(Duration margin, pb::StampMargin& message) const {
   message.set_term(term_.number);
   message.set_version(margin_version_);
   message.set_margin_ns(margin.count());
 }
 
-void StampLeases::refuse_leases(FileLeases& leases) const {
-  leases.confirmed_margin = 0s;
-  leases.refusal_end = term_.get_time() + get_duration().count();
-}
-
-void StampLeases::encode_margin(const Layout& layout, pb::Layout& state) {
-  FileLeases* leases = find_value(files_, layout.file_id);
-  fill_margin(leases != nullptr ? leases->announced_margin : 0s, *state.mutable_stamp_margin());
-  if (leases == nullptr || !ignores_margins(layout) || !layout.is_writer()) return;
-  refuse_leases(*leases);
-  if (leases->last_expiry > term_.get_time()) state.set_may_stamp(false);
+void StampLeases::encode_margin(FileId file_id, pb::StampMargin& margin) const {
+  const FileLeases* leases = find_value(files_, file_id);
+  fill_margin(leases != nullptr ? leases->announced_margin : 0s, margin);
 }
 
 Result<const Layout*> StampLeases::check_request(const Caller& caller,
@@ -112,7 +100,7 @@ Task<Result<pb::LeaseStamps::Reply>> StampLeases::lease_stamps(
 void StampLeases::adjust_margin(FileId file_id, Duration margin) {
   FileLeases& leases = files_[file_id];
   const ClusterTime now = term_.get_time();
-  if (leases.is_raising_margin || now < leases.refusal_end || !grace_.may_stamp(file_id)) return;
+  if (leases.is_raising_margin || !grace_.may_stamp(file_id)) return;
   if (margin > leases.confirmed_margin) {
     leases.is_raising_margin = true;
     const bool has_many_writers =
@@ -130,28 +118,21 @@ void StampLeases::adjust_margin(FileId file_id, Duration margin) {
 // A layout that becomes writable from now on gets the margin with its state.
 Task<> StampLeases::raise_margin(FileId file_id, Duration margin) {
   FileLeases& leases = files_.at(file_id);  // Stays while is_raising_margin is set.
-  const ClusterTime previous_refusal_end = leases.refusal_end;
   const auto& writer_ids = term_.state.files.at(file_id).writer_ids;
-  if (std::ranges::any_of(writer_ids, [this](LayoutId layout_id) {
-        return ignores_margins(term_.state.layouts.at(layout_id));
-      })) {
-    refuse_leases(leases);
-  } else {
-    leases.announced_margin = std::max(leases.announced_margin, margin);
-    ++margin_version_;
-    pb::SetStampMargin::Request request;
-    fill_margin(leases.announced_margin, *request.mutable_margin());
-    TaskGroup callbacks(term_.runtime);
-    callbacks.spawn_task(wait_for_removals(term_));
-    const std::vector layout_ids(writer_ids.begin(), writer_ids.end());
-    for (size_t index = 0; index < layout_ids.size(); ++index) {
-      request.set_layout_id(layout_ids[index]);
-      callbacks.spawn_task(announce_margin(request));
-      if ((index + 1) % kCallbackGroupSize == 0) co_await sleep_for(term_.runtime, 0s);
-    }
-    std::ignore = co_await callbacks.finish();
+  leases.announced_margin = std::max(leases.announced_margin, margin);
+  ++margin_version_;
+  pb::SetStampMargin::Request request;
+  fill_margin(leases.announced_margin, *request.mutable_margin());
+  TaskGroup callbacks(term_.runtime);
+  callbacks.spawn_task(wait_for_removals(term_));
+  const std::vector layout_ids(writer_ids.begin(), writer_ids.end());
+  for (size_t index = 0; index < layout_ids.size(); ++index) {
+    request.set_layout_id(layout_ids[index]);
+    callbacks.spawn_task(announce_margin(request));
+    if ((index + 1) % kCallbackGroupSize == 0) co_await sleep_for(term_.runtime, 0s);
   }
-  if (leases.refusal_end == previous_refusal_end) leases.confirmed_margin = leases.announced_margin;
+  std::ignore = co_await callbacks.finish();
+  leases.confirmed_margin = leases.announced_margin;
   leases.is_raising_margin = false;
   margin_raised_.notify_key(file_id);
 }
@@ -238,9 +219,9 @@ Task<> StampLeases::remove_expired_leases() {
         ++margin_version_;
       }
     }
-    std::erase_if(files_, [&](const auto& entry) {
+    std::erase_if(files_, [](const auto& entry) {
       const FileLeases& leases = entry.second;
-      return leases.holders.empty() && !leases.is_raising_margin && leases.refusal_end <= now;
+      return leases.holders.empty() && !leases.is_raising_margin;
     });
   }
 }

@@ -15,8 +15,7 @@ namespace leasefs::metadata {
 
 class StampLeases {
  public:
-  // A stamp lease also lasts at most a quarter of a client lease. A client that ignores stamp
-  // margins waits for up to this long before it may write.
+  // A stamp lease also lasts at most a quarter of a client lease.
   static constexpr Duration kMaxDuration = 2s;
   // Bounds the delay that one client with an imprecise clock adds to the write calls of the others.
   static constexpr Duration kMaxMargin = 20ms;
@@ -26,9 +25,7 @@ class StampLeases {
   // Waits for the journal itself, and only where the reply depends on it.
   Task<Result<pb::LeaseStamps::Reply>> lease_stamps(const Caller& caller,
                                                     const pb::LeaseStamps::Request& request);
-  // Sets the margin in `state`. If the layout's client ignores margins, stops the file's grants and
-  // clears may_stamp until its leases have expired.
-  void encode_margin(const Layout& layout, pb::Layout& state);
+  void encode_margin(FileId file_id, pb::StampMargin& margin) const;
 
  private:
   struct Holder {
@@ -44,14 +41,10 @@ class StampLeases {
     // After this time, no lease has more than half of announced_margin.
     ClusterTime margin_use_end = 0;
     bool is_raising_margin = false;
-    // No margin is confirmed before this time, because a writer ignores it.
-    ClusterTime refusal_end = 0;
   };
 
   [[nodiscard]] Duration get_duration() const;
-  [[nodiscard]] bool ignores_margins(const Layout& layout) const;
   void fill_margin(Duration margin, pb::StampMargin& message) const;
-  void refuse_leases(FileLeases& leases) const;
   Result<const Layout*> check_request(const Caller& caller,
                                       const pb::LeaseStamps::Request& request) const;
   void adjust_margin(FileId file_id, Duration margin);

@@ -110,9 +110,7 @@ Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
         holders_.at(file_id).expiries.at(client_id) - term_.runtime.get_time();
     if (remaining <= 0s) break;
     if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
-      const auto response = co_await channel->call<pb::RevokeView>(request, remaining);
-      // A client without this method uses no view leases.
-      if (response || has_error(response, ErrorCode::kNotSupported)) break;
+      if (co_await channel->call<pb::RevokeView>(request, remaining)) break;
     }
     co_await sleep_for(term_.runtime, kViewCallbackRetryDelay);
   }

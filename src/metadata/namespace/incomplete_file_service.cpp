@@ -212,7 +212,6 @@ Task<Status> IncompleteFileService::flush_source_files(const Caller& caller,
       const Layout& layout = term_.state.layouts.at(layout_id);
       // A recall of its segments leaves a holder with unwritten data, such as stores in a mapping.
       if (!layout.may_write) continue;
-      if (layout.client_id == caller.client_id && !request.flushes_own_writers()) continue;
       flushes.push_back(recalls_.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
     }
   }

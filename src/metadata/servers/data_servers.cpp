@@ -42,12 +42,6 @@ Status check_registration(const pb::Register::Request& request, const stored::Se
                       request.name(), restore.number() + 1);
   }
   if (request.cluster_id() == 0 || restore.id() == settings.restore().id()) return {};
-  if (!request.can_report_inventory()) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "data server {} cannot report its replicas after the restore of the "
-                      "metadata; upgrade it",
-                      request.name());
-  }
   if (request.has_applied_updates()) {
     return make_error(ErrorCode::kNotPermitted,
                       "data server {} has run since before the restore of the metadata; restart it",
@@ -99,7 +93,7 @@ stored::InventoryState select_inventory_state(const pb::Register::Request& reque
                                               const stored::Server& server,
                                               const stored::Settings& settings) {
   const bool is_missing = is_inventory_missing(server);
-  if (request.cluster_id() == 0 || !request.can_report_inventory()) {
+  if (request.cluster_id() == 0) {
     return is_missing ? stored::INVENTORY_PARTIAL : server.inventory();
   }
   return is_missing || request.has_unreported_disk() ||

@@ -90,14 +90,14 @@ bool has_open_handle(const State& state, const Client& client, const File& file,
       });
 }
 
-pb::FileView encode_view(const File& file, bool is_compact) {
+pb::FileView encode_view(const File& file) {
   pb::FileView view;
   view.set_change_count(file.change_count);
   view.set_size(file.size);
   auto& versions = *view.mutable_stripe_versions();
   const auto entries = file.stripes.get_entries();
   const size_t written_end = entries.empty() ? 0 : entries.back().index + 1;
-  versions.Resize(static_cast<int>(is_compact ? written_end : file.stripes.size()), 0);
+  versions.Resize(static_cast<int>(written_end), 0);
   for (const auto& [index, stripe] : entries) versions.Set(static_cast<int>(index), stripe.version);
   file.lost_ranges.encode_ranges(*view.mutable_lost_ranges());
   view.mutable_lost_writes()->Add(file.lost_writes.begin(), file.lost_writes.end());

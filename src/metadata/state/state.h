@@ -273,8 +273,8 @@ bool has_open_handle(const State& state, const Client& client, const File& file,
 // Returns the inode that the directory and name of `entry` lead to, or 0.
 FileId find_entry(const State& state, const stored::Entry& entry);
 
-// With `is_compact`, the versions end at the last one above 0.
-pb::FileView encode_view(const File& file, bool is_compact = false);
+// The versions end at the last one above 0.
+pb::FileView encode_view(const File& file);
 pb::Attributes encode_attributes(const State& state, const Inode& inode);
 // Returns the mode of a file after a change of its owner, or of its data by an ordinary user.
 uint32_t clear_set_id_bits(uint32_t mode);

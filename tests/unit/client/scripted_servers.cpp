@@ -33,7 +33,6 @@ Result<pb::Ticket> ScriptedDataServer::check_ticket(const std::string& bytes) co
 
 Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::Write>& call) {
   ASSIGN_OR_RETURN(const pb::Ticket ticket, check_ticket(call.request.ticket()));
-  if (refuses_blocks) call.request.mutable_batch()->clear_blocks();
   const pb::Batch& batch = call.request.batch();
   ASSIGN_OR_RETURN(auto extents, decode_batch(batch, call.payload.size()));
   const std::vector<uint32_t> checksums(batch.chunk_checksums().begin(),

@@ -88,7 +88,6 @@ class ScriptedDataServer : public ScriptedServer {
   bool has_scattered_reads = false;
   size_t prefetch_request_count = 0;
   bool corrupts_reads = false;        // Flips a bit after computing the checksums.
-  bool refuses_blocks = false;        // As a program that predates compression does.
   bool sends_invalid_blocks = false;  // To a READ that accepts blocks.
   std::map<std::pair<uint32_t, BatchId>, StoredBatch> batches;  // By stripe and id.
   std::vector<ScriptedDataServer*> peers;                       // The sources for CONFIRM.

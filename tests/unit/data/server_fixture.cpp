@@ -107,6 +107,12 @@ Result<std::string> ServerFixture::read_bytes(size_t host, uint64_t offset, uint
   request.add_offsets(offset);
   request.add_lengths(length);
   ASSIGN_OR_RETURN(const auto response, simulator_.run_task(start_call<pb::Read>(host, request)));
+  if (response.reply.transfer_id() != 0) {
+    pb::FinishRead::Request receipt;
+    receipt.set_transfer_id(response.reply.transfer_id());
+    receipt.set_byte_count(length);
+    std::ignore = simulator_.run_task(start_call<pb::FinishRead>(host, receipt));
+  }
   EXPECT_TRUE(std::ranges::equal(response.reply.chunk_checksums(),
                                  compute_chunk_checksums(response.payload)));
   return std::string(concatenate_buffers(response.payload).get_view());

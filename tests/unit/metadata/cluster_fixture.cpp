@@ -109,7 +109,8 @@ pb::LayoutCommit::Request ClusterFixture::make_commit_request(const pb::Layout& 
   request.set_transaction(transaction);
   request.set_end_offset(end_offset);
   request.set_known_epoch(layout.epoch());
-  for (int stripe = 0; stripe < layout.view().stripe_versions_size(); ++stripe) {
+  const pb::Ticket ticket = get_value(verify_ticket(layout.ticket(), options_.ticket_key));
+  for (uint32_t stripe = 0; stripe < ticket.stripe_count(); ++stripe) {
     request.add_stripes(stripe);
     request.add_batch_counts(1);
   }

@@ -13,6 +13,7 @@ FakeDataServer::FakeDataServer(simulation::SimulatedNetwork& network, simulation
   heartbeat.set_free_bytes(90 * kGiB);
   dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::apply_fences);
   dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::update_replicas);
+  dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::exchange_key_policies);
 }
 
 void FakeDataServer::start_process() {
@@ -122,6 +123,12 @@ void FakeDataServer::update_file(const pb::FileUpdate& file) {
     if (is_syncing && finishes_copies) has_lost_data = false;
     queue_report(std::move(report));
   }
+}
+
+// It stores no copy.
+Task<Result<rpc::Response<pb::ExchangeKeyPolicies>>> FakeDataServer::exchange_key_policies(
+    rpc::Call<pb::ExchangeKeyPolicies> /*call*/) {
+  co_return pb::ExchangeKeyPolicies::Reply();
 }
 
 }  // namespace leasefs::metadata

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/control.pb.h"
+#include "protocol/key_policy.pb.h"
 #include "protocol/limits.h"
 #include "rpc/metadata_link.h"
 #include "simulation/network.h"
@@ -55,6 +56,8 @@ class FakeDataServer {
   Task<> send_heartbeats();
   Task<> receive_reply(Future<Result<rpc::Response<pb::Heartbeat>>> call);
   Task<Result<rpc::Response<pb::ApplyFences>>> apply_fences(rpc::Call<pb::ApplyFences> call);
+  Task<Result<rpc::Response<pb::ExchangeKeyPolicies>>> exchange_key_policies(
+      rpc::Call<pb::ExchangeKeyPolicies> call);
   Task<Result<rpc::Response<pb::UpdateReplicas>>> update_replicas(
       rpc::Call<pb::UpdateReplicas> call);
   void update_file(const pb::FileUpdate& file);

@@ -126,7 +126,6 @@ Task<Status> ScriptedClient::connect_client(rpc::ChannelPointer channel) {
   request.set_verifier(verifier_);
   request.set_connection_number(++connection_number_);
   request.set_name(node.get_name());
-  request.set_observes_stamp_margins(observes_stamp_margins);
   CO_ASSIGN_OR_RETURN(const auto response, co_await channel->call<pb::Connect>(request, 1s));
   lease = response.reply.lease();
   id = lease.client_id();

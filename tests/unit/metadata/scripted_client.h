@@ -81,8 +81,7 @@ class ScriptedClient {
   pb::Credentials credentials;
   bool returns_layouts = true;  // Answers each recall with a LAYOUTRETURN at once.
   bool answers_flushes = true;
-  bool observes_stamp_margins = true;  // For the next CONNECT.
-  pb::Lease lease;                     // The last one.
+  pb::Lease lease;  // The last one.
   std::vector<pb::LayoutRecall::Request> recalls;
   std::vector<pb::LayoutFlush::Request> flushes;
   std::vector<pb::LayoutChanged::Request> changes;

@@ -83,17 +83,6 @@ TEST_F(ClientCompressionTest, SettingOfTheFileOverridesTheLatency) {
   }
 }
 
-TEST_F(ClientCompressionTest, ServerThatRefusesBlocksGetsOriginalBatchesUntilItIsUpgraded) {
-  file.placement.compression = pb::COMPRESSION_ALWAYS;
-  get_server(1).refuses_blocks = true;
-  const Handle handle = open_file(connect_session(), true);
-  EXPECT_NEAR(write_field(handle, 1ms), 0.5, 0.05);  // It has two of the four stripes.
-  EXPECT_TRUE(load_contents() == content_);
-  get_server(1).refuses_blocks = false;
-  simulator.run_for(2min);
-  EXPECT_EQ(write_field(handle, 1ms), 1);
-}
-
 TEST_F(ClientCompressionTest, InvalidBlockIsRequestedAgainInItsOriginalForm) {
   store_bytes(0, content_);
   for (ScriptedDataServer& server : data_servers) server.sends_invalid_blocks = true;

@@ -74,7 +74,6 @@ TEST_F(ReplyFlowTest, LargeRepliesWaitForTheReceiptOfEarlierOnesAndSmallOnesDoNo
   ASSERT_TRUE(read_content(0));
   pb::Read::Request request;
   request.set_ticket(sign_ticket(make_ticket(/*layout_id=*/1000), kTicketKey));
-  request.set_confirms_receipt(true);
   request.add_offsets(0);
   request.add_lengths(kMiB);
   std::vector<Future<Result<rpc::Response<pb::Read>>>> reads;

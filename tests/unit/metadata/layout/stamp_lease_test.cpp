@@ -20,13 +20,6 @@ class StampLeaseTest : public ClusterFixture {
     }
   };
 
-  ScriptedClient& add_old_client() {
-    ScriptedClient& client = start_client();
-    client.observes_stamp_margins = false;
-    client.wait_for_channel();
-    return client;
-  }
-
   Writer first_{add_client()};
   Writer second_{add_client()};
 };
@@ -61,23 +54,6 @@ TEST_F(StampLeaseTest, DelayedRequestDoesNotReplaceALaterLease) {
   first_.lease_range({100, 200});
   EXPECT_THAT(get_value(first_.client.call<pb::LeaseStamps>(delayed)).ends(), IsEmpty());
   EXPECT_THAT(second_.lease_range({0, 200}).ends(), ElementsAre(100));
-}
-
-TEST_F(StampLeaseTest, OldClientStampsOnlyWhileTheFileHasNoLease) {
-  first_.lease_range({0, 100});
-  Writer old{add_old_client()};
-  EXPECT_FALSE(old.layout.may_stamp());
-  EXPECT_THAT(first_.lease_range({0, 100}).ends(), IsEmpty());
-  simulator_.run_for(kStampLeaseDuration);
-  EXPECT_TRUE(old.client.refresh_layout(old.layout).may_stamp());
-  simulator_.run_for(3 * kStampLeaseDuration);
-  const pb::LeaseStamps::Reply refusal = first_.lease_range({0, 100});
-  EXPECT_THAT(refusal.ends(), IsEmpty());
-  EXPECT_EQ(refusal.file_margin().margin_ns(), 0);
-
-  old.client.close_layout(old.layout);
-  simulator_.run_for(kStampLeaseDuration);
-  EXPECT_THAT(first_.lease_range({0, 100}).ends(), ElementsAre(100));
 }
 
 TEST_F(StampLeaseTest, UnreachableWriterPreventsLeasesUntilItsOwnLeaseEnds) {

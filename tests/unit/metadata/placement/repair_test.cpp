@@ -290,7 +290,8 @@ TEST_F(RepairTest, FailoverChangesNoPlacementAndMakesNoNarrowOne) {
   EXPECT_EQ(get_error_code(client_.call<pb::Open>(request)), ErrorCode::kRetryLater);
   network_.heal_partitions();
   wait_for_data_servers();
-  EXPECT_EQ(get_value(client_.call<pb::Open>(request)).layout().view().stripe_versions_size(), 6);
+  EXPECT_EQ(get_value(client_.call<pb::Open>(request)).layout().placement().window().stripe_count(),
+            6);
   simulator_.run_for(10s);
   EXPECT_EQ(get_placement("/file"), placement);
 }
