@@ -79,9 +79,9 @@ Task<> DirectoryLeases::end_all_leases() {
 // the future if it is from another server's clock.
 bool DirectoryLeases::may_lease_file(ClientId client_id, const pb::Attributes& attributes) const {
   constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
-  if ((attributes.mode() & kReadBits) != kReadBits && restricted_client_ids_.contains(client_id)) {
-    return false;
-  }
+  const bool is_public =
+      (attributes.mode() & kReadBits) == kReadBits && !attributes.has_access_acl();
+  if (!is_public && restricted_client_ids_.contains(client_id)) return false;
   return S_ISREG(attributes.mode()) && attributes.size() <= kMaxFileSize &&
          attributes.open_transaction_count() == 0 && attributes.lost_transaction_count() == 0 &&
          std::abs(term_.runtime.get_wall_time_ns() - attributes.change_time_ns()) >=

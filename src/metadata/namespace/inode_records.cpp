@@ -148,7 +148,7 @@ void remove_entry(stored::Record& record, const ResolvedPath& path) {
 Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServers& servers,
                              const pb::Credentials& credentials, const ResolvedPath& path,
                              const pb::MakeNode::Request& request) {
-  const uint32_t mode = S_ISLNK(request.mode()) ? S_IFLNK | ACCESSPERMS : request.mode();
+  const uint32_t mode = S_ISLNK(request.mode()) ? S_IFLNK : request.mode();
   RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
   RETURN_IF_ERROR(check_node_type(credentials, request));
   RETURN_IF_ERROR(check_metadata_space(term));
@@ -158,7 +158,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
 
   stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
   stored::Attributes& attributes = *creation.mutable_attributes() =
-      make_initial_attributes(credentials, *path.directory, mode);
+      make_initial_attributes(credentials, *path.directory, mode, request.umask());
   RETURN_IF_ERROR(check_creation_quotas(term.state, attributes, path.directory->get_id()));
   attributes.set_file_id(term.allocate_id(record));
   attributes.set_access_time_ns(term.runtime.get_wall_time_ns());

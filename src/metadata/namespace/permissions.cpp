@@ -2,8 +2,48 @@
 
 #include <algorithm>
 
+#include "protocol/acl.h"
+
 namespace leasefs::metadata {
 namespace {
+
+// One entry must grant all of `access`. As in Linux, an ACL with an empty mask has no effect.
+bool is_permitted_to_non_owner(const pb::Credentials& credentials,
+                               const stored::Attributes& attributes, uint32_t access) {
+  const uint32_t mask_rights = (attributes.mode() & S_IRWXG) >> 3;
+  const pb::Acl& acl = mask_rights != 0 ? attributes.access_acl() : pb::Acl::default_instance();
+  const auto grants_access = [&](uint32_t rights) {
+    return (access & ~(rights & mask_rights)) == 0;
+  };
+  for (const pb::AclEntry& user : acl.users()) {
+    if (user.id() == credentials.user_id()) return grants_access(user.rights());
+  }
+  bool has_group_entry = is_group_member(credentials, attributes.group_id());
+  if (has_group_entry && grants_access(acl.has_group_rights() ? acl.group_rights() : mask_rights)) {
+    return true;
+  }
+  for (const pb::AclEntry& group : acl.groups()) {
+    if (!is_group_member(credentials, group.id())) continue;
+    if (grants_access(group.rights())) return true;
+    has_group_entry = true;
+  }
+  return !has_group_entry && (access & ~attributes.mode()) == 0;
+}
+
+bool is_permitted(const pb::Credentials& credentials, const Inode& inode, uint32_t access) {
+  const uint32_t mode = inode.attributes.mode();
+  if (is_superuser(credentials)) {
+    return (access & X_OK) == 0 || inode.is_directory() || (mode & 0111) != 0;
+  }
+  if (credentials.user_id() == inode.attributes.user_id()) return (access & ~(mode >> 6)) == 0;
+  return is_permitted_to_non_owner(credentials, inode.attributes, access);
+}
+
+// The mode of `acl` is ignored.
+void set_access_acl(stored::Attributes& attributes, const pb::Acl& acl) {
+  attributes.clear_access_acl();
+  if (acl.has_group_rights()) (*attributes.mutable_access_acl() = acl).clear_mode();
+}
 
 Status change_owner(const pb::Credentials& credentials, const Inode& inode,
                     const pb::SetAttributes::Request& request, stored::Attributes& attributes) {
@@ -81,23 +121,15 @@ bool is_owner_or_superuser(const pb::Credentials& credentials, const Inode& inod
 
 Status check_access(const pb::Credentials& credentials, const Inode& inode, int access) {
   const stored::Attributes& attributes = inode.attributes;
-  uint32_t granted = attributes.mode();
-  if (is_superuser(credentials)) {
-    const bool is_executable = inode.is_directory() || (granted & 0111) != 0;
-    granted = R_OK | W_OK | (is_executable ? X_OK : 0);
-  } else if (credentials.user_id() == attributes.user_id()) {
-    granted >>= 6;
-  } else if (is_group_member(credentials, attributes.group_id())) {
-    granted >>= 3;
-  }
-  if ((access & ~granted) == 0) return {};
+  if (is_permitted(credentials, inode, access)) return {};
   if (credentials.may_read_all() && (access & ~(inode.is_directory() ? R_OK | X_OK : R_OK)) == 0) {
     return {};
   }
   return make_error(ErrorCode::kAccessDenied,
-                    "permission denied for user {} on inode {} (owner {}:{}, mode {:04o})",
+                    "permission denied for user {} on inode {} (owner {}:{}, mode {:04o}{})",
                     credentials.user_id(), inode.get_id(), attributes.user_id(),
-                    attributes.group_id(), attributes.mode() & ALLPERMS);
+                    attributes.group_id(), attributes.mode() & ALLPERMS,
+                    attributes.has_access_acl() ? ", with an ACL" : "");
 }
 
 bool can_search_from_root(const State& state, const pb::Credentials& credentials,
@@ -122,7 +154,7 @@ Status check_entry_removal(const pb::Credentials& credentials, const Inode& dire
 }
 
 stored::Attributes make_initial_attributes(const pb::Credentials& credentials,
-                                           const Inode& directory, uint32_t mode) {
+                                           const Inode& directory, uint32_t mode, uint32_t umask) {
   stored::Attributes attributes;
   attributes.set_user_id(credentials.user_id());
   const bool inherits_group = (directory.attributes.mode() & S_ISGID) != 0;
@@ -134,7 +166,43 @@ stored::Attributes make_initial_attributes(const pb::Credentials& credentials,
   } else if (!is_superuser(credentials) && !is_group_member(credentials, attributes.group_id())) {
     mode &= ~S_ISGID;
   }
+  if (S_ISLNK(mode)) {
+    mode |= ACCESSPERMS;
+  } else if (directory.attributes.has_default_acl()) {
+    const pb::Acl& acl = directory.attributes.default_acl();
+    mode &= acl.mode() | ~ACCESSPERMS;
+    set_access_acl(attributes, acl);
+    if (S_ISDIR(mode)) *attributes.mutable_default_acl() = acl;
+  } else {
+    mode &= ~(umask & ACCESSPERMS);
+  }
   attributes.set_mode(mode & (S_IFMT | ALLPERMS));
+  return attributes;
+}
+
+Result<stored::Attributes> change_acl(const pb::Credentials& credentials, const Inode& inode,
+                                      const pb::SetExtendedAttribute::Request& request) {
+  if (inode.is_symlink()) return make_error(ErrorCode::kNotSupported, "a symbolic link has no ACL");
+  if (!is_owner_or_superuser(credentials, inode)) {
+    return make_error(ErrorCode::kNotPermitted, "user {} may not change the ACL of inode {}",
+                      credentials.user_id(), inode.get_id());
+  }
+  const bool is_default = request.name() == kDefaultAclAttribute;
+  stored::Attributes attributes = inode.attributes;
+  if (!request.has_value()) {
+    is_default ? attributes.clear_default_acl() : attributes.clear_access_acl();
+    return attributes;
+  }
+  ASSIGN_OR_RETURN(const pb::Acl acl, decode_acl(request.value()));
+  if (!is_default) {
+    const uint32_t mode = (attributes.mode() & ~ACCESSPERMS) | acl.mode();
+    RETURN_IF_ERROR(change_mode(credentials, inode, mode, attributes));
+    set_access_acl(attributes, acl);
+  } else if (inode.is_directory()) {
+    *attributes.mutable_default_acl() = acl;
+  } else {
+    return make_error(ErrorCode::kAccessDenied, "only a directory can have a default ACL");
+  }
   return attributes;
 }
 

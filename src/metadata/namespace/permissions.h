@@ -1,4 +1,4 @@
-// POSIX permission rules.
+// POSIX permission rules, with ACLs.
 #pragma once
 
 #include <unistd.h>
@@ -22,9 +22,13 @@ bool can_search_from_root(const State& state, const pb::Credentials& credentials
 Status check_entry_removal(const pb::Credentials& credentials, const Inode& directory,
                            const Inode& inode);
 
-// Returns the attributes of a new inode in `directory`, without its id and times.
+// Returns the attributes of a new inode in `directory`, without its id and times. A default ACL of
+// the directory replaces `umask`.
 stored::Attributes make_initial_attributes(const pb::Credentials& credentials,
-                                           const Inode& directory, uint32_t mode);
+                                           const Inode& directory, uint32_t mode, uint32_t umask);
+// Returns the attributes after `request`, which sets or removes an ACL attribute.
+Result<stored::Attributes> change_acl(const pb::Credentials& credentials, const Inode& inode,
+                                      const pb::SetExtendedAttribute::Request& request);
 // Checks every change in `request` but the size, and returns the resulting attributes.
 Result<stored::Attributes> change_attributes(const pb::Credentials& credentials, const Inode& inode,
                                              const pb::SetAttributes::Request& request,

@@ -1,6 +1,7 @@
 // The mutations of inodes and directory entries.
 #include "metadata/restore/path_restriction.h"
 #include "metadata/state/record_applier.h"
+#include "protocol/acl.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -12,7 +13,7 @@ constexpr uint64_t kBytesPerFile = 32;
 
 uint64_t estimate_inode_bytes(const Inode& inode) {
   return kBytesPerInode + (inode.is_regular() ? kBytesPerFile : 0) +
-         inode.attributes.symlink_target().size();
+         inode.attributes.symlink_target().size() + count_acl_bytes(inode.attributes);
 }
 
 uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {}) {
@@ -87,6 +88,7 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
         attributes.user_id() != inode->attributes.user_id() ||
         attributes.group_id() != inode->attributes.group_id();
   }
+  state_.namespace_bytes += count_acl_bytes(attributes) - count_acl_bytes(inode->attributes);
   inode->attributes = attributes;
   update_change_time(*inode);
   return {};

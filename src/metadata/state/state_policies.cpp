@@ -9,7 +9,11 @@ constexpr size_t kMaxCommandReplyCount = 4096;
 uint64_t estimate_entry_bytes(const stored::TrashEntry& entry) {
   constexpr uint64_t kBytesPerTrashEntry = 56;
   constexpr uint64_t kBytesPerAncestor = 20;
-  return kBytesPerTrashEntry + entry.path().size() + kBytesPerAncestor * entry.ancestors_size();
+  uint64_t byte_count = kBytesPerTrashEntry + entry.path().size();
+  for (const stored::TrashAncestor& ancestor : entry.ancestors()) {
+    byte_count += kBytesPerAncestor + ancestor.access_acl().ByteSizeLong();
+  }
+  return byte_count;
 }
 
 Status check_directory(const State& state, FileId directory_id) {
